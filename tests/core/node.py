@@ -14,13 +14,13 @@ CHECKSUM = 77
 class Node:
     """Has no tasks, so results come only as copies that the scheduler asks for."""
 
-    def __init__(self, found=(), **settings):
+    def __init__(self, found=(), unlisted=(), **settings):
         settings = WorkerSettings(**{"memory_limit": 256 * MIB, **settings})
         self.machine = WorkerMachine(settings, overhead=0)
         self.store, self.health = self.machine.store, self.machine.health
         self.now, self.effects, self.messages = 100.0, [], []
         self._keys = count(1)
-        self.tell(events.Found(list(found), 1 << 30))
+        self.tell(events.Found(list(found), 1 << 30, list(unlisted)))
         self.connect(scheduler=1)
 
     def tell(self, *happenings):

@@ -2,12 +2,9 @@
 
 import os
 
-import pytest
-
 from slackwater import wait
 
 
-@pytest.mark.xfail(strict=False, reason="what it finds on disk fills its memory")
 def test_a_worker_runs_tasks_after_a_restart_with_a_much_smaller_cap(fleet):
     client = fleet.start(1, cap="512MiB", flags=["--drain-timeout=2"])
     parts = client.map(lambda _: os.urandom(200), range(90_000))

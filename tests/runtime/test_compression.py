@@ -84,7 +84,7 @@ def test_a_worker_that_does_not_compress_reads_what_an_earlier_one_packed(tmp_pa
     spilled.file.close()
     os.close(spilled.file.descriptor)
     spilled.file = SpillFile(WorkerSettings(spill_dir=spilled.folder), spilled.arena)
-    assert len(spilled.file.find_leftovers()[0]) == 1
+    assert len(spilled.file.find_leftovers().copies) == 1
     assert spilled.reads_back()
 
 

@@ -10,7 +10,7 @@ import time
 import pytest
 from xxhash import xxh3_64_intdigest
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Check, Copy
 from slackwater.core.worker.extents import MOST_PACKED, Extents
@@ -18,6 +18,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import MARK, Catalogue
 from slackwater.runtime.spill import SpillFile, batches
+from tests.core.node import Node
 
 
 @pytest.fixture
@@ -139,3 +140,29 @@ def test_a_catalogue_of_another_version_lists_nothing(tmp_path):
     write_catalogue(path := tmp_path / "catalogue")
     path.write_bytes(path.read_bytes().replace(MARK, MARK[:-1] + b"2"))
     assert Catalogue(path).load() == []
+
+
+@pytest.mark.parametrize("most", [1, 7, 30, 59])
+def test_copies_that_there_is_no_room_to_list_keep_their_rows_and_their_space(tmp_path, most):
+    disk, sizes = Extents(1 << 30), random.Random(most).choices([200, 3000, 50_000], k=60)
+    copies = [Copy(key, size, 7, disk=disk.pack(size)) for key, size in enumerate(sizes, 1)]
+    catalogue = Catalogue(path := tmp_path / "catalogue")
+    catalogue.load()
+    for copy in random.Random(most).sample(copies, len(copies)):
+        catalogue.add(copy, copy.disk, scheduler=1)
+    catalogue.close(keep=True)
+
+    listed = (catalogue := Catalogue(path)).load(most)
+    store = Node(listed, catalogue.unlisted).store
+    assert len(store.copies) == most
+    others = [copy for copy in copies if copy.key not in store.copies]
+    for copy in listed:
+        catalogue.remove(copy.disk)
+        store.delete(copy)
+    assert catalogue
+    for key in range(100, 400):
+        at = store.disk.allocate(PAGE)
+        assert not any(at - copy.size < copy.disk < at + PAGE for copy in others)
+        catalogue.add(Copy(key, PAGE, 7), at, scheduler=1)
+    catalogue.close(keep=True)
+    assert {c.key for c in Catalogue(path).load()} == {*range(100, 400), *(c.key for c in others)}

@@ -11,15 +11,22 @@ import contextlib
 import logging
 import os
 import struct
+import sys
 import time
+from array import array
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from heapq import nsmallest
+from itertools import repeat
+from math import inf
 from pathlib import Path
 
 from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import DISK_FULL, Copy
+from slackwater.core.worker.extents import whole_pages
 from slackwater.system.ranges import set_room_aside
 
 log = logging.getLogger(__name__)
@@ -42,11 +49,13 @@ class Catalogue:
     """`add` and `remove` take effect at the next `flush`, in order, and never block the caller."""
 
     def __init__(self, path: Path) -> None:
+        self.unlisted: list[tuple[int, int]] = []  # starts and ends: see `load`
         self._path = path
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         self._writer = ThreadPoolExecutor(1, "catalogue")
         self._rows: dict[int, int] = {}  # by the copy's place on disk
-        self._free_rows: list[int] = []
+        self._free_rows = array("q")
+        self._last_row = 0
         self._changes: dict[int, bytes] = {}
         self._turn = 0
         self._flushing: Future[None] | None = None
@@ -55,41 +64,70 @@ class Catalogue:
         self._error = ""
         self._room = 0
 
-    def __len__(self) -> int:
-        return len(self._rows)
+    def __bool__(self) -> bool:
+        return bool(self._rows or self.unlisted)
 
-    def load(self) -> list[Copy]:
-        """The copies that it lists, newest first. A file of another format lists none."""
-        found: dict[int, tuple[int, int, Copy]] = {}  # its turn and row too, by its place
-        with open(self._descriptor, "rb", closefd=False) as file:
-            head = file.read(_ROW_BYTES)  # zeros, if the disk was full when it was to be written
-            is_foreign = head != _HEAD and head.startswith(MARK[:-1])
-            rows = () if is_foreign else iter(partial(file.read, _ROW_BYTES), b"")
-            for number, row in enumerate(rows, 1):
-                if row == _EMPTY or row != _sealed(row[: _FIELDS.size]):
-                    continue
-                turn, key, size, checksum, basis, disk, scheduler, index = _FIELDS.unpack_from(row)
-                self._changes[number] = _EMPTY  # unless it is its place's newest
-                if turn > found.get(disk, (0,))[0]:
-                    copy = Copy(key, size, checksum, basis, disk=disk, recorded_by=scheduler)
-                    copy.index_digest = index
-                    found[disk] = turn, number, copy
+    def load(self, most: int = sys.maxsize) -> list[Copy]:
+        """The copies that it lists, newest first. A file of another format lists none.
+
+        Only the `most` that come first in the spill file are read into memory. The rows of the
+        others stay as they are, and their space is in `unlisted`.
+        """
+        cut = inf
+        if os.fstat(self._descriptor).st_size // _ROW_BYTES > most:
+            places = nsmallest(most + 1, (row[6] for row in self._read()))
+            cut = places[most] if len(places) > most else inf
+            del places
+        found: dict[int, Copy] = {}  # by its place
+        turns = array("q", [0])  # by row, and 0 for a free one
+        for number, turn, key, size, checksum, basis, disk, scheduler, index in self._read():
+            turns.extend(repeat(0, number - len(turns)))
+            turns.append(turn)
+            if disk >= cut:
+                self._leave_unlisted(disk, disk + size)
+                continue
+            outdated = self._rows.get(disk, 0)
+            if turn > turns[outdated]:
+                found[disk] = Copy(key, size, checksum, basis, disk=disk, recorded_by=scheduler)
+                found[disk].index_digest, self._rows[disk] = index, number
+            else:
+                outdated = number
+            self._changes[outdated], turns[outdated] = _EMPTY, 0
         # Rows stay where they are, so a write that fails now can lose none of them.
-        self._rows = {disk: number for disk, (_, number, _) in found.items()}
-        taken = set(self._rows.values())
-        last = max(taken, default=0)
-        self._free_rows = [number for number in range(last, 0, -1) if number not in taken]
-        self._turn = max((turn for turn, _, _ in found.values()), default=0)
-        self._changes = {n: _EMPTY for n in self._changes if n < last and n not in taken}
+        while len(turns) > 1 and not turns[-1]:
+            turns.pop()
+        self._last_row = last = len(turns) - 1
+        self._free_rows = array("q", (number for number in range(last, 0, -1) if not turns[number]))
+        self._turn = max(turns)
+        self._changes = {number: _EMPTY for number in self._changes if number < last}
         os.ftruncate(self._descriptor, _ROW_BYTES * (last + 1) if last else 0)
         self._changes[0] = _HEAD
         self._write(self._changes)
         self._changes = {}
-        return [copy for _, _, copy in sorted(found.values(), key=lambda each: -each[0])]
+        return sorted(found.values(), key=lambda copy: -turns[self._rows[copy.disk]])
+
+    def _read(self) -> Iterator[tuple[int, ...]]:
+        """Each intact row's number and fields."""
+        with open(self._descriptor, "rb", closefd=False) as file:
+            file.seek(0)
+            head = file.read(_ROW_BYTES)  # zeros, if the disk was full when it was to be written
+            if head != _HEAD and head.startswith(MARK[:-1]):
+                return
+            for number, row in enumerate(iter(partial(file.read, _ROW_BYTES), b""), 1):
+                if row != _EMPTY and row == _sealed(row[: _FIELDS.size]):
+                    yield number, *_FIELDS.unpack_from(row)
+
+    def _leave_unlisted(self, start: int, end: int) -> None:
+        """Neighbours are mostly written one after the other, so few ranges cover them all."""
+        if self.unlisted and self.unlisted[-1][0] <= start <= whole_pages(self.unlisted[-1][1]):
+            start, earlier_end = self.unlisted.pop()
+            end = max(end, earlier_end)
+        self.unlisted.append((start, end))
 
     def add(self, copy: Copy, disk: int, scheduler: int) -> None:
         self._turn += 1
-        row = self._rows[disk] = self._free_rows.pop() if self._free_rows else len(self._rows) + 1
+        self._last_row += not self._free_rows
+        row = self._rows[disk] = self._free_rows.pop() if self._free_rows else self._last_row
         names = copy.key, copy.size, copy.checksum, copy.basis
         fields = _FIELDS.pack(self._turn, *names, disk, scheduler, copy.index_digest)
         self._changes[row] = _sealed(fields)

@@ -13,6 +13,7 @@ import fcntl
 import logging
 import mmap
 import os
+import sys
 import threading
 import time
 from collections.abc import AsyncGenerator, Iterator
@@ -26,6 +27,7 @@ import xxhash
 from slackwater.config.limits import KIB, LEAST_TIMED_BYTES, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
+from slackwater.core.worker.events import Found
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
@@ -157,17 +159,17 @@ class SpillFile:
         space = os.fstatvfs(self.descriptor)
         return space.f_blocks * space.f_frsize
 
-    def find_leftovers(self) -> tuple[list[Copy], int]:
-        """What an earlier worker left here, newest first, and the size of the file."""
+    def find_leftovers(self, most: int = sys.maxsize) -> Found:
+        """What an earlier worker left here. It lists at most this many copies."""
         size = os.fstat(self.descriptor).st_size
         try:
-            copies = self.catalogue.load()
-            if not copies:
+            copies = self.catalogue.load(most)
+            if not self.catalogue:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
         self._has_packed |= bool(copies)
-        return copies, size
+        return Found(copies, size, self.catalogue.unlisted)
 
     def write(self, copies: list[Copy]) -> Future[list[str]]:
         """Takes one of `batches`. Gives each copy's error, or ""."""

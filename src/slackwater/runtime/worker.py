@@ -23,6 +23,7 @@ from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
+from slackwater.core.worker.enrolment import most_listed
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.processes.pool import MOST_FRESH
@@ -115,7 +116,7 @@ class Worker:
         self._lingering: asyncio.TimerHandle | None = None
         self._has_served = False
         self._ending: Exception | None = None
-        self._report(events.Found(*spill.find_leftovers()))
+        self._report(spill.find_leftovers(most_listed(machine.ledger)))
 
     async def run(self) -> None:
         settings, loop = self._settings, self._loop

@@ -7,9 +7,10 @@ from itertools import islice
 
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy, Punch, Uncatalogue
-from slackwater.core.worker.events import Connected
-from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.events import Connected, Found
+from slackwater.core.worker.extents import MOST_PACKED, whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
+from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import workers as link
@@ -18,6 +19,11 @@ from slackwater.protocol.stamps import Stamps
 
 INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and only one is held at a time
 MOST_RECORDERS = 16
+
+
+def most_listed(ledger: Ledger) -> int:
+    """Of the copies that it finds on disk. Its cap may be smaller than it was."""
+    return ledger.usable // 2 // COPY_BOOKKEEPING
 
 
 class Enrolment:
@@ -31,29 +37,33 @@ class Enrolment:
         self._schedulers: list[int] = []  # the instances that it has worked for, in order
         self._recorders: list[int] = []  # those that recorded what it holds, the latest last
 
-    def restore(self, found: list[Copy], file_size: int) -> list[Copy]:
+    def restore(self, found: Found) -> list[Copy]:
         """Takes what an earlier worker left in the spill file, newest first. Returns those taken.
 
         The catalogue may be behind the file, so copies can overlap, and a key can come twice. Those
         that a smaller cap has no room to list stay in the file, for a later start.
         """
         store, end = self._store, 0
-        newest = {copy.key: copy for copy in reversed(found)}
-        most = store.ledger.usable // 2 // COPY_BOOKKEEPING  # the cap may be smaller than it was
+        newest = {copy.key: copy for copy in reversed(found.copies)}
         taken: list[Copy] = []
-        kept = []
-        for copy in sorted(found, key=lambda each: each.disk):
+        for copy in sorted(found.copies, key=lambda each: each.disk):
             if copy.disk < end or newest[copy.key] is not copy:
                 store.effects.append(Uncatalogue(copy.disk))
                 continue
-            kept.append((copy.disk, copy.size))
-            end = copy.disk + copy.size
-            if len(taken) < most:
-                store.insert(copy)
-                store.number(copy)
-                taken.append(copy)
+            end = copy.disk + (whole_pages(copy.size) if copy.size > MOST_PACKED else copy.size)
+            store.insert(copy)
+            store.number(copy)
+            taken.append(copy)
+        kept = [(copy.disk, copy.size) for copy in taken]
+        for start, stop in sorted(found.unlisted):
+            if (start := max(start, end)) >= stop:
+                continue
+            if in_shared_page := whole_pages(start) - start:
+                kept.append((start, in_shared_page))
+            if (end := whole_pages(stop)) > (start := whole_pages(start)):
+                kept.append((start, end - start))
         store.disk.restore(kept)
-        if (rest := file_size - whole_pages(end)) > 0:
+        if (rest := found.file_size - whole_pages(end)) > 0:
             store.effects.append(Punch(whole_pages(end), rest, on_disk=True))
         self._recorders = sorted({copy.recorded_by for copy in taken} - {0})[-MOST_RECORDERS:]
         return taken

@@ -18,6 +18,7 @@ class Found(Struct, gc=False):
 
     copies: list[Copy]
     file_size: int
+    unlisted: list[tuple[int, int]] = []  # starts and ends of those that there is no room to list
 
 
 class Connected(Struct, gc=False):

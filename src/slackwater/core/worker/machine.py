@@ -197,7 +197,7 @@ class WorkerMachine:
                 self._departure.begin(released=False)
                 self._report_health()
             case events.Found():
-                self._vouching.unchecked = self._enrolment.restore(event.copies, event.file_size)
+                self._vouching.unchecked = self._enrolment.restore(event)
 
     def _advance(self) -> None:
         pausing = self._pausing
