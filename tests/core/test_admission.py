@@ -7,7 +7,7 @@ from slackwater.core.worker import effects, events
 from slackwater.core.worker.effects import End, Start, Tell
 from slackwater.core.worker.restarts import Reason
 from slackwater.protocol import slots as process
-from slackwater.protocol.base import COUNTER_BITS, Cause, Output
+from slackwater.protocol.base import COUNTER_BITS, Cause, Failure, Output
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.memory import Allow, Holding, NeedMemory, Recount
 from slackwater.protocol.tasks import Done, Erred, Input, Run
@@ -387,3 +387,12 @@ def test_a_task_is_not_refused_for_heap_that_it_has_yet_to_give_back(free_heap):
     node.tell(events.SlotSaid(0, NeedMemory(1050 * MIB, 1050 * MIB, free_heap=100 * MIB)))
     node.says(0, NeedMemory(1050 * MIB, 1050 * MIB, free_heap=free_heap * MIB))
     assert not node.take(Erred) and node.grows(0, 950)
+
+
+def test_an_exception_that_there_is_no_room_for_arrives_in_its_short_form():
+    node, short = Busy(slots=1), Failure(Cause.RAISED, "KeyError", b"short")
+    node.run(1)
+    node.says(0, process.Raising(short))
+    assert node.orders[-1] == Tell(0, process.Granted())
+    assert not node.grows(0, 1050)
+    assert node.take(Erred) == [Erred(1, short)] and node.take(End)

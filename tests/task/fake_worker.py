@@ -29,6 +29,7 @@ from slackwater.protocol.slots import (
     NeedOutput,
     Placed,
     Raised,
+    Raising,
     Result,
     Shrink,
 )
@@ -189,7 +190,7 @@ class FakeWorker:
             if isinstance(message, NeedInputs):
                 moved = self._move([inputs[position] for position in message.positions], stage)
                 self.send(Granted(moved))
-            elif isinstance(message, Loaded):
+            elif isinstance(message, Loaded | Raising):
                 self.send(Granted())
             elif isinstance(message, NeedOutput):
                 offset = self.reserve(message.size)

@@ -161,6 +161,12 @@ class Result(Message):
     drew: dict[int, str] | None = None  # see Done.drew
 
 
+class Raising(Message):
+    """A large exception's short form, in case there is no room for it. Granted answers this."""
+
+    failure: Failure
+
+
 class Raised(Message):
     failure: Failure
     tainted: bool = False  # as in Result, or the task was interrupted
@@ -168,10 +174,9 @@ class Raised(Message):
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
+_Ends = Result | Raising | Raised
 _Watched = Sampled | Timed
-FromSlot = (
-    Idle | Stale | _Needs | Result | Raised | Output | _Watched | Prepared | Importing | Secede
-)
+FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | Prepared | Importing | Secede
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty

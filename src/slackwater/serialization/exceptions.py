@@ -68,6 +68,11 @@ def pack_exception(error: BaseException) -> bytes:
     return brief + rest + len(brief).to_bytes(LENGTH_BYTES, "little")
 
 
+def shorten_exception(data: bytes) -> bytes:
+    """A packed exception with its large attributes shortened."""
+    return data[: int.from_bytes(data[-LENGTH_BYTES:], "little")] + data[-LENGTH_BYTES:]
+
+
 def unpack_exception(data: bytes, text: str) -> BaseException:
     """Never raises: an exception that can't be rebuilt here becomes a RemoteError."""
     inner: BaseException | None = None

@@ -9,6 +9,8 @@ import time
 from functools import partial
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
@@ -23,10 +25,12 @@ from slackwater.protocol.slots import (
     Idle,
     Prepare,
     Raised,
+    Raising,
     Result,
     Shrink,
 )
 from slackwater.serialization import pack_exception
+from slackwater.serialization.exceptions import shorten_exception
 from slackwater.system.kinship import has_many_zombies
 from slackwater.system.linux import trim_heap
 from slackwater.task import forking, owners, staying, worker
@@ -191,7 +195,9 @@ class Slot:
         if self._stopper.stopped:  # whatever it made of the exception is not its result
             outcome = Raised(Failure(Cause.CANCELLED, "was cancelled"))
         if isinstance(outcome, Raised) and len(outcome.failure.exception) > LARGE_EXCEPTION:
-            allowance.lend_worker(COPIES_IN_WORKER * len(outcome.failure.exception))
+            whole = outcome.failure.exception
+            link.exchange(Raising(replace(outcome.failure, exception=shorten_exception(whole))))
+            allowance.lend_worker(COPIES_IN_WORKER * len(whole))
         seconds = program.laps.stop()
         if notable := timed(*program.laps.slowest, imports.seconds):
             link.send(notable)

@@ -209,7 +209,7 @@ class Slots(Pool):
         self.unpin(slot)
         self.drop_output(slot)
         slot.move(State.IDLE)
-        task, slot.task = slot.task, None
+        task, slot.task, slot.raising = slot.task, None, None
         slot.shrunk = slot.is_blocked = slot.has_seceded = False
         slot.is_used, slot.claim = slot.is_used or task is not None, None
         if task and slot.held - slot.base > self._ledger.usable // 4:

@@ -59,6 +59,9 @@ class Tasks:
                 self._slots.became_idle(slot)
             case process.Raised():
                 self.raised(slot, message)
+            case process.Raising():
+                slot.raising = message.failure
+                self._slots.tell(slot, process.Granted())
             case Output():
                 self._outbox.append(message)
             case NeedMemory():
@@ -199,12 +202,15 @@ class Tasks:
         )
 
     def raised(self, slot: Process, raised: process.Raised) -> None:
-        task, failure = slot.task, raised.failure
+        task = slot.task
         assert task is not None
+        self._leave(slot, raised.tainted)
+        self._fail(slot, task, raised.failure)
+
+    def _fail(self, slot: Process, task: Task, failure: Failure) -> None:
         was_held = slot.started < self._leasing.lapsed_at and not (
             task.run.once or task.run.sets_up
         )
-        self._leave(slot, raised.tainted)
         if failure.cause is Cause.CANCELLED:
             self.restart(task, Reason.INTERRUPTED)
         elif failure.cause is Cause.MEMORY:
@@ -289,6 +295,9 @@ class Tasks:
         elif Reason.STORED_INPUTS in may and size < usable < 16 * pinned and not task.stepwise:
             task.from_disk = True
             self._stop(slot, Reason.STORED_INPUTS)
+        elif slot.raising:
+            slots.end(slot)
+            self._fail(slot, task, slot.raising)
         else:
             self.refuse(task, size and size + pinned)
 

@@ -9,6 +9,7 @@ from enum import StrEnum
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
+from slackwater.protocol.base import Failure
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
 from slackwater.protocol.tasks import Input
 
@@ -60,6 +61,7 @@ class Process(Account):
     started: float = 0.0
     pinned: list[Copy] = field(default_factory=list)
     output: Copy | None = None  # space set aside for the result
+    raising: Failure | None = None  # the short form of an exception that waits for room
     need: NeedInputs | NeedOutput | None = None
     taken: list[Value] = field(default_factory=list)  # the inputs that are kept loaded
     offered: list[Value] = field(default_factory=list)  # others wait until it says Loaded
