@@ -5,10 +5,9 @@ import time
 
 import pytest
 
+from slackwater.client.errors import TaskMemoryError
 from tests.cluster.rig import MIB
 from tests.deploy.processes import eventually
-
-OVERCHARGED = pytest.mark.xfail(strict=True, reason="each process is charged for the whole file")
 
 
 @pytest.fixture
@@ -21,7 +20,7 @@ def tmpfs(tmp_path_factory):
     subprocess.run(["umount", "-l", path], check=True)
 
 
-@pytest.mark.parametrize("others", [0, pytest.param(300 * MIB, marks=OVERCHARGED)])
+@pytest.mark.parametrize("others", [0, 300 * MIB])
 def test_programs_that_rewrite_one_file_are_not_charged_for_anothers(tmpfs, fleet, others):
     (source := fleet.folder / "source").write_bytes(bytes(2 * MIB))
 
@@ -40,7 +39,7 @@ def test_programs_that_rewrite_one_file_are_not_charged_for_anothers(tmpfs, flee
     assert result.result(120) == "trained"
 
 
-@pytest.mark.parametrize("earlier", [0, pytest.param(110 * MIB, marks=OVERCHARGED)])
+@pytest.mark.parametrize("earlier", [0, 110 * MIB])
 def test_a_line_added_to_a_log_does_not_count_as_the_whole_log(tmpfs, fleet, earlier):
     (tmpfs / "log").write_bytes(bytes(earlier))
 
@@ -50,3 +49,14 @@ def test_a_line_added_to_a_log_does_not_count_as_the_whole_log(tmpfs, fleet, ear
         return len(b"x" * (140 * MIB))
 
     assert fleet.start(1).submit(work).result(60) == 140 * MIB
+
+
+def test_what_is_added_to_an_older_file_still_counts(tmpfs, fleet):
+    (tmpfs / "log").write_bytes(bytes(MIB))
+
+    def work():
+        for _ in range(110):
+            subprocess.run(f"head -c {MIB} /dev/zero >> {tmpfs}/log", shell=True, check=True)
+        return len(b"x" * (140 * MIB))
+
+    assert isinstance(fleet.start(1).submit(work).exception(120), TaskMemoryError)

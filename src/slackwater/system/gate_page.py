@@ -9,6 +9,7 @@ MOST_MEMBERS = 1000
 MOST_DEVICES = 256
 MOST_PAID_FOR = 64
 MOST_WRITTEN = 4
+MOST_KNOWN = 4096
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -39,6 +40,8 @@ class Page(ctypes.Structure):
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
         ("paid_for", SizedFile * MOST_PAID_FOR),
         ("written", Written * MOST_WRITTEN),
+        *_cells("began knows_files"),
+        ("known", SizedFile * MOST_KNOWN),
         *_cells("count"),
         ("answers", ctypes.c_int32),
         ("trims", ctypes.c_int32),

@@ -1,42 +1,79 @@
 /* Counts the files that a task has written to a file system in memory, and has then closed.
  *
  * They may be renamed, rewritten or removed, and may be many, so none is followed. A task is
- * charged for what it has changed and closed there, and not removed or replaced, but for no more
- * than the file system has grown.
+ * charged for what its processes have added to the files that they closed there, and not removed
+ * or replaced, but for no more than the file system has grown.
  */
 #include "gate.h"
 #include "files.h"
 
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/sysmacros.h>
 
-#define REMEMBERED 4096
+static int64_t nanoseconds(int64_t seconds, int64_t rest) { return seconds * 1000000000 + rest; }
 
-static struct { struct file file; int64_t size; } charged[REMEMBERED]; /* by inode */
-static int has_charged;
-static struct timespec began;
-
-/* By the clock that stamps files. */
-__attribute__((constructor)) void count_files_from_now(void) {
-    clock_gettime(CLOCK_REALTIME_COARSE, &began);
-    if (has_charged) memset(charged, 0, sizeof charged), has_charged = 0;
+void count_files_from_now(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME_COARSE, &now);
+    page->began = nanoseconds(now.tv_sec, now.tv_nsec);
+    if (atomic_exchange(&page->knows_files, 0)) memset(page->known, 0, sizeof page->known);
     begin_task_positions();
 }
 
-static int has_changed(struct timespec at) {
-    return at.tv_sec != began.tv_sec ? at.tv_sec > began.tv_sec : at.tv_nsec >= began.tv_nsec;
+/* A file that another has displaced from the table starts again from `size`. */
+static struct sized_file *entry_of(struct file file, int64_t size) {
+    struct sized_file *entry = &page->known[(uint64_t)file.inode % MOST_KNOWN];
+    if (entry->file.device != file.device || entry->file.inode != file.inode)
+        *entry = (struct sized_file){file, size}, page->knows_files = 1;
+    return entry;
 }
 
-/* How much of that size an earlier closing of the same file has not been charged for. */
+/* Notes the size of a file that is older than the task, before the task can change it. */
+static void note_opening(int folder, const char *path, int is_for_writing) {
+    struct statx status;
+    if (!is_for_writing || !page || !page->in_task || inside) return;
+    int saved = errno;
+    if (!statx(folder, path, AT_STATX_DONT_SYNC, STATX_BASIC_STATS | STATX_BTIME, &status)) {
+        struct file file = {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+        __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
+        if (S_ISREG(status.stx_mode) && is_memory_device(page, file.device) &&
+            nanoseconds(born.tv_sec, born.tv_nsec) < page->began)
+            entry_of(file, 512 * status.stx_blocks);
+    }
+    errno = saved;
+}
+
+/* The mode is passed only with flags that make a file. */
+#define OPEN(folder, call) \
+    va_list rest; \
+    va_start(rest, flags); \
+    mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0; \
+    va_end(rest); \
+    note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
+    return call
+
+EXPORT int open(const char *path, int flags, ...) { OPEN(AT_FDCWD, NEXT(open)(path, flags, mode)); }
+EXPORT int openat(int folder, const char *path, int flags, ...) {
+    OPEN(folder, NEXT(openat)(folder, path, flags, mode));
+}
+EXPORT FILE *fopen(const char *path, const char *mode) {
+    return note_opening(AT_FDCWD, path, strpbrk(mode, "wa+") != NULL), NEXT(fopen)(path, mode);
+}
+EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
+EXPORT extern __typeof__(openat) openat64 __attribute__((alias("openat")));
+EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));
+
+/* How much of that size is new since the task found the file, or was last charged for it. */
 static int64_t uncharged(struct file file, int64_t size) {
-    __auto_type entry = &charged[(uint64_t)file.inode % REMEMBERED];
-    int is_known = entry->file.device == file.device && entry->file.inode == file.inode;
-    int64_t earlier = is_known ? entry->size : 0;
-    entry->file = file, entry->size = MAX(size, earlier), has_charged = 1;
+    struct sized_file *entry = entry_of(file, paid_for(page, file));
+    int64_t earlier = entry->size;
+    entry->size = MAX(size, earlier);
     return size - earlier;
 }
 
@@ -52,9 +89,9 @@ static int64_t note_closing(int file) {
     int flags = syscall(SYS_fcntl, file, F_GETFL);
     if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || syscall(SYS_fstat, file, &status)) return 0;
     if (!S_ISREG(status.st_mode) || !status.st_nlink || !is_memory_device(page, status.st_dev)) return 0;
-    if (!has_changed(status.st_ctim)) return 0;
+    if (nanoseconds(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) < page->began) return 0;
     struct file which = {status.st_dev, status.st_ino};
-    int64_t size = uncharged(which, 512 * status.st_blocks - paid_for(page, which));
+    int64_t size = uncharged(which, 512 * status.st_blocks);
     if (size <= 0 || fstatfs(file, &system)) return 0;
     for (struct written *each = page->written; each < page->written + MOST_WRITTEN; each++) {
         int64_t device = 0;

@@ -39,6 +39,7 @@
 #define MOST_DEVICES 256
 #define MOST_PAID_FOR 64
 #define MOST_WRITTEN 4
+#define MOST_KNOWN 4096
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 
@@ -108,6 +109,8 @@ struct page {
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
     struct sized_file paid_for[MOST_PAID_FOR]; /* by others: the worker's two logs, and its parent's */
     struct written written[MOST_WRITTEN];
+    cell began, knows_files;             /* when the task began, by the clock that stamps files */
+    struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
     cell count;                       /* of members ever in use */
     _Atomic int32_t answers, trims;   /* futexes */
     char bell[64];                    /* the path of a pipe that the worker reads */
