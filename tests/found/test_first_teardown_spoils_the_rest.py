@@ -7,19 +7,19 @@ from pathlib import Path
 import pytest
 
 from slackwater import WorkerPlugin, get_worker
+from tests.deploy.processes import eventually
 
-lost = pytest.mark.xfail(strict=True, reason="the first of the teardowns removes the folder")
 
-
-@pytest.mark.parametrize("cleans_up", [False, pytest.param(True, marks=lost)])
-def test_all_rows_pass_through_a_folder_that_teardown_removes(fleet, cleans_up):
+@pytest.mark.parametrize("end", ["stop", "unregister"])
+@pytest.mark.parametrize("cleans_up", [False, True])
+def test_all_rows_pass_through_a_folder_that_teardown_removes(fleet, cleans_up, end):
     client, path = fleet.start(1), fleet.folder / "rows"
 
     class Rows(WorkerPlugin):
         name = "rows"
 
         def setup(self, worker):
-            self.rows, self.staging = [], Path(tempfile.mkdtemp(dir=path.parent))
+            self.rows, self.staging = [], Path(tempfile.mkdtemp("", "staging", path.parent))
 
         def teardown(self, worker):
             (self.staging / "batch").write_text("".join(self.rows))
@@ -32,5 +32,11 @@ def test_all_rows_pass_through_a_folder_that_teardown_removes(fleet, cleans_up):
     for row in "abc":
         client.submit(lambda row: get_worker().plugins["rows"].rows.append(row), row).result(60)
         client.run(int)  # which replaces the task process
-    fleet.stop("w0")
-    assert sorted(path.read_text()) == ["a", "b", "c"]
+    client.submit(lambda: get_worker().plugins["rows"].rows.append("d")).result(60)
+    if end == "stop":
+        fleet.stop("w0")
+    else:
+        client.unregister_worker_plugin("rows")
+        eventually(lambda: path.exists() and len(path.read_text()) >= 4)
+    assert sorted(path.read_text()) == ["a", "b", "c", "d"]
+    eventually(lambda: bool(list(fleet.folder.glob("staging*"))) != cleans_up)

@@ -1,5 +1,6 @@
 """A plugin that was registered without an error must be whole in every task."""
 
+import os
 import sqlite3
 import sys
 import threading
@@ -58,7 +59,6 @@ def test_a_plugin_that_leaves_a_file_open_is_set_up_once(fleet):
     assert path.read_text().split() == ["a", "b", "c"]
 
 
-@pytest.mark.xfail(strict=True, reason="what a failed repeat did to a module is not undone")
 def test_a_repeat_that_fails_leaves_no_global_half_set(fleet):
     client, path = fleet.start(1), fleet.folder / "claimed"
 
@@ -70,3 +70,34 @@ def test_a_repeat_that_fails_leaves_no_global_half_set(fleet):
 
     client.register_worker_callbacks(set_up)
     assert client.submit(lambda: sys.rate).result(60) == 7
+
+
+def test_several_repeats_may_fail_and_are_tried_again_in_later_processes(fleet):
+    client, folder = fleet.start(1, slots=2), fleet.folder
+
+    class Claiming(WorkerPlugin):
+        def __init__(self, name):
+            self.name = name
+
+        def setup(self, worker):
+            setattr(sys, self.name, None)
+            (folder / self.name).mkdir()
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            setattr(sys, self.name, os.getpid())
+
+    def makers(_):
+        return sys.first, sys.second, os.getpid()
+
+    for name in "first", "second":
+        client.register_plugin(Claiming(name))
+    (base,) = client.run(os.getpid).values()
+    assert {each[:2] for each in client.gather(client.map(makers, range(20)))} == {(base, base)}
+    (folder / "second").rmdir()
+
+    def is_repeated():
+        client.run(int)  # which replaces the task processes
+        first, second, own = client.submit(makers, None, pure=False).result(60)
+        assert first == base and second in (base, own)
+        return (folder / "second").exists()
+
+    assert any(is_repeated() for _ in range(5))

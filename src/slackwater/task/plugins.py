@@ -21,6 +21,8 @@ from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import descriptors
 from slackwater.task.bequests import Attribute, Bequest, Bequests, load
 from slackwater.task.rehearsal import in_fork
+from slackwater.task.removals import Removals
+from slackwater.task.repeats import FailedRepeats
 from slackwater.task.worker import Worker
 
 _DEEPEST, _WIDEST = 3, 64  # of the search for what tasks have added to a plugin
@@ -31,6 +33,7 @@ errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by name
 @dataclass(slots=True)
 class _Applied:
     name: str
+    removals: Removals
     plugin: Any = None
     teardown: str = ""  # the name of that hook, once set-up has succeeded
     inheritable: bool = True  # it left no thread or connection, which a fork would lack
@@ -44,7 +47,12 @@ class Plugins:
 
     def __init__(self, folder: str, worker: Worker) -> None:
         self.opened: set[int] = set()  # connections
+        self.serves_tasks = False  # or else this is the base, or may come to be
         self._folder, self._worker = folder, worker
+        self._failed_repeats = FailedRepeats(folder)
+        self._unrepeated: set[str] = set()  # as their repeats have failed, here or before
+        self._is_half_set = False  # by one that has failed here
+        self._latest: list[_Applied] = []  # those that the last `use` set up for the first time
         self._applied: dict[str, _Applied] = {}
         self._repeated: dict[str, _Applied] = {}  # a parent set these up well, for itself alone
 
@@ -61,9 +69,25 @@ class Plugins:
             errors.pop(applied.name, None)
             if source not in context.broken:
                 self._tear_down(applied)
-        for source in context.plugins:
-            if source not in self._applied:
+        missing = [each for each in context.plugins if each not in self._applied]
+        if self.serves_tasks and not self._repeated.keys().isdisjoint(missing):
+            self._unrepeated = self._failed_repeats.take()
+        for source in missing:
+            if source in self._unrepeated and source in self._repeated:
+                self._applied[source] = self._repeated[source]
+            else:
                 self._apply(source, context)
+        self._latest = [self._applied[each] for each in missing if each not in self._repeated]
+
+    def must_give_way(self) -> bool:
+        """Whether a repeat has just failed. If so the next new process goes without it."""
+        is_half_set, self._is_half_set = self._is_half_set, False
+        return is_half_set and self._failed_repeats.leave(self._unrepeated)
+
+    def leave_latest_to_tasks(self) -> None:
+        """The base can't keep what it has just set up, so it won't tear that down."""
+        for applied in self._latest:
+            applied.removals.do_without_base()
 
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
@@ -96,6 +120,7 @@ class Plugins:
             self._flush(applied)
 
     def after_fork(self) -> None:
+        self._unrepeated, self._is_half_set, self._latest = set(), False, []
         for source, applied in list(self._applied.items()):
             applied.is_own = False
             if not applied.inheritable:
@@ -104,7 +129,8 @@ class Plugins:
                     self._repeated[source] = applied
 
     def _apply(self, source: str, context: Context) -> None:
-        applied = self._applied[source] = _Applied(name := _name(source))
+        name = _name(source)
+        applied = self._applied[source] = _Applied(name, Removals(self._folder, source))
         threads, connections = set(threading.enumerate()), descriptors.connections()
         attributes = dict(vars(self._worker))
 
@@ -131,7 +157,8 @@ class Plugins:
         self.opened |= (opened := descriptors.connections() - connections)
         applied.inheritable = not (opened or set(threading.enumerate()) - threads)
         if error and (whole := self._repeated.get(source)):  # it can run only once, as to bind
-            self._applied[source] = whole
+            self._applied[source], self._is_half_set = whole, True
+            self._unrepeated.add(source)
             vars(self._worker).update(attributes)
             if source.endswith(PLUGIN_SUFFIX):
                 self._worker.plugins[name] = whole.plugin
@@ -139,6 +166,8 @@ class Plugins:
             errors[name] = error
         elif hasattr(applied.plugin, applied.teardown):
             applied.bequests = Bequests(self._folder)
+            if not self.serves_tasks:
+                applied.removals.expect_base()
         self.note_contents()
 
     def _bequeath(self, applied: _Applied) -> bool:
@@ -150,8 +179,10 @@ class Plugins:
     def _tear_down(self, applied: _Applied) -> None:
         """For the processes that have gone too, unless this one's tasks have added to it."""
 
-        def tear_down() -> None:
-            with _time_limit(TEARDOWN_SECONDS):
+        def tear_down(is_last: bool = False) -> None:
+            removals = applied.removals
+            turn = removals.in_base() if is_last else removals.in_task_process()
+            with turn, _time_limit(TEARDOWN_SECONDS):
                 self._hook(applied.plugin, applied.teardown)
 
         def restore(attribute: Attribute, content: bytes) -> None:
@@ -172,7 +203,8 @@ class Plugins:
 
         if applied.bequests and (applied.is_own or not self._changes(applied)):
             attempt(applied.name, functools.partial(settle, applied.bequests))
-        attempt(applied.name, tear_down)
+        if hasattr(applied.plugin, applied.teardown):
+            attempt(applied.name, functools.partial(tear_down, not self.serves_tasks))
 
     def _flush(self, applied: _Applied) -> None:
         for owner in applied.plugin, self._worker:

@@ -27,7 +27,7 @@ class Mode(IntEnum):
     """What the gate does with removals: see native/gate/removals.c."""
 
     ALLOWED = 0
-    NOTED = 1  # those of folders
+    NOTED = 1
     WITHHELD = 2  # and noted
     FATAL = 3
 
@@ -42,7 +42,7 @@ class Removals:
     def __init__(self, parent: str, source: str) -> None:
         name = f"removals-{xxh3_64_hexdigest(os.fsencode(source))}"
         self._withheld = Path(parent, f"{name}-withheld")  # is there until the base's teardown
-        self._gone = Path(parent, f"{name}-gone")  # the folders which that has removed
+        self._gone = Path(parent, f"{name}-gone")  # what that has removed
 
     def expect_base(self) -> None:
         with contextlib.suppress(OSError):
@@ -54,21 +54,22 @@ class Removals:
 
     @contextlib.contextmanager
     def in_task_process(self) -> Iterator[None]:
-        """If it comes after the base's, it is lent the folders that have gone."""
-        with _turn(self._gone):
+        with _turn(self._gone), contextlib.ExitStack() as stack:
             if self._withheld.exists():
-                with _watching(Mode.WITHHELD, self._withheld):
-                    yield
-                return
-            lent = []
-            for _, path in reversed(_read(self._gone)):
-                with contextlib.suppress(OSError):
-                    os.mkdir(path, 0o700)
-                    lent.append((0, path))
-            try:
-                yield
-            finally:
-                _remove(lent[::-1])
+                stack.enter_context(_watching(Mode.WITHHELD, self._withheld))
+            else:
+                self._come_late(stack)
+            yield
+
+    def _come_late(self, stack: contextlib.ExitStack) -> None:
+        """Is lent the folders that have gone. What is there again is a newer plugin's."""
+        gone = _read(self._gone)
+        if any(os.path.lexists(path) for _, path in gone):
+            stack.enter_context(_watching(Mode.WITHHELD, Path(os.devnull)))
+        for path in [path for changed, path in reversed(gone) if not changed]:
+            with contextlib.suppress(OSError):
+                os.mkdir(path, 0o700)
+                stack.callback(_remove, [(0, path)])
 
     @contextlib.contextmanager
     def in_base(self) -> Iterator[None]:

@@ -154,6 +154,7 @@ class Slot:
     def _execute(self, order: Execute) -> None:
         link, allowance, imports = self._link, self._allowance, self._imports
         may_end = not (order.sets_up or staying.kept)
+        self._setup.plugins.serves_tasks = not order.sets_up
         if order.context and may_end and self._setup.code.would_leak(order.context.code):
             self._give_up()
         if may_end and has_many_zombies():  # they go with this process
@@ -172,6 +173,10 @@ class Slot:
         if order.context is not None:
             self._setup.use(order.context)
             self._kept.code = order.context.code
+            if may_end and self._setup.plugins.must_give_way():
+                link.task = None
+                allowance.rest(task_has_ended=True)
+                self._give_up()
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
         began = time.monotonic()

@@ -93,6 +93,6 @@ int is_withheld(int folder, const char *path, enum removal kind) {
     if (mode == FATAL) _exit(0);
     if (!is_watching() || fstatat(folder, path, &status, AT_SYMLINK_NOFOLLOW)) return 0;
     int is_folder = S_ISDIR(status.st_mode);
-    if (kind == (is_folder ? OF_FILE : OF_FOLDER) || (mode == NOTED && !is_folder)) return 0;
+    if (kind == (is_folder ? OF_FILE : OF_FOLDER)) return 0;
     return !was_used(&status) && note(folder, path, &status) && mode == WITHHELD;
 }
