@@ -1,0 +1,17 @@
+# A second run leaves a finished task's file half written
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task has written its file, and its worker is then frozen or killed, so it runs
+  again and opens the file afresh. If the worker returns, the job returns with the original result
+  while the file is half written. If the client then closes, or closes after a kill with the result
+  already in hand, the second run is stopped and the file stays so. `to_parquet` with
+  `write_metadata_file=True` returned after one freeze, and left a part with no footer for good. A
+  result of up to 1 KiB, such as `to_csv`'s, needs a restart of the scheduler as well.
+- **Cause:** `Claims._judge` finishes the task with the original, and leaves its second run as a
+  stray that nothing waits for. `Strays._is_unwanted` and `Lifecycle._release_running` stop a run
+  at its client's end, even if its task had finished before.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_second_run_spoils_finished_file.py`
