@@ -275,9 +275,16 @@ def test_an_old_folder_gives_an_error_for_what_has_changed_until_it_is_replaced(
     assert do(bob, 1, steps.Read("set")).items == [Item(b"new")]
 
 
-def rejoined(desk, journal, stamps, **settings):
+def held_locks(desk, worker):
+    held = steps.HeldLocks()
+    for news in desk.heard(worker, steps.HeldLocks):
+        held.merge(news)
+    return held
+
+
+def rejoined(desk, journal, stamps, held=None, **settings):
     later = Desk(journal, desk.now + 1, **settings)
-    later.worker("w", stamps=stamps)
+    later.worker("w", stamps=stamps, held_locks=held)
     later.wait(2)
     return later
 
@@ -364,7 +371,6 @@ def test_a_holder_puts_its_lease_back_only_into_a_folder_that_lacks_it(was_clear
     assert outcome(bob, 1).done
 
 
-@pytest.mark.xfail(strict=True, reason="workers remember that leases were given, but not which")
 def test_an_old_folder_keeps_the_lock_of_a_holder_that_stays_away():
     desk = Desk()
     desk.worker("w")
@@ -372,11 +378,45 @@ def test_an_old_folder_keeps_the_lock_of_a_holder_that_stays_away():
     desk.wait(1)
     backup = copy.deepcopy(desk.journal)
     assert acquire(ann, 1).done
-    old = rejoined(desk, backup, remembered(desk, "w"), recovery_wait=10.0)
+    old = rejoined(desk, backup, remembered(desk, "w"), held_locks(desk, "w"), recovery_wait=10.0)
     bob = old.client(2)
     acquire(bob, 1)
     old.wait(20)
     assert not getattr(outcome(bob, 1), "done", False)
+    assert acquire(bob, 2, names=["other"]).done
+    old.wait(SILENT_SECONDS)
+    assert "ann's process 1" in outcome(bob, 1).silent_holder
+    assert held_locks(old, "w").leases.keys() == {receipt_number(1, 1), receipt_number(2, 2)}
+
+
+@pytest.mark.parametrize("first", ["stale", "current", "holder"])
+@pytest.mark.parametrize("then", ["stale", "current", "holder"])
+def test_a_lease_that_a_lost_worker_remembers_gives_way_to_later_word(first, then):
+    desk = Desk()
+    desk.worker("w")
+    ann = desk.client(1)
+    acquire(ann, 1)
+    memories = {"stale": held_locks(desk, "w")}
+    settle(ann, 1, undo=False)
+    memories["current"] = held_locks(desk, "w")
+    empty = Desk()
+    for number, who in enumerate([first, then]):
+        if who == "holder":
+            empty.client(1)
+        else:
+            empty.worker(f"w{number}", held_locks=memories[who])
+    empty.wait(1)
+    assert acquire(empty.client(2), 1, seconds=0).done is not (first == then == "stale")
+
+
+def test_the_right_folder_takes_no_lease_from_a_worker():
+    desk = Desk()
+    desk.worker("w")
+    acquire(ann := desk.client(1), 1)
+    held = held_locks(desk, "w")
+    settle(ann, 1, undo=False)
+    later = rejoined(desk, desk.journal, remembered(desk, "w"), held)
+    assert acquire(later.client(2), 1).done
 
 
 def test_a_few_workers_hear_of_each_change_at_once_and_all_soon_after():

@@ -50,6 +50,8 @@ QUESTIONS = {
     "cancel_job": ({"job": "2-0"}, OWNERS),
     "retire": ({"workers": []}, OPERATORS),
     "give_up": ({"workers": []}, OPERATORS),
+    "unclaimed": ({}, EVERYONE),
+    "delete_unclaimed": ({}, OPERATORS),
     "set_user": ({"name": "ann", "weight": 9}, OPERATORS),
 }
 CHANGES = {

@@ -1,7 +1,5 @@
 """When a worker deletes a copy, when it vouches for one, and where small ones go."""
 
-import pytest
-
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
@@ -130,7 +128,7 @@ def test_unclaimed_copies_are_kept_however_long_the_mistake_lasts():
     assert node.connect(scheduler=3, strangers=[2])
 
 
-def test_unclaimed_copies_leave_memory_first_and_then_give_up_the_disk():
+def test_unclaimed_copies_leave_memory_first_and_give_up_the_disk_only_when_told():
     node = Node(spill_limit=10 * MIB)
     old = node.acquire(8 * MIB)
     meet_a_stranger(node)
@@ -138,6 +136,10 @@ def test_unclaimed_copies_leave_memory_first_and_then_give_up_the_disk():
     node.store.evict(MIB)
     node.tell()
     assert node.finish_writes() == [old]
+    assert not node.store.evict(MIB) and node.store.has(old)
+    node.tell(link.DeleteUnclaimed())
+    assert not node.take(link.Health)[-1].unclaimed
+    node.wait(2)
     node.spill(new)
     assert node.store.copies == {new.key: new} and new.disk >= 0
 
@@ -209,7 +211,6 @@ def test_a_shortage_of_memory_deletes_no_unclaimed_copy_from_the_disk():
     assert node.store.copies == {old.key: old}
 
 
-@pytest.mark.xfail(strict=True, reason="a full disk deletes what a wrong folder does not know")
 def test_a_wrong_folder_costs_no_result_even_if_the_disk_fills():
     node = Node(spill_limit=10 * MIB)
     old = node.acquire(8 * MIB)
@@ -219,3 +220,15 @@ def test_a_wrong_folder_costs_no_result_even_if_the_disk_fills():
     node.store.evict(MIB)
     node.tell()
     assert old.key in node.connect(scheduler=3, strangers=[2])
+
+
+def test_an_unclaimed_copy_that_the_disk_cannot_take_stays_in_memory():
+    node = Node(spill_limit=4 * MIB)
+    old = node.acquire(8 * MIB)
+    meet_a_stranger(node)
+    small = node.acquire(MIB)
+    node.store.evict(MIB)
+    node.tell()
+    assert node.finish_writes() == [small]
+    assert not node.store.evict(MIB)
+    assert node.store.has(old) and node.store.disk.error

@@ -105,6 +105,8 @@ def build_parser() -> Parser:
     retire = question("retire", "move workers' results elsewhere, then stop them")
     retire.add_argument("names", metavar="NAME", nargs="+", help="a name, an address or a host")
     retire.add_argument("--gone", action="store_true", help="they are lost, and will not be back")
+    unclaimed = question("unclaimed", "list results that workers keep for another state folder")
+    unclaimed.add_argument("--delete", action="store_true", help="give them up, for good")
     cancel = question("cancel", "cancel a job")
     report = question("report", "show what a job cost, by task group")
     for about_a_job in (cancel, report):

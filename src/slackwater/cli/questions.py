@@ -19,7 +19,7 @@ from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_size
 from slackwater.net.tokens import new_ticket, user_token
 from slackwater.observe.job_report import JobReport
-from slackwater.observe.text import printable
+from slackwater.observe.text import printable, size_text
 from slackwater.protocol.questions import MOST_QUOTA
 from slackwater.protocol.views import Explanation, Report, Status, UserView
 
@@ -51,6 +51,15 @@ def retire(options: argparse.Namespace) -> None:
     if not printed_as_json(options, retired):
         for worker in retired:
             print(f"Retired {printable(worker['name'])}")
+
+
+def unclaimed(options: argparse.Namespace) -> None:
+    with connected(options) as client:
+        sizes = client.ask("delete_unclaimed" if options.delete else "unclaimed")
+    if not printed_as_json(options, sizes):
+        verb = "has deleted" if options.delete else "keeps"
+        lines = [f"{printable(name)} {verb} {size_text(size)}" for name, size in sizes.items()]
+        print("\n".join(lines) or "No connected worker keeps any unclaimed results.")
 
 
 def cancel(options: argparse.Namespace) -> None:

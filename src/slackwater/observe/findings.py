@@ -71,7 +71,8 @@ def _storage(status: Status) -> list[str]:
     if keeping := [worker.unclaimed for worker in status.workers if worker.unclaimed]:
         found.append(
             f"{size_text(sum(keeping))} on {count_text(len(keeping), 'worker')} is unknown to this "
-            "state folder, and is kept while there is room. Is it the right folder?"
+            "state folder, and is kept. Is it the right folder? If so, give that up with "
+            "`slackwater unclaimed --delete`."
         )
     return found
 

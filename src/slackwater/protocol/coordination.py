@@ -54,6 +54,33 @@ class HeldLease(Record):
     stamp: int  # that scheduler's newest, then
 
 
+class Holding(Record):
+    user: str
+    names: list[str]
+    limit: int
+    process: Process | None
+
+
+class HeldLocks(Message):
+    """The leases that a scheduler has on disk, as a worker remembers them, or a change to those."""
+
+    instance: int = 0  # of that scheduler; 0 if the worker has been told nothing
+    stamp: int = 0  # its newest, then
+    changes: int = 0  # to its leases so far
+    leases: dict[int, Holding | None] = {}  # by receipt; None for one that has ended
+    is_whole: bool = False
+
+    def merge(self, news: HeldLocks) -> None:
+        self.instance, self.stamp, self.changes = news.instance, news.stamp, news.changes
+        if news.is_whole:
+            self.leases.clear()
+        for number, lease in news.leases.items():
+            if lease is None:
+                self.leases.pop(number, None)
+            else:
+                self.leases[number] = lease
+
+
 class Set(Message):
     """Makes this the name's only item."""
 

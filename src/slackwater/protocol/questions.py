@@ -118,6 +118,14 @@ class GiveUp(Question):
     workers: list[str]
 
 
+class Unclaimed(Question):
+    """The bytes that each worker keeps although the state folder does not know them."""
+
+
+class DeleteUnclaimed(Question):
+    pass
+
+
 class CancelJob(Question):
     job: str
 
@@ -155,6 +163,8 @@ VERBS: dict[str, type[Question]] = {
     "rebalance": Rebalance,
     "retire": Retire,
     "give_up": GiveUp,
+    "unclaimed": Unclaimed,
+    "delete_unclaimed": DeleteUnclaimed,
     "cancel_job": CancelJob,
     "users": Users,
     "set_user": SetUser,

@@ -7,7 +7,7 @@ an earlier connection counts on a later one. Within it, every copy has a number 
 from __future__ import annotations
 
 from slackwater.protocol.base import Message, Ping, Record, Rejected
-from slackwater.protocol.coordination import Process
+from slackwater.protocol.coordination import HeldLocks, Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.stamps import Stamps
@@ -58,6 +58,7 @@ class Register(Message):
     resources: dict[str, float] = {}
     seceded: list[int] = []  # those of `running` that have
     identity: Process | None = None  # by which its end can be seen
+    held_locks: HeldLocks | None = None
 
 
 class Health(Message):
@@ -184,6 +185,10 @@ class Free(Message):
     copies: list[tuple[int, int]]
 
 
+class DeleteUnclaimed(Message):
+    """An operator gives up the copies that were kept in case the state folder is the wrong one."""
+
+
 class Keep(Message):
     """An Offer is turned down."""
 
@@ -211,6 +216,7 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
+OfFolder = Stamps | HeldLocks | DeleteUnclaimed
 FromWatchers = Spent | Seen | Timed | Probed | Awaited
 FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks | Unbundled
-ToWorker = WorkerWelcome | Rejected | Stamps | Stop | Ping | Probe | ToStore | ToTasks | Unbundle
+ToWorker = WorkerWelcome | Rejected | OfFolder | Stop | Ping | Probe | ToStore | ToTasks | Unbundle

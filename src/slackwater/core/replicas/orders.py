@@ -17,6 +17,7 @@ from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import Result, Session, Worker
+from slackwater.core.state.unclaimed import with_unclaimed
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.workers import Stop
 
@@ -174,7 +175,8 @@ class Orders:
                 if fixed := next((r for r in kept.held.values() if r.stays), None):
                     why = f"{fixed.name} can't be pickled, so it can't leave {kept.name}"
                     raise OrderFailed(f"{why}: release it first")
-                raise OrderFailed(f"no other worker has room for what {kept.name} holds")
+                lack = f"no other worker has room for what {kept.name} holds"
+                raise OrderFailed(with_unclaimed(lack, self._cluster.workers.values()))
             yield
         return None
 
@@ -207,7 +209,8 @@ class Orders:
             if len(unfinished) < len(left[:ORDERED_AT_ONCE]) or moving or not pool:
                 deadline = cluster.now + ORDER_SECONDS
             elif cluster.now > deadline:
-                raise OrderFailed(f"too few workers have room for a copy of {left[0].name}")
+                lack = f"too few workers have room for a copy of {left[0].name}"
+                raise OrderFailed(with_unclaimed(lack, self._cluster.workers.values()))
             if left := unfinished + left[ORDERED_AT_ONCE:]:
                 yield
 

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_ITEM_BYTES, MIB
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.lock_witnesses import LockWitnesses
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.state.cluster import Cluster
@@ -82,6 +83,7 @@ class Coordination:
         self._shared = durable.shared
         self._quota = quota
         self._names = names
+        self.witnesses = LockWitnesses(cluster, durable, names)
         self._early: dict[int, _Waiter] = {}  # came before the state folder could be trusted
         self._stalled: dict[int, _Waiter] = {}  # until the state folder takes writes again
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
@@ -142,6 +144,8 @@ class Coordination:
         self, session: Session, former: list[int], held: dict[int, steps.HeldLease]
     ) -> None:
         """Puts back the leases that a client has, and that a wrong or old state folder lacks."""
+        for number in self.witnesses.client_joined([session.number, *former], held):
+            self._settle(number, undo=False)
         for number, lease in held.items():
             is_own = session_of(number) in (session.number, *former)
             is_new = number not in self._reinstated and self._shared.receipt(number) is None
@@ -149,7 +153,17 @@ class Coordination:
                 self._reinstated.add(number)
                 names = list(dict.fromkeys(lease.names))
                 receipt = StoredReceipt(session.user, names, lease.limit, lease.process)
-                self._durable.commit(Shelf.RECEIPT, number, receipt)
+                self._commit(number, receipt)
+
+    def worker_joined(self, worker: Worker, held: steps.HeldLocks | None) -> None:
+        """The same for the leases that a worker remembers, since their holders may stay away."""
+        if held and held.instance:
+            for number, receipt in self.witnesses.joined(worker, held).items():
+                if receipt is None:
+                    self._settle(number, undo=False)
+                else:
+                    self._commit(number, receipt)
+            self._serve()
 
     def inherit(self, session: Session, former: list[int], unsettled: list[int]) -> None:
         """A client keeps those receipts of its earlier sessions that it still has a use for."""
@@ -197,6 +211,7 @@ class Coordination:
 
     def cycle(self, elapsed: float) -> None:
         self._names.cycle()
+        self.witnesses.appoint()
         holders = {self._owner(number) for number, _ in self._leases()}
         self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
         for number, lease in list(self._leases()):
@@ -377,7 +392,9 @@ class Coordination:
             if receipt.taken:
                 _check_current(item := self._shared.items[receipt.taken[0]])
                 self._names.items_changed(item.name)
-            self._durable.commit(Shelf.RECEIPT, number, replace(receipt, tentative=False))
+            if receipt.leased:
+                self._names.leased()
+            self._commit(number, replace(receipt, tentative=False))
         return Outcome(done=receipt is not None)
 
     def _in_use(self, name: str) -> steps.InUse:
@@ -417,8 +434,13 @@ class Coordination:
         self._changed[name] = None
 
     def _record(self, waiter: _Waiter, receipt: StoredReceipt) -> Outcome:
-        self._durable.commit(Shelf.RECEIPT, waiter.number, receipt)
+        self._commit(waiter.number, receipt)
         return self._outcome_of(receipt)
+
+    def _commit(self, number: int, receipt: StoredReceipt | None) -> None:
+        if (either := receipt or self._shared.receipt(number)) and either.leased:
+            self.witnesses.changed(number, receipt)
+        self._durable.commit(Shelf.RECEIPT, number, receipt)
 
     def _outcome_of(self, receipt: StoredReceipt) -> Outcome:
         taken = [_item_of(self._shared.items[row]) for row in receipt.taken]
@@ -442,7 +464,7 @@ class Coordination:
         elif shared.is_listed(receipt.added):
             self._names.items_changed(shared.items[receipt.added].name)
             self._durable.commit(Shelf.ITEM, receipt.added, None)
-        self._durable.commit(Shelf.RECEIPT, number, None)
+        self._commit(number, None)
 
 
 def is_beside(worker: Worker, process: Process) -> bool:

@@ -22,6 +22,7 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Result, Task, Worker
+from slackwater.core.state.unclaimed import with_unclaimed
 from slackwater.core.state.users import User
 
 
@@ -207,4 +208,6 @@ class KeptQuota:
         largest, most = self.kept.most_common(1)[0]
         if largest is not user:
             text += f" and {largest.name} {most / MIB:,.0f}"
-        return text if self.admits(task) else f"{text}, and the rest is kept for other users"
+        if not self.admits(task):
+            text += ", and the rest is kept for other users"
+        return with_unclaimed(text, self._cluster.workers.values())

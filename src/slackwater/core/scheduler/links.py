@@ -8,6 +8,7 @@ from typing import Any
 
 from slackwater.core.scheduler import culprits
 from slackwater.core.scheduler.clients import Clients
+from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready, WorkerSpoke
@@ -37,7 +38,14 @@ class _Newcomer:
 class Links:
     """Nothing that arrives on a link counts once that link has been closed from either end."""
 
-    def __init__(self, engine: Engine, durable: Durable, names: Names, clients: Clients) -> None:
+    def __init__(
+        self,
+        engine: Engine,
+        durable: Durable,
+        names: Names,
+        clients: Clients,
+        coordination: Coordination,
+    ) -> None:
         self.identity = Lead()
         self.workers: dict[Link, Worker] = {}
         self.sessions: dict[Link, Session] = {}
@@ -46,6 +54,7 @@ class Links:
         self._durable = durable
         self._names = names
         self._clients = clients
+        self._coordination = coordination
         self._link_of: dict[Worker | Session, Link] = {}
         self._newcomers: dict[Link, _Newcomer] = {}
         self._greetings: list[tuple[Link, list[Message]]] = []
@@ -152,6 +161,7 @@ class Links:
         worker = self.workers[link] = self._engine.worker_joined(hello)
         self._link_of[worker] = link
         self._names.introduce(worker)
+        self._coordination.worker_joined(worker, hello.held_locks)
         if newcomer.later:
             self._engine.worker_said(worker, newcomer.later)
 

@@ -62,7 +62,7 @@ class SchedulerMachine:
         intake = Intake(engine, durable, names)
         self.coordination = coordination = Coordination(cluster, durable, engine.quota, names)
         self.clients = Clients(engine, durable, intake, questions, coordination)
-        self.links = links = Links(engine, durable, names, self.clients)
+        self.links = links = Links(engine, durable, names, self.clients, coordination)
         self._handlers: dict[type, Callable[[Any], Any]] = {
             events.WorkerSpoke: links.worker_spoke,
             events.ClientSpoke: links.client_spoke,
@@ -200,6 +200,7 @@ class SchedulerMachine:
         cluster.started = self._cycled = cluster.now
         self.durable.end_replay()
         self.names.lead(event.instance)
+        self.coordination.witnesses.lead(event.instance)
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated

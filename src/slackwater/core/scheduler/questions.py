@@ -17,6 +17,7 @@ from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import DONE, RUNNING, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
+from slackwater.core.state.unclaimed import delete_unclaimed, unclaimed_bytes
 from slackwater.core.state.users import User
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
@@ -29,7 +30,12 @@ PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order cos
 SURVEY_SECONDS_A_WORKER, FEW_WORKERS = 5e-4, 100
 MOST_INSPECTIONS = 16  # unfinished ones, from the dashboard
 INTERNAL_ERROR = "the scheduler could not answer"
-_FOR_OPERATORS = (q.Retire, q.GiveUp, q.SetUser)
+_FOR_OPERATORS = {
+    q.Retire: "retire workers",
+    q.GiveUp: "retire workers",
+    q.SetUser: "change users",
+    q.DeleteUnclaimed: "delete unclaimed results",
+}
 _JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.SetUser)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
@@ -127,8 +133,7 @@ class Questions:
 
     def _order(self, asker: Session, question: q.Question) -> Order:
         cluster = self._cluster
-        if isinstance(question, _FOR_OPERATORS) and not asker.operator:
-            what = "change users" if isinstance(question, q.SetUser) else "retire workers"
+        if (what := _FOR_OPERATORS.get(type(question))) and not asker.operator:
             raise OrderFailed(f"only an operator, with the cluster's own token, can {what}")
         while cluster.recovering and not isinstance(question, q.Status):
             yield
@@ -203,6 +208,10 @@ class Questions:
                 return self._retire(question)
             case q.GiveUp(names):
                 return self._give_up(names)
+            case q.Unclaimed():
+                return unclaimed_bytes(cluster)
+            case q.DeleteUnclaimed():
+                return delete_unclaimed(cluster)
             case q.CancelJob(job):
                 return self._cancel_job(asker, job)
             case q.Users():

@@ -15,6 +15,7 @@ from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import superseded
+from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.stamps import Stamps
 
 INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and only one is held at a time
@@ -30,7 +31,7 @@ class Enrolment:
     """Offers everything that the worker holds on each new link, what it found on disk included."""
 
     def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks) -> None:
-        self.stamps = Stamps()
+        self.stamps, self.held_locks = Stamps(), HeldLocks()
         self._settings = settings
         self._store = store
         self._tasks = tasks
@@ -93,6 +94,7 @@ class Enrolment:
             self._recorders,
             settings.resource_amounts,
             [key for key, task in running.items() if task.has_seceded],
+            held_locks=self.held_locks,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
@@ -108,3 +110,13 @@ class Enrolment:
         store.scheduler = welcome.instance
         earlier = [each for each in self._recorders if each in strangers]
         self._recorders = [*earlier[: MOST_RECORDERS - 1], welcome.instance]
+
+    def delete_unclaimed(self) -> None:
+        """An operator vouches for the state folder, so what it frees later is deleted too."""
+        store = self._store
+        for copy in store.copies.values():
+            copy.recorded_by = 0
+        for copy in list(store.unclaimed):
+            store.unclaimed.discard(copy)
+            store.rest(copy)
+        self._recorders = [store.scheduler]

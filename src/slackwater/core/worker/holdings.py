@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
-
 from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol import workers as link
+from slackwater.protocol.pauses import UNCLAIMED
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each copy: its record, and its entries in the tables
 
@@ -21,7 +20,7 @@ def heap_of(copy: Copy) -> int:
 class Unclaimed(dict[Copy, None]):
     """Copies that a scheduler freed although its state folder may be the wrong one.
 
-    The oldest come first. They are kept until anything else needs their room.
+    They are the first to leave memory, but only an operator has them deleted.
     """
 
     def __init__(self) -> None:
@@ -107,6 +106,8 @@ class Holdings:
             return
         elif not copy.number:
             if copy in self.unclaimed:
+                if copy.disk >= 0 and copy.offset >= 0:
+                    self.unload(copy)
                 self.unclaimed.add(copy)
             else:
                 self.delete(copy)
@@ -134,18 +135,9 @@ class Holdings:
         if not copy.pins and not copy.busy:
             self.release(copy)
 
-    def delete_unclaimed(self, size: int, takes: Callable[[Copy], int]) -> bool:
-        """Deletes the oldest, up to this much of what `takes` measures. False if it found none."""
-        victims = []
-        for copy in self.unclaimed:
-            if size <= 0:
-                break
-            if (taken := takes(copy)) and not (copy.pins or copy.busy):
-                victims.append(copy)
-                size -= taken
-        for copy in victims:
-            self.delete(copy)
-        return bool(victims)
+    def explain(self, lack: str) -> str:
+        """Adds to the reason for a lack of room."""
+        return f"{lack}. {UNCLAIMED}" if self.unclaimed else lack
 
     def end_offer(self, copy: Copy) -> None:
         del self.offers[copy]

@@ -30,6 +30,7 @@ from slackwater.core.worker.timesheet import Timesheet
 from slackwater.core.worker.unbundling import Unbundling
 from slackwater.core.worker.vouching import Vouching
 from slackwater.protocol import workers as link
+from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
@@ -94,6 +95,7 @@ class WorkerMachine:
             link.WorkerWelcome: self._enrolment.welcomed,
             link.Stop: lambda _: self._departure.begin(released=True),
             Stamps: self._enrolment.stamps.merge,
+            HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.died,
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
@@ -150,6 +152,9 @@ class WorkerMachine:
             case link.Free():
                 for key, number in event.copies:
                     store.free(key, number)
+            case link.DeleteUnclaimed():
+                self._enrolment.delete_unclaimed()
+                self._report_health()
             case events.Requested():
                 copy = store.lend(event.key, event.checksum, event.follows)
                 self._effects.append(Send(event.ticket, copy))
@@ -245,7 +250,7 @@ class WorkerMachine:
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
         health.on_disk, health.unclaimed = store.disk.used, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
-        health.disk_room = store.disk.room + (0 if store.disk.error else store.unclaimed.size)
+        health.disk_room = store.disk.room
         return replace(health)
 
     def _report_health(self) -> None:

@@ -85,7 +85,7 @@ class Pausing:
 
     def out_of_room(self, reason: str) -> None:
         """Stalls at once, because nothing more can leave memory."""
-        self._set(reason, stalled=True, out_of_room=True)
+        self._set(self._store.explain(reason), stalled=True, out_of_room=True)
 
     def disk_hung(self) -> None:
         """Stalls, since the memory that reads and writes have taken may never be free again."""

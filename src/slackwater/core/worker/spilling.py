@@ -6,9 +6,9 @@ from collections.abc import Container
 
 from slackwater.config.limits import KIB
 from slackwater.core.worker.disk import AT_LIMIT
-from slackwater.core.worker.effects import DISK_FULL, Busy, Catalogue, Copy, Write
+from slackwater.core.worker.effects import Busy, Catalogue, Copy, Write
 from slackwater.core.worker.extents import MOST_PACKED, footprint
-from slackwater.core.worker.holdings import Holdings, heap_of
+from slackwater.core.worker.holdings import Holdings
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol import workers as link
 
@@ -19,11 +19,6 @@ LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask a
 LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would take a page on disk
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
-MOST_HEAP_SHARE = 4  # of usable memory, that unclaimed copies' bookkeeping may keep from others
-
-
-def _disk_of(copy: Copy) -> int:
-    return footprint(copy.size) if copy.disk >= 0 else 0
 
 
 class Spilling(Holdings):
@@ -44,11 +39,12 @@ class Spilling(Holdings):
         """
         ledger = self.ledger
         target = ledger.available + size
-        while self.unclaimed and ledger.available + self.leaving < target:
+        is_stuck = False
+        while self.unclaimed and not is_stuck and ledger.available + self.leaving < target:
             if (stray := self.unclaimed.take_from_arena()) is None:
                 break
-            if not self.push_out(stray):
-                self.delete(stray)
+            if is_stuck := not self.push_out(stray):
+                self.unclaimed.add(stray)
         while ledger.available < target:
             victim = self.eviction.choose(self.now)
             if victim is None or victim.disk < 0 or victim.hot:
@@ -57,11 +53,9 @@ class Spilling(Holdings):
                     break
                 if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
                     return False
-            # Deleting what is on disk frees only its bookkeeping, so that must be what is too big.
-            excess = min(target - ledger.available, ledger.heap - ledger.usable // MOST_HEAP_SHARE)
-            if victim is None and self.delete_unclaimed(excess, heap_of):
-                continue
             if (victim := victim or self._queued_input(wanted)) is None:
+                if is_stuck and not self.disk.error:
+                    self.disk.failed(AT_LIMIT, self.now)
                 return False
             if self.push_out(victim):
                 if victim.busy is Busy.WRITING and victim.size <= MOST_PACKED:
@@ -110,10 +104,7 @@ class Spilling(Holdings):
         self.ahead.discard(copy.key)
         if error:
             self.free_disk(copy)
-            # What is deleted stays allocated on the disk, so the next write there succeeds.
-            curable = error == DISK_FULL and copy not in self.unclaimed
-            if not (curable and self.delete_unclaimed(copy.size, _disk_of)):
-                self.disk.failed(error, self.now)
+            self.disk.failed(error, self.now)
         else:
             self.disk.error = ""
             self.is_on_disk(copy)
@@ -130,14 +121,12 @@ class Spilling(Holdings):
             self.effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
 
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
-        """Only what is `needed` displaces unclaimed copies, or counts as the disk's failure."""
+        """A lack of space counts as the disk's failure only if the copy is `needed`."""
         disk = self.disk
         if disk.error and self.now < disk.retry_at:
             return None
-        while (start := disk.reserve(size, packed)) is None and needed:
-            if not self.delete_unclaimed(size, _disk_of):
-                disk.failed(AT_LIMIT, self.now)
-                break
+        if (start := disk.reserve(size, packed)) is None and needed:
+            disk.failed(AT_LIMIT, self.now)
         return start
 
     def spill_offered(self, copy: Copy) -> None:

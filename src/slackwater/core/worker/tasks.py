@@ -346,7 +346,8 @@ class Tasks:
         descriptions = sum(task.description for task in self.assigned.values())
         if ledger.overhead > ledger.cap // 2:
             return "half of it is no task's or result's, such as files left in /dev/shm"
-        if self._store.disk.error or ledger.heap - descriptions <= ledger.usable // 2:
+        fair_heap = ledger.usable // (4 if self._store.unclaimed else 2)
+        if self._store.disk.error or ledger.heap - descriptions <= fair_heap:
             return self._store.disk.error
         return "holds too many results"
 
@@ -360,7 +361,7 @@ class Tasks:
         if obstacle := self._obstacle():
             reason = f"memory is full, and {obstacle}"
             self._pausing.out_of_room(reason)
-            self.end(task, Failure(Cause.NO_ROOM, reason))
+            self.end(task, Failure(Cause.NO_ROOM, self._store.explain(reason)))
         else:
             needs = f"{-(-size // MIB):,} MiB or more" if size else "more memory than there is"
             self.end(task, self._too_large(f"needs {needs}"))
