@@ -1,0 +1,14 @@
+# The documented commands can make a backup without the work, or restore nothing
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** If the state folder is a symbolic link, the backup is only a link to it. After an
+  interrupted copy, a second try makes the leftover `.part` the backup. Both say nothing. If `STATE`
+  ends in a slash, the restore's `mv` fails, the backup is copied into the folder, the status is 0,
+  and the scheduler starts on what it had.
+- **Cause:** `cp -a` follows no link, and copies into a target that exists. The restore goes on
+  after `mv` has failed, as it also would on a mount point.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_backup_commands_copy_the_wrong_thing.py`

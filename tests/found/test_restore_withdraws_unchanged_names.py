@@ -1,0 +1,25 @@
+"""What has not changed since a backup is there after the restore, however much else has."""
+
+import pytest
+
+from tests.found.backing_up import back_up, restore
+
+BUG = pytest.mark.xfail(strict=True, reason="past 256 changed names, every name is withdrawn")
+
+
+@pytest.mark.parametrize("later_names", [20, pytest.param(300, marks=BUG)])
+def test_a_dataset_a_module_and_a_token_that_did_not_change(fleet, later_names):
+    (module := fleet.folder / "own" / "rates.py").parent.mkdir()
+    module.write_text("RATE = 3")
+    with fleet.start(workers=1) as client:
+        token = fleet.command("user", "add", "ann").stdout.strip()
+        client.upload_file(module)
+        client.publish_dataset(prices=(prices := client.scatter("monday")))
+        back_up(fleet, "backup")
+        for number in range(later_names):
+            client.publish_dataset(prices, name=f"run-{number}")
+    restore(fleet, "backup")
+    (client := fleet.client()).wait_for_workers(1, timeout=60)
+    assert client.submit(lambda: __import__("rates").RATE).result(60) == 3
+    assert client.get_dataset("prices").result(60) == "monday"
+    assert fleet.client(token=token).submit(abs, -1).result(60) == 1
