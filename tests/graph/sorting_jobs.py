@@ -33,12 +33,35 @@ def persisted_twice():
     return frame.assign(v=frame.v + 1).persist()
 
 
+def in_a_loop():
+    frame = table()
+    for step in range(6):
+        frame = frame.query(f"v != {step}").persist()
+    return frame
+
+
+def through_an_array(frame):
+    return dd.from_dask_array(frame.values * 2 + 1, columns=["k", "v"])
+
+
 JOBS = {
     "persisted": lambda path: table().persist(),
     "filtered before and after": lambda path: table().query("v > 5").persist().query("v != 7"),
     "persisted together": lambda path: dask.persist(table() + 1, table())[0],
     "shuffled and persisted": lambda path: table().shuffle("k").persist(),
     "persisted again": lambda path: persisted_twice(),
+    "persisted in a loop": lambda path: in_a_loop(),
+    "persisted twice over": lambda path: table().persist().persist(),
+    "two persisted, then one": lambda path: dd.concat([table().persist(), in_a_loop()]).persist(),
+    "sorted between": lambda path: table().persist().sort_values("k").persist(),
+    "array, then frame": lambda path: framed(numbers((6000, 8)).persist()).persist(),
+    "persisted again, through an array": lambda path: through_an_array(persisted_twice()),
+    "through an array and persisted": lambda path: through_an_array(table().persist()).persist(),
+    "through a bag": lambda path: persisted_twice().to_bag().to_dataframe(columns=["k", "v"]),
+    "through delayed": lambda path: dd.from_delayed(persisted_twice().to_delayed(), TABLE),
+    "delayed and persisted": lambda path: dd.from_delayed(
+        (table().persist() + 1).to_delayed(False), TABLE
+    ).persist(),
     "persisted array": lambda path: framed(numbers((6000, 8)).persist()),
     "made from a persisted array": lambda path: framed(numbers((6000, 8)).persist() * 2 + 1),
     "array persisted again": lambda path: framed((numbers((6000, 8)).persist() + 1).persist()),

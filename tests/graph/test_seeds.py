@@ -1,5 +1,7 @@
 """Slackwater's names don't move the divisions that Dask samples, and so the order of ties."""
 
+import gc
+import weakref
 from operator import itemgetter
 
 import dask
@@ -10,13 +12,9 @@ import pandas as pd
 import pytest
 from dask.optimization import default_fused_keys_renamer
 
-from slackwater import Client
+from slackwater import Client, Event, futures_of
 from tests.graph import sorting_jobs as jobs
 from tests.graph.plain_dask import answers_of
-
-# One machine's seed depends on values that were unknown when a name was made.
-UNLIKE = {"persisted again", "through an array"}
-KNOWN_BUG = pytest.mark.xfail(strict=True, reason="ties after a second persist differ")
 
 
 @pytest.fixture(scope="module")
@@ -31,15 +29,13 @@ def plain_dask(path):
     return answers_of(jobs, sorted(jobs.JOBS), path)
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=KNOWN_BUG if name in UNLIKE else ()) for name in jobs.JOBS]
-)
+@pytest.mark.parametrize("name", jobs.JOBS)
 def test_ties_come_in_one_machines_order(client, plain_dask, path, name):
     with client.as_current():
         assert jobs.run(name, path) == plain_dask[name]
 
 
-@pytest.mark.parametrize("name", sorted(UNLIKE))
+@pytest.mark.parametrize("name", ["persisted again", "through an array"])
 def test_ties_come_in_one_order_on_every_run(client, path, name):
     with client.as_current():
         assert jobs.run(name, path) == jobs.run(name, path)
@@ -58,6 +54,42 @@ def test_a_grouped_bag_is_sorted_as_on_one_machine(client):
         assert run() == expected
 
 
+def branching(frame):
+    frame = frame.assign(k=(frame.k + frame.v % 3) * (frame.v % 2 + 1))
+    return frame[(frame.v > 3) & (frame.k != 7)]
+
+
+def in_both_ways(client, build):
+    with client.as_current():
+        with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
+            expected = jobs.outcome(build())
+        return expected, [jobs.outcome(build()) for _ in range(3)]
+
+
+def test_steps_are_fused_in_one_machines_order(client):
+    """That follows Python's `hash`, so only this process can be compared."""
+    expected, runs = in_both_ways(client, lambda: branching(jobs.persisted_twice()))
+    assert runs == [expected] * 3
+
+
+def test_steps_between_two_persists_are_fused_in_one_order(client):
+    _, runs = in_both_ways(client, lambda: branching(jobs.table().persist()).persist())
+    assert runs == runs[:1] * 3
+
+
+@pytest.mark.xfail(strict=False, reason="steps between two persists are fused in another order")
+def test_steps_between_two_persists_are_fused_in_one_machines_order(client):
+    expected, runs = in_both_ways(client, lambda: branching(jobs.table().persist()).persist())
+    assert runs[0] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="Dask hashes the whole buffer that a text column is part of")
+def test_persisted_text_is_sorted_as_on_one_machine(client):
+    table = jobs.TABLE.assign(text=jobs.TABLE.k.astype("string[pyarrow]"))
+    expected, runs = in_both_ways(client, lambda: dd.from_pandas(table, 4).persist())
+    assert runs[0] == expected
+
+
 def test_futures_give_the_same_order_in_every_session(cluster):
     def run():
         with Client(cluster) as client:
@@ -67,11 +99,30 @@ def test_futures_give_the_same_order_in_every_session(cluster):
     assert run() == run()
 
 
-def test_a_published_frame_is_sorted_as_its_owners_is(client):
+@pytest.mark.parametrize("name", ["persisted", "persisted again", "rechunked and persisted"])
+def test_a_published_frame_is_sorted_as_on_one_machine(client, cluster, plain_dask, path, name):
     with client.as_current():
-        client.publish_dataset(sorted_later=(frame := jobs.table().persist()))
-        assert jobs.outcome(client.get_dataset("sorted_later")) == jobs.outcome(frame)
-        client.unpublish_dataset("sorted_later")
+        client.publish_dataset(sorted_later=jobs.JOBS[name](path))
+    with Client(cluster, set_as_default=False) as reader, reader.as_current():
+        assert jobs.outcome(reader.get_dataset("sorted_later")) == plain_dask[name]
+        reader.unpublish_dataset("sorted_later")
+
+
+def test_a_second_persist_neither_waits_for_the_first_nor_keeps_it(client):
+    def when_allowed(part):
+        assert Event("allowed").wait(60)
+        return part
+
+    with client.as_current():
+        first = dd.from_pandas(jobs.TABLE, 1).map_partitions(when_allowed, meta=jobs.TABLE)
+        first = first.persist()
+        second, (future,) = first.query("v > 9").persist(), futures_of(first)
+        Event("allowed").set()
+        assert len(second) == jobs.ROWS - 10
+    kept = weakref.ref(future)
+    del first, future
+    gc.collect()
+    assert kept() is None
 
 
 def test_two_runs_of_a_graph_stay_apart_under_long_names(client):

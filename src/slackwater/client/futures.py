@@ -6,6 +6,7 @@ import asyncio
 import builtins
 import itertools
 import logging
+import secrets
 from collections.abc import Callable, Generator, Hashable, Iterator, Mapping, Sequence, ValuesView
 from concurrent.futures import CancelledError, InvalidStateError
 from concurrent.futures import Future as Reply
@@ -20,6 +21,7 @@ from dask.task_spec import DataNode, Task
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_turn, outcome
+from slackwater.client.awaited import Awaited
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.results import collect
@@ -168,6 +170,15 @@ class Future(Handle, StandIn, Remote, Generic[T]):
         await_ends(asked)
         forms = collect(client.link, client.session, [*{each.id for each in asked}], None)
         return [forms[each.id] for each in asked]
+
+    def from_normal_forms(self, function: Callable[..., str], values: list[Any]) -> Awaited:
+        client: Any = self.client
+        asked = iter(client.map(normal_form, [each for each in values if isinstance(each, Future)]))
+        forms = (
+            next(asked) if isinstance(each, Future) else each if type(each) is str else each.held
+            for each in values
+        )
+        return Awaited(client.submit(function, *forms, key=f"seed-{secrets.token_hex(16)}"))
 
     def as_reference(self) -> Any:
         if worker.task is not None and REDUCE_HANDLE.get() is None:  # it may be in the result

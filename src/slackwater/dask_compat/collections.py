@@ -122,7 +122,6 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
             elif isinstance(expr := part.operands[place], CompositeExpr):
                 builders[index] = outputs.persisted_parts(collections[index], expr)
             else:  # optimising may have changed its partitions, but Dask keeps its old label
-                label = key_split(collections[index].expr._name)
-                build = outputs.persisted(new_collection(expr), keys, label)
-                builders[index] = partial(seeds.persisted_from, expr, build)
+                label = seeds.label_for(expr, key_split(collections[index].expr._name))
+                builders[index] = outputs.persisted(new_collection(expr), keys, label)
     return outputs.plan(parts, [builders[index] for index in sorted(builders)])

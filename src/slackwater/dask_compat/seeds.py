@@ -3,25 +3,37 @@
 The divisions decide the order of equal rows after a sort, and the seed is the token of all that
 the frame was made from. So that is described again as one machine would hold it: with values in
 place of futures, Dask's tasks in place of ours (`twins`), and no marks (`names`).
+
+A frame's history is lost where it is persisted, or becomes an array or a bag, and only its name is
+passed on. So one machine's name is worked out there, while the futures are still at hand.
 """
 
 from __future__ import annotations
 
+import secrets
 from collections.abc import Callable
+from contextlib import suppress
 from copy import copy
+from functools import partial
 from typing import Any
 
 import numpy as np
 from dask._expr import Expr
+from dask.delayed import Delayed
 from dask.task_spec import DataNode, Task
 from dask.tokenize import normalize_token, tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
-from slackwater.dask_compat.names import Remote, unmarked
-from slackwater.dask_compat.twins import has_twin, twin_of
+from slackwater.dask_compat.names import Remote, hashed_again, mark_for, recording, unmarked
+from slackwater.dask_compat.twins import Builder, has_twin, twin_of
 
 _TWIN = "slackwater_twin"  # the attribute of an expression that builds its twin's tasks
-_ORIGIN = "slackwater_origin"  # the attribute of a persisted one that has what it was made from
+_FRAME = "slackwater_frame"  # of a graph of delayed partitions: it gives their expression
+_RENAMED = "slackwater_renamed"  # of an expression with futures: `_renamed` of it
+_THEIRS = "slackwater_theirs"  # of a renamed one: what one machine would hold
+
+# Takes futures and origins, and gives what is to be hashed for each.
+Texts = Callable[[list[Any]], list[str]]
 
 
 def normal_form(value: Any) -> str:
@@ -31,6 +43,16 @@ def normal_form(value: Any) -> str:
 
 def install_for_frames(package: Any) -> None:
     divert(package._quantiles.RepartitionQuantiles._layer, _sample)
+    divert(package._shuffle._calculate_divisions, _calculate_divisions)
+    divert(package._collection.FrameBase.to_delayed, _to_delayed)
+
+
+def install_for_frames_to_arrays(module: Any) -> None:
+    divert(module.create_array_collection, _to_array)
+
+
+def install_for_frames_to_bags(module: Any) -> None:
+    divert(module.to_bag, _to_bag)
 
 
 def install_for_arrays(module: Any) -> None:
@@ -41,15 +63,97 @@ def install_for_bags(module: Any) -> None:
     divert(module.Bag.to_dataframe, _from_bag)
 
 
-def persisted_from(expr: Any, build: Callable[[Any], Any], futures: Any) -> Any:
-    """Builds a frame whose keys are named after `expr`, which has another name if it has a twin.
+class Label(str):
+    """A persisted frame's, which goes wherever its operands go."""
 
-    An expression with futures is not kept, since that would keep their results.
-    """
-    frame = build(futures)
-    if unmarked(expr._name) == expr._name and any(_TWIN in vars(e) for e in expr.walk()):
-        vars(_leaf(frame))[_ORIGIN] = expr
-    return frame
+    origin: Any = ""  # its `str` is one machine's name for the frame's keys, if they differ
+
+
+def label_for(expr: Any, prefix: str) -> Label:
+    """For the frame that is persisted from `expr`. It waits for nothing, and keeps no futures."""
+    label = Label(prefix)
+    if not _is_marked(expr):
+        if any(_TWIN in vars(each) for each in expr.walk()):
+            label.origin = _Origin(expr)
+        return label
+    blanks: dict[str, Any] = {}
+
+    def left_blank(values: list[Any]) -> list[str]:
+        blanks.update(new := {secrets.token_hex(16): each for each in values})
+        return list(new)
+
+    with recording() as hashes:
+        name = unmarked(_on_one_machine(expr, left_blank)._name)
+    values = [str(each) if type(each) is _Origin else each for each in blanks.values()]
+    if futures := [each for each in values if isinstance(each, Remote)]:
+        naming = partial(hashed_again, name, hashes, list(blanks))
+        label.origin = futures[0].from_normal_forms(naming, values)
+    return label
+
+
+class _Origin:
+    """Is worked out only if it is needed, since a twin may take long to build."""
+
+    def __init__(self, expr: Any) -> None:
+        self._expr = expr
+
+    def __str__(self) -> str:
+        return str(_on_one_machine(self._expr, _awaited)._name)
+
+    def __reduce__(self) -> Any:
+        return str, (str(self),)
+
+
+def _is_marked(expr: Any) -> bool:
+    return bool(unmarked(str(expr._name)) != str(expr._name))
+
+
+def _calculate_divisions(original: Any, frame: Any, other: Any, *args: Any, **kwargs: Any) -> Any:
+    """Names decide the order in which Dask fuses steps, and so the seed."""
+    other = _with_one_machines_names(other)
+    return original(_with_one_machines_names(frame, only_known=True), other, *args, **kwargs)
+
+
+def _to_array(original: Any, expr: Any) -> Any:
+    return original(_with_one_machines_names(expr))
+
+
+def _to_bag(original: Any, df: Any, *args: Any, **kwargs: Any) -> Any:
+    return original(type(df)(_with_one_machines_names(df.expr)), *args, **kwargs)
+
+
+def _to_delayed(original: Any, frame: Any, optimize_graph: bool = True) -> Any:
+    parts = original(frame, optimize_graph)
+    if parts and _is_marked(frame.expr):
+        lowered = frame.expr.optimize if optimize_graph else frame.expr.lower_completely
+        setattr(parts[0].dask, _FRAME, Builder(lowered))
+    return parts
+
+
+def _with_one_machines_names(top: Any, only_known: bool = False) -> Any:
+    """This waits for persisted data, and hashes it the first time."""
+    for expr in list(top.walk()) if _is_marked(top) else ():
+        if type(expr).__name__ != "FromGraph" or not _is_marked(expr) or _THEIRS in vars(expr):
+            continue
+        if _RENAMED not in vars(expr) and not only_known:
+            with suppress(Exception):  # a failure is raised when something needs the data
+                vars(expr)[_RENAMED] = _renamed(expr)
+        if _RENAMED in vars(expr):
+            top = top.substitute(expr, vars(expr)[_RENAMED])
+    return top
+
+
+def _renamed(expr: Any) -> Any:
+    """With one machine's name and keys, once their marks are left out."""
+    theirs, mark = _on_one_machine(expr, _awaited), mark_for(expr._name)
+    layer, meta, divisions, keys, prefix = expr.operands
+    if getattr(prefix, "origin", ""):
+        keys = [(f"{name}-{mark}", at) for name, at in theirs.operand("keys")]
+        layer = dict(zip(keys, map(layer.get, expr.operand("keys")), strict=True))
+    token = unmarked(theirs.deterministic_token) + mark
+    renamed = type(expr)(layer, meta, divisions, keys, str(prefix), _determ_token=token)
+    vars(renamed)[_THEIRS] = theirs
+    return renamed
 
 
 def _from_array(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -77,33 +181,48 @@ def _sample(original: Any, expr: Any) -> Any:
         return original(expr)
     seeded = object.__new__(type(expr))  # the same expression under the same name
     vars(seeded).update(vars(expr), operands=list(expr.operands))
-    token = unmarked(tokenize(_on_one_machine(expr.operands)))
+    frame, *others = expr.operands
+    token = unmarked(tokenize([_on_one_machine(frame, _awaited), *others]))
     seeded.operands[expr._parameters.index("random_state")] = int(token, 16) % np.iinfo("i4").max
     return original(seeded)
 
 
-def _on_one_machine(operands: list[Any]) -> list[Any]:
-    frame, *others = operands
+def _on_one_machine(top: Any, texts: Texts) -> Any:
     made: dict[str, Any] = {}
+    names: dict[Builder, str] = {}
 
     def rebuilt(expr: Expr) -> Expr:
         return made[expr._name]  # type: ignore[no-any-return]
 
-    for expr in _inputs_first(frame):
+    def rekeyed(part: Any) -> Any:
+        if not (lowered := getattr(part.dask, _FRAME, None)):
+            return part
+        if lowered not in names:
+            names[lowered] = _on_one_machine(lowered(), texts)._name
+        return Delayed((names[lowered], *part.key[1:]), {})
+
+    for expr in _inputs_first(top):
+        if _THEIRS in vars(expr):
+            made[expr._name] = vars(expr)[_THEIRS]
+            continue
         if type(expr).__name__ == "FromGraph":
             source = _leaf(vars(expr)[_TWIN]()) if _TWIN in vars(expr) else expr
             layer, meta, divisions, keys, prefix = expr.operands
-            layer = _with_values(source.operand("layer"))
-            if _ORIGIN in vars(expr):
-                (origin,) = _on_one_machine([vars(expr)[_ORIGIN]])
-                layer = {(origin._name, at): value for (_, at), value in layer.items()}
+            layer = _with_values(source.operand("layer"), texts)
+            if (origin := getattr(prefix, "origin", "")) and (name := texts([origin])[0]):
+                layer = {(name, at): value for (_, at), value in layer.items()}
                 keys = sorted(layer)
             new = [layer, meta, divisions, keys, prefix]
         else:
-            new = _replaced(expr.operands, Expr, rebuilt)
+            new = _replaced(_replaced(expr.operands, Expr, rebuilt), Delayed, rekeyed)
         is_same = all(a is b for a, b in zip(new, expr.operands, strict=True))
         made[expr._name] = expr if is_same else type(expr)(*new)
-    return [rebuilt(frame), *others]
+    return rebuilt(top)
+
+
+def _awaited(values: list[Any]) -> list[str]:
+    is_future = isinstance(values[0], Remote)
+    return values[0].normal_forms(values) if is_future else list(map(str, values))
 
 
 def _inputs_first(top: Expr) -> list[Any]:
@@ -120,9 +239,9 @@ def _inputs_first(top: Expr) -> list[Any]:
     return list(ordered.values())
 
 
-def _with_values(layer: Any) -> Any:
+def _with_values(layer: Any, texts: Texts) -> Any:
     futures = _found(layer, Remote)
-    forms = dict(zip(futures, futures[0].normal_forms(futures), strict=True)) if futures else {}
+    forms = dict(zip(futures, texts(futures), strict=True)) if futures else {}
     return _replaced(layer, Remote, lambda future: _Value(forms[future]))
 
 

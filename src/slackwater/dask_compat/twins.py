@@ -19,14 +19,14 @@ Collection = TypeVar("Collection", bound=Any)
 _BUILDER = "slackwater_twin"  # an attribute of a layer
 
 
-class _Builder(partial[Any]):
+class Builder(partial[Any]):
     def __reduce__(self) -> Any:
         return NoneType, ()  # a pickled collection goes without its twin
 
 
 def stands_for(ours: Collection, build_twin: Callable[[], Any]) -> Collection:
     """`build_twin` gives Dask's own array or bag, which has the same name and values as `ours`."""
-    setattr(ours.dask.layers[ours.name], _BUILDER, _Builder(build_twin))
+    setattr(ours.dask.layers[ours.name], _BUILDER, Builder(build_twin))
     return ours
 
 

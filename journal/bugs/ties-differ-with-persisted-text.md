@@ -1,0 +1,13 @@
+# Ties may differ from one machine's after a frame with Arrow text is persisted
+
+Status: open
+
+- **Found by:** a comparison with Dask, while fixing `ties-differ-after-second-persist.md`
+- **Showed as:** A sort orders equal keys otherwise, if a persisted partition's text is a slice, as
+  after `from_pandas`, or is in several chunks, as after a shuffle. The order is the same on every run.
+- **Cause:** Dask's seed hashes Arrow's buffers as they lie: for a slice, all of the column that it
+  was cut from. A stored partition has only its own rows, in one chunk.
+- **Fix:** None that keeps the cap. Each slice would have to travel with its whole column, and an
+  exchange would have to keep each of Dask's pieces as a chunk.
+- **Cost:** none
+- **Test:** `tests/graph/test_seeds.py::test_persisted_text_is_sorted_as_on_one_machine`
