@@ -1,11 +1,19 @@
 """A stored view or masked array acts as it did before it was stored."""
 
+import dataclasses
+import os
+import pickle
+import random
+import subprocess
+import sys
+
 import numpy as np
+import pandas as pd
 import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
 from slackwater.config.limits import KIB
-from slackwater.serialization import deserialize, in_former_way, serialize
+from slackwater.serialization import deserialize, in_former_way, serialize, serialize_result
 
 
 def round_trip(value):
@@ -107,7 +115,6 @@ def test_a_mask_over_a_mapped_file_is_stored(tmp_path):
     assert round_trip(np.ma.array(mapped, mask=[1, 0, 0, 1])).tolist() == [None, 0, 0, None]
 
 
-@pytest.mark.xfail(strict=True, reason="a stored set is rebuilt, and may then have another order")
 def test_a_set_keeps_its_order():
     numbers = set(range(100))
     numbers -= set(range(100)) - {1, 8, 64}
@@ -117,11 +124,66 @@ def test_a_set_keeps_its_order():
     assert list(round_trip(numbers)) == list(numbers)
 
 
+@dataclasses.dataclass(frozen=True)
+class Point:
+    x: int
+
+
+MEMBERS = [int, str, float, Point, np.int64, lambda n: ("banana", n), lambda n: frozenset({n, -n})]
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_a_stored_set_goes_on_as_the_original_would(seed):
+    rng = random.Random(seed)
+    make, size = rng.choice(MEMBERS), rng.choice([4, 12, 300])
+
+    def changed(members, rng):
+        for _ in range(rng.randrange(3 * size)):
+            member = make(rng.randrange(size) * 8)
+            rng.choice([members.add, members.add, members.discard])(member)
+            if rng.random() < 0.05 and members:
+                members.pop()
+        return members
+
+    original = changed(set(), rng)
+    original.add(make(2))
+    frozen = frozenset(original)
+    loaded, again, loaded_frozen = round_trip([original, original, frozen])
+    assert loaded is again and loaded == original and list(loaded) == list(original)
+    assert hash(loaded_frozen) == hash(frozen) and list(loaded_frozen) == list(frozen)
+    assert list(changed(loaded, random.Random(0))) == list(changed(original, random.Random(0)))
+
+
+def test_a_sets_table_is_no_part_of_its_meaning():
+    shrunk = set(range(100))
+    for each in range(3, 100):
+        shrunk.remove(each)
+    assert serialize_result(shrunk).meaning == serialize_result({0, 1, 2}).meaning != 0
+
+
+def test_a_set_of_strings_is_whole_where_they_hash_otherwise():
+    script = "from slackwater.serialization import *; import sys; s = set(map(str, range(500)));"
+    script += "s.remove('7'); sys.stdout.buffer.write(serialize(s).tobytes())"
+    stored = subprocess.check_output(
+        [sys.executable, "-c", script], env=os.environ | {"PYTHONHASHSEED": "12345"}
+    )
+    loaded = deserialize(memoryview(stored))
+    assert len(loaded) == 499 and all(str(each) in loaded for each in range(8, 500))
+
+
+def test_a_frame_with_gaps_keeps_its_totals():
+    frame = pd.DataFrame(np.random.default_rng(0).random((5000, 30)), copy=False).iloc[:, :20]
+    for axis in (0, 1):
+        assert round_trip(frame).sum(axis=axis).equals(frame.sum(axis=axis))
+
+
 def test_a_task_of_an_earlier_release_stores_views_and_masks_as_it_did():
     matrix = np.arange(400.0).reshape(20, 20)
     token = in_former_way.set(True)
     try:
         assert round_trip(matrix[::2, 1:]).flags.c_contiguous
         assert not round_trip(np.ma.array(matrix, hard_mask=True)).hardmask
+        assert pickle.dumps({8, 1, 0} - {0}, 5)[11:] in serialize({8, 1, 0} - {0}).tobytes()
+        assert round_trip(pd.DataFrame(matrix, copy=False).iloc[:, 1:]).values.flags.forc
     finally:
         in_former_way.reset(token)

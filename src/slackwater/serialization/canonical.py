@@ -125,6 +125,12 @@ def _nullable_column(column: Any) -> Any:
     return type(column)(data, column._mask).__reduce_ex__(5)
 
 
+def reduce_block(block: Any) -> Any:
+    """pandas would copy floats that have gaps column by column, which changes their totals."""
+    is_floats = type(block.values).__module__ == "numpy" and block.values.dtype.kind in "fc"
+    return block.__reduce__() if is_floats else NotImplemented
+
+
 def _arrow_column(column: Any) -> Any:
     """pandas would join its chunks into one."""
     if column.__arrow_array__().get_total_buffer_size() <= MOST_IN_CHUNK:
@@ -191,6 +197,7 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("numpy", "ndarray"): _array_subclass,
     ("numpy", "BitGenerator"): generators.reduce,
     ("random", "Random"): generators.reduce,
+    ("pandas", "Block"): reduce_block,
     ("pandas", "BaseMaskedArray"): _nullable_column,
     ("pandas", "ArrowExtensionArray"): _arrow_column,
     ("pyarrow", "Array"): _arrow_array,

@@ -1,17 +1,23 @@
-"""Pickles a set in the same order in every process."""
+"""Pickles a set so that it keeps its order, or else has the same one in every process."""
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import io
 import pickle
+import sys
+from enum import Enum
 from operator import itemgetter
 from types import NoneType
 from typing import Any
 
 from slackwater.config.limits import KIB
+from slackwater.serialization import set_tables
 
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
+_OF_VALUES = ("datetime", "decimal", "fractions", "numpy", "pandas", "pathlib", "uuid")
+_NONE_HASHES_ALIKE = sys.version_info >= (3, 12)
 _SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
 
 
@@ -51,9 +57,34 @@ def sorted_if_unstable(members: Any) -> list[Any] | None:
     return [member for _, member in sorted(zip(keys, members, strict=True), key=itemgetter(0))]
 
 
+def have_own_hashes(members: Any) -> bool:
+    """Whether they hash alike in every worker, as far as can be seen, and not by address."""
+    if set(map(type, members)) <= {str, bytes, int, bool}:
+        return True
+    with contextlib.suppress(RecursionError):
+        return all(map(_has_own_hash, members))
+    return False
+
+
+def _has_own_hash(member: Any) -> bool:
+    """Other objects may refer back to their set, which only pickle itself can load."""
+    kind: Any = type(member)
+    if member is None:
+        return _NONE_HASHES_ALIKE
+    if kind.__hash__ is object.__hash__ or isinstance(member, type):
+        return False
+    if isinstance(member, tuple | frozenset):
+        return not getattr(member, "__dict__", None) and all(map(_has_own_hash, member))
+    if kind in _SCALARS or str(kind.__module__).partition(".")[0] in _OF_VALUES:
+        return kind.__name__ == "NAType" or bool(member == member)  # NaN hashes by address
+    if getattr(vars(kind).get("__dataclass_params__"), "frozen", False):
+        return all(_has_own_hash(getattr(member, name, None)) for name in kind.__dataclass_fields__)
+    return isinstance(member, Enum)
+
+
 @functools.cache
 def sorting(base: Any) -> Any:
-    """A subclass of the pickler `base` that writes such sets as persistent ids."""
+    """A subclass of the pickler `base` that writes sets as persistent ids, if they need it."""
 
     class SortingPickler(base):  # type: ignore[misc]
         sets: dict[int, tuple[Any, Any]]
@@ -63,8 +94,8 @@ def sorting(base: Any) -> Any:
             if kind is not set and kind is not frozenset:
                 return None
             if id(value) not in self.sets:
-                members = self.output.order(value)
-                stand_in = (len(self.sets), kind is set, members) if members else None
+                parts = self.output.stand_in(value)
+                stand_in = parts and (len(self.sets), kind is set, *parts)
                 self.sets[id(value)] = (value, stand_in)
             return self.sets[id(value)][1]
 
@@ -89,7 +120,10 @@ class Unpickler(pickle.Unpickler):
         self.sets: dict[int, Any] = {}
 
     def persistent_load(self, stand_in: Any) -> Any:
-        number, mutable, members = stand_in
+        number, mutable, members, *table = stand_in
         if number not in self.sets:
-            self.sets[number] = set(members) if mutable else frozenset(members)
+            kind = set if mutable else frozenset
+            self.sets[number] = (
+                set_tables.with_table(kind, members, *table) if table else kind(members)
+            )
         return self.sets[number]

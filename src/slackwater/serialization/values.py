@@ -23,14 +23,15 @@ from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import bytecode, canonical, masks, sets, tables, views
+from slackwater.serialization import bytecode, canonical, masks, set_tables, sets, tables, views
 
 VERSION = 1
 ALIGNMENT = 64
 SCALARS = tables.SCALARS
 
-# State folders 1 to 3 have the checksums of values whose views lost their gaps, and whose masked
-# arrays were left to NumPy's pickle. A task from such a folder still stores its result in that way.
+# State folders 1 to 3 have the checksums of values whose views lost their gaps and whose sets lost
+# their tables, and whose masked arrays were left to NumPy's pickle. A task from such a folder still
+# stores its result in that way.
 in_former_way = ContextVar("in_former_way", default=False)
 
 _HEADER = struct.Struct("<BBIQ")
@@ -294,6 +295,10 @@ class Output:
             return sets.sorted_if_unstable(members)
         return None
 
+    def stand_in(self, members: Any) -> tuple[Any, ...] | None:
+        """A set's members and perhaps their table. None leaves it to pickle."""
+        return (ordered,) if (ordered := self.order(members)) else None
+
     def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
         """As `Pickler.reducer_override`, of which `usual` is the pickler's own."""
         raise NotImplementedError
@@ -317,6 +322,12 @@ class _Storing(Output):
     def write(self, data: Any) -> None:
         self._write(data)
 
+    def stand_in(self, members: Any) -> tuple[Any, ...] | None:
+        if self._is_former or not sets.have_own_hashes(members):
+            return super().stand_in(members)
+        table = set_tables.table_of(members)
+        return table and (list(members), table)
+
     def take(self, buffer: pickle.PickleBuffer) -> None:
         view = self._arrays.pop(id(buffer), None)
         self.buffers.append(buffer.raw() if view is None else view)
@@ -329,6 +340,8 @@ class _Storing(Output):
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
         if self._is_former and reducer is masks.reduce:
             self.has_former_meaning, reducer = True, self._masked
+        if self._is_former and reducer is canonical.reduce_block:
+            reducer = None
         reduced = NotImplemented if reducer is None else reducer(value)
         return usual(value) if reduced is NotImplemented else reduced
 
