@@ -1,5 +1,7 @@
 """A NaN changes how pandas adds sorted groups in all of its block, so outputs have Dask's."""
 
+import random
+
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
@@ -9,7 +11,7 @@ from slackwater.dask_compat.exchanges import sliced
 from slackwater.exchange import frames, sharing
 from slackwater.serialization import in_former_way
 
-from .test_differential import check
+from .test_differential import SEEDS, check
 from .test_skew import describe
 
 
@@ -114,19 +116,38 @@ def matrix_part(at, layout, rows):
     return pd.concat([others, floats], axis=1).set_axis(rng.permutation(rows) + 0.5)
 
 
-JOINED_ON_THE_WAY = {
-    *(("stages", layout, 5) for layout in ("rows", "categories")),
-    *(("two pieces each", each, 5) for each in ("rows", "gaps", "some of one row", "categories")),
-    ("two pieces each", "some of one row", 300),
-}
-
-
 @pytest.mark.parametrize("rows", [5, 300])
 @pytest.mark.parametrize("layout", ["rows", "gaps", "mixed", "some of one row", "categories"])
 @pytest.mark.parametrize("name", ["shuffle", "stages", "a piece each", "two pieces each", "merge"])
-def test_floats_lie_as_dask_leaves_them(request, name, layout, rows):
-    if (name, layout, rows) in JOINED_ON_THE_WAY:
-        reason = "how single rows lie once Dask has joined them in several steps is not replayed"
-        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+def test_floats_lie_as_dask_leaves_them(name, layout, rows):
     frame = OPERATIONS[name](dd.from_map(matrix_part, range(5), args=[layout, rows]))
+    check(lambda: frame, lambda part: (sharing.by_rows(part), describe(part)))
+
+
+def random_part(seed, kinds):
+    rng = np.random.default_rng(seed)
+    rows, kind = rng.choice([0, 1, 1, 2, 3, 6, 20]), rng.choice(kinds)
+    matrix = rng.normal(size=(rows, 6))[:, :4]
+    floats = pd.DataFrame(matrix if kind == "gaps" else matrix.copy(), copy=kind == "columns")
+    short = pd.DataFrame(rng.random((rows, 2), np.float32), copy=rng.random() < 0.1)
+    keys = pd.DataFrame({"k": rng.integers(0, 30, rows)})
+    return pd.concat([keys, floats.add_prefix("u"), short.add_prefix("s")], axis=1)
+
+
+EXTRAS = [
+    lambda part: part,
+    lambda part: part.assign(c=pd.Categorical(part.k, range(30))),
+    lambda part: part.assign(i=pd.arrays.IntervalArray.from_arrays(part.k, part.k + 1)),
+]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_floats_of_random_small_pieces_lie_as_dask_leaves_them(seed):
+    rng = random.Random(seed)
+    kinds = rng.choice([["rows"], ["rows", "gaps"], ["rows"] * 5 + ["columns"]])
+    count, extra = rng.randint(2, 12), rng.choice(EXTRAS)
+    frame = dd.from_map(lambda at: extra(random_part([seed, at], kinds)), range(count))
+    outputs = rng.choice([count, rng.randint(1, 14)])
+    options = {"max_branch": rng.choice([2, 3, 32]), "ignore_index": rng.random() < 0.3}
+    frame = frame.shuffle("k", npartitions=outputs, **options)
     check(lambda: frame, lambda part: (sharing.by_rows(part), describe(part)))

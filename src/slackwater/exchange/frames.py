@@ -7,15 +7,16 @@ own `concat`. Where one exchange stands for several of Dask's steps, `surveys` d
 
 from __future__ import annotations
 
+import pickle
 from collections.abc import Iterator
 from functools import partial
-from itertools import compress, pairwise
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
 import pandas as pd
 
-from slackwater.exchange import columns, notes, sharing, surveys
+from slackwater.exchange import columns, notes, orders, sharing, surveys
 from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of, pickled
 from slackwater.serialization import deserialize, in_former_way, meaning_of, serialize
 
@@ -52,9 +53,11 @@ def cut(
     else:
         sent = frame if only is None else frame[np.isin(labels, only)]
         rows = Rows(len(sent), columns.flatten(sent, by, with_index), np.asarray(sent[by]))
-        rows.layout = _with_order(layout, frame)
+        rows.layout = _with_order(layout, frame, labels)
     if route is not None:
         rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
+        if not in_former_way.get():
+            rows.note += pickle.dumps(orders.of_source(route, frame, labels), 5)
     return _with_meaning(rows, frame)
 
 
@@ -66,7 +69,7 @@ def cut_by_digit(
     labels = np.asarray(frame[by], np.intp) % modulus // step % base
     if not columns.is_flat(frame, True) or _stays_spaced(frame.index, labels):
         return _with_meaning(_pickled(frame, labels, None, 0 if piece else base), frame)
-    layout = _with_order(_layout(frame, meta, True), frame)
+    layout = _with_order(_layout(frame, meta, True), frame, labels)
     rows = Rows(len(frame), columns.flatten(frame, None, True), labels, layout)
     return _with_meaning(rows, frame)
 
@@ -84,19 +87,22 @@ def join(
     meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
     is_replayed = survey is not None and survey.differences is not None
 
-    def opened(run: Rows, in_rows: set[int]) -> Iterator[tuple[Any, Numbers]]:
+    in_rows = None if survey is None else survey.in_rows(output)
+    in_rows = _in_rows(runs, is_slice) if in_rows is None else in_rows
+
+    def opened(run: Rows) -> Iterator[tuple[Any, Numbers]]:
         """Frames, each with its rows' sources unless it is joined from several and not replayed."""
         if run.layout != PICKLED:
             is_joined = is_slice or _has_several_sources(run)
             sources = run.sources() if is_replayed or not is_joined else np.zeros(0, np.intp)
-            yield columns.rebuild(run, by, meta, with_index, output, is_joined, in_rows), sources
+            own = sharing.in_rows_of(run.layout) if in_rows is None or run.count == 1 else in_rows
+            yield columns.rebuild(run, by, meta, with_index, output, is_joined, own), sources
             return
         for chunk, source in zip(chunks_of([run]), run.sources(), strict=True):
             frame = deserialize(chunk, copy=True)
             yield frame, np.full(len(frame), source)
 
-    orders = _orders(runs, is_slice)
-    pieces = [piece for each in zip(runs, orders, strict=True) for piece in opened(*each)]
+    pieces = [piece for run in runs for piece in opened(run)]
     if survey is not None:
         pieces = survey.on_arrival(pieces, output)
     if survey is None or not is_replayed:
@@ -107,6 +113,8 @@ def join(
         whole = replay.frame()
         if replay.is_leftover():
             return whole.set_axis(pd.Index([], np.int64))
+    if in_rows is not None and len(whole) > 1:
+        whole = sharing.laid(whole, in_rows)
     if index != KEPT:
         whole.index = pd.RangeIndex(len(whole)) if index == DROPPED else _numbered(whole.index)
     return whole
@@ -137,26 +145,34 @@ def _layout(frame: Any, meta: Any, with_index: bool) -> bytes:
     return sharing.with_groups(columns.layout_of(frame, meta, with_index), sharing.groups_of(frame))
 
 
-def _with_order(layout: bytes, frame: Any) -> bytes:
+def _with_order(layout: bytes, frame: Any, labels: Numbers) -> bytes:
     """Notes leave this out, since sources that differ only in it are still put end to end."""
     if in_former_way.get() or not (len(frame) == 1 or sharing.by_rows(frame)):
         return layout
+    if len(frame) > 1 and (labels[1:] >= labels[:-1]).all():  # pandas has no rows to move
+        return sharing.with_in_rows(layout, sharing.by_rows(frame))
     return sharing.with_in_rows(layout, sharing.by_rows_once_taken(frame))
 
 
-def _orders(runs: list[Rows], is_slice: bool) -> list[set[int]]:
-    """Each run's floats that are to lie row by row.
+def _in_rows(runs: list[Rows], is_slice: bool) -> set[int] | None:
+    """The floats that are to lie row by row, after one step. None: as each piece does.
 
     NumPy joins pieces in that way if all of those with several rows lie so, and there is one.
     """
-    own = [sharing.in_rows_of(run.layout) for run in runs]
-    if not any(own):
-        return own
-    has_say = [run.layout != PICKLED and not np.diff(run.sources()).all() for run in runs]
-    if not any(has_say):
-        is_joined = sum(run.count for run in runs) > 1 and all(r.layout != PICKLED for r in runs)
-        return [set()] * len(own) if is_joined and not is_slice else own
-    return [set.intersection(*compress(own, has_say))] * len(own)
+    flat = [run for run in runs if run.layout != PICKLED]
+    is_mixed = len(flat) < len(runs) and any(run.count > 1 for run in flat)
+    if not is_mixed and not any(sharing.in_rows_of(run.layout) for run in flat):
+        return None
+    says = [sharing.in_rows_of(run.layout) for run in flat if not np.diff(run.sources()).all()]
+    if not all(says):
+        return set()
+    rows = sum(run.count for run in flat)
+    for frame in map(deserialize, chunks_of(run for run in runs if run.layout == PICKLED)):
+        says += [sharing.by_rows(frame)] * (len(frame) > 1)
+        rows += len(frame)
+    if says:
+        return set.intersection(*says)
+    return set() if rows > 1 and not is_slice else None
 
 
 def _has_several_sources(run: Rows) -> bool:

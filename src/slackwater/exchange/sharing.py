@@ -108,7 +108,16 @@ def regrouped(frame: Any, groups: Groups, in_rows: Container[int] = ()) -> Any:
     blocks = Blocks(common(groups, alike), dtypes, len(frame), in_rows=in_rows)
     for place, (_, column) in enumerate(frame.items()):
         blocks.put(place, column.reset_index(drop=True))
-    return blocks.frame().set_axis(frame.index).set_axis(frame.columns, axis=1)
+    made = blocks.frame().set_axis(frame.index).set_axis(frame.columns, axis=1)
+    return made.__finalize__(frame)
+
+
+def laid(frame: Any, in_rows: set[int]) -> Any:
+    """With these floats row by row, as far as they share blocks, and no others."""
+    floats = {at for at, each in enumerate(frame.dtypes) if getattr(each, "kind", "O") in "fc"}
+    groups = groups_of(frame)
+    wanted = {place for group in groups if group[0] in in_rows & floats for place in group}
+    return frame if by_rows(frame) == wanted else regrouped(frame, groups, wanted)
 
 
 def with_groups(form: bytes, groups: Groups) -> bytes:

@@ -167,7 +167,7 @@ class Slicing:
         if is_other_doubled:
             other = other.take(np.arange(len(other)).repeat(2))
         whole = sharing.by_rows_once_taken(self.other) if len(self.other) else set()
-        return self._pair(_laid(large, self._large_in_rows), _laid(other, whole))
+        return self._pair(sharing.laid(large, self._large_in_rows), sharing.laid(other, whole))
 
     def relabelled(self, pair: Pair, merged: Any) -> Any:
         """A merge with one side's index takes the other's labels, unless that one has no rows."""
@@ -265,12 +265,6 @@ class Slicing:
                 yield from (self._pair(each, other) for each in parts if len(each))
             else:
                 yield self._pair(pd.concat(picked), other)
-
-
-def _laid(frame: Any, in_rows: set[int]) -> Any:
-    if sharing.by_rows(frame) == in_rows:
-        return frame
-    return sharing.regrouped(frame, sharing.groups_of(frame), in_rows)
 
 
 def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:

@@ -10,6 +10,7 @@ A node's *group* numbers it among those of its level that lead to one output.
 
 from __future__ import annotations
 
+import io
 import pickle
 import zlib
 from collections.abc import Callable, Iterable
@@ -21,6 +22,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
+from slackwater.exchange import orders
 from slackwater.exchange.notes import Note, Outline, Route, is_spaced, unspaced
 from slackwater.exchange.rows import Numbers, Rows, notes_of
 
@@ -45,6 +47,10 @@ class Survey:
     lone: dict[int, set[int]]  # by source, the nodes of the last level that it reaches alone
     differences: Differences | None  # None if Dask's steps only put rows end to end
 
+    def in_rows(self, output: int) -> set[int] | None:
+        """The places of the output's floats that lie row by row. None leaves that to its pieces."""
+        return None
+
     def on_arrival(self, pieces: Pieces, output: int) -> Pieces:
         """An output's only piece has other blocks if Dask joined it to others' rows on the way."""
         filled = [(frame, sources) for frame, sources in pieces if len(frame)]
@@ -57,9 +63,26 @@ class Survey:
         return [(_concat([frame, frame.iloc[:0]]).set_axis(frame.index), sources)]
 
 
+@dataclass(slots=True)
+class SurveyOfOrders(Survey):
+    """Some floats lie row by row. The surveys that earlier releases stored have no such field."""
+
+    orders: orders.Orders
+
+    def in_rows(self, output: int) -> set[int]:
+        return self.orders.of(output)
+
+
 def survey(runs: list[Rows], route: Route, bounds: list[int]) -> Survey:
-    notes: list[Note] = [pickle.loads(each) for each in notes_of(runs)]
-    return Survey(route, _lone(notes, route, bounds), _differences(notes, route, bounds))
+    notes: list[Note] = []
+    said: list[orders.Order] = []
+    for file in map(io.BytesIO, notes_of(runs)):
+        notes.append(pickle.load(file))
+        if rest := file.read():
+            said.append(pickle.loads(rest))
+    found = route, _lone(notes, route, bounds), _differences(notes, route, bounds)
+    followed = orders.follow(said, route, bounds) if len(said) == len(notes) else None
+    return Survey(*found) if followed is None else SurveyOfOrders(*found, followed)
 
 
 def _lone(notes: list[Note], route: Route, bounds: list[int]) -> dict[int, set[int]]:
