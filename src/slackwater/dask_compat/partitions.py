@@ -13,17 +13,27 @@ import operator
 import sys
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from copy import deepcopy
 from enum import Enum
+from functools import lru_cache, partial
 from itertools import chain
 from numbers import Number
 from pathlib import PurePath
-from types import BuiltinFunctionType, FunctionType, ModuleType, SimpleNamespace
+from types import (
+    BuiltinFunctionType,
+    FunctionType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 from uuid import UUID
 
 import numpy as np
 from dask.task_spec import Alias
+from xxhash import xxh3_128_digest
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.serialization import deserialize, serialize
@@ -34,10 +44,13 @@ _LAZY = frozenset({"builtins", "itertools", "dask", "toolz", "cytoolz"})  # noth
 _FIXED = (
     *(str, int, float, bytes, type(None), Number, Enum, PurePath, UUID, range),
     *(datetime.date, datetime.time, datetime.timedelta, np.datetime64, np.bool_),
-    *(type, FunctionType, BuiltinFunctionType, ModuleType),
+    *(type, FunctionType, BuiltinFunctionType, ModuleType, MemberDescriptorType),
 )
 _CONTAINERS = (list, dict, set, deque)
 _PICKLING = "__reduce_ex__", "__reduce__", "__getstate__"
+_RECORDS = "__dataclass_fields__", "__attrs_attrs__"  # with slots, they are given a `__getstate__`
+
+Kept = dict[bytes, bytes]  # the parts of pickles, by their hashes, so that each is held once
 
 # The names of the latest bags that were taken as delayed values, of which nothing else tells.
 delayed_bags: dict[object, None] = {}
@@ -70,9 +83,10 @@ def copied(partition: Any) -> Any:
         return partition
     items, seen = [], []
     latest: dict[int, _State] = {}
+    kept: Kept = {}
     for item in partition:
         items.append(item)
-        seen.append(_look(item, latest))
+        seen.append(_look(item, latest, kept))
     last = {number: state.renewed() for number, state in latest.items()}
     changes = {}
     for at, states in enumerate(seen):
@@ -114,13 +128,17 @@ class Replay:
 class _State:
     """What one object held at some moment: its members or, if those can't be had, its pickle."""
 
-    __slots__ = ("digest", "owner", "saved")
+    __slots__ = ("digest", "kept", "owner", "saved")
 
-    def __init__(self, owner: Any) -> None:
-        self.owner, self.digest = owner, None
+    def __init__(self, owner: Any, kept: Kept) -> None:
+        self.owner, self.digest, self.kept = owner, None, kept
         self.saved: Any = _members(owner)
         if self.saved is None and (digest := fingerprint(owner)) is not None:
-            self.digest, self.saved = digest, serialize(owner).tobytes()
+            self.digest, self.saved = digest, []
+            for part in serialize(owner).parts:
+                if (name := xxh3_128_digest(part)) not in kept:
+                    kept[name] = bytes(part)
+                self.saved.append(kept[name])
 
     @property
     def can_be_restored(self) -> bool:
@@ -138,10 +156,10 @@ class _State:
             is_same = len(now) == len(self.saved) and all(map(operator.is_, now, self.saved))
         else:
             is_same = self.saved is None or fingerprint(self.owner) == self.digest
-        return self if is_same else _State(self.owner)
+        return self if is_same else _State(self.owner, self.kept)
 
 
-def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
+def _look(item: Any, latest: dict[int, _State], kept: Kept) -> list[_State]:
     """The present states of an item's objects that can change."""
     states, stack, visited = [], [item], set()
     while stack:
@@ -152,8 +170,14 @@ def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
         if isinstance(each, tuple | frozenset):
             stack += each
             continue
+        if type(each) is MethodType:
+            stack += each.__self__, each.__func__
+            continue
+        if type(each) is partial:
+            stack += each.func, each.args, each.keywords, vars(each)
+            continue
         known = latest.get(id(each))
-        state = latest[id(each)] = _State(each) if known is None else known.renewed()
+        state = latest[id(each)] = _State(each, kept) if known is None else known.renewed()
         states.append(state)
         if type(state.saved) is tuple:
             stack += state.saved
@@ -161,15 +185,27 @@ def _look(item: Any, latest: dict[int, _State]) -> list[_State]:
 
 
 def _members(value: Any) -> tuple[Any, ...] | None:
-    """Of a container or a plain instance. A mapping's keys and values alternate."""
+    """Of a container or a plain instance. Keys, or slots, and their values alternate."""
     if not isinstance(value, _CONTAINERS):
-        kind = type(value)
-        is_plain = all(getattr(kind, each) is getattr(object, each) for each in _PICKLING)
-        has_slots = any(vars(base).get("__slots__") for base in kind.__mro__)
-        if has_slots or not ((is_plain or kind is SimpleNamespace) and hasattr(value, "__dict__")):
+        kind: type = type(value)
+        if (slots := _slots_of(kind)) is None or not (slots or hasattr(value, "__dict__")):
             return None
-        value = vars(value)
+        filled = {}
+        for slot in slots:
+            with suppress(AttributeError):
+                filled[slot] = slot.__get__(value)
+        value = getattr(value, "__dict__", {}) | filled
     return tuple(chain.from_iterable(value.items()) if isinstance(value, dict) else value)
+
+
+@lru_cache(maxsize=1024)
+def _slots_of(kind: Any) -> list[Any] | None:
+    """Their descriptors. None unless they and its `__dict__` are all that an instance holds."""
+    own = _PICKLING[:2] if any(hasattr(kind, each) for each in _RECORDS) else _PICKLING
+    if kind is not SimpleNamespace and any(getattr(kind, e) is not getattr(object, e) for e in own):
+        return None
+    declared = (vars(base).values() for base in kind.__mro__ if "__slots__" in vars(base))
+    return [each for each in chain(*declared) if type(each) is MemberDescriptorType]
 
 
 def _as_it_was(item: Any, states: list[_State]) -> Any:
@@ -187,8 +223,8 @@ def _as_it_was(item: Any, states: list[_State]) -> Any:
     return copy
 
 
-def _load(pickled: bytes) -> Any:
-    return deserialize(memoryview(bytearray(pickled)))
+def _load(parts: list[bytes]) -> Any:
+    return deserialize(memoryview(bytearray().join(parts)))
 
 
 def _restore(owner: Any, saved: Any) -> None:
@@ -196,12 +232,23 @@ def _restore(owner: Any, saved: Any) -> None:
         owner[...] = _load(saved)
     elif isinstance(owner, bytearray):
         owner[:] = _load(saved)
-    else:
-        members = saved if type(saved) is tuple else _members(vars(_load(saved))) or ()
-        held: Any = owner if isinstance(owner, _CONTAINERS) else vars(owner)
+    elif isinstance(owner, _CONTAINERS):
+        held: Any = owner
         held.clear()
         if isinstance(held, dict):
-            for key, value in zip(members[::2], members[1::2], strict=True):
+            for key, value in zip(saved[::2], saved[1::2], strict=True):
                 held[key] = value
         else:
-            (held.update if isinstance(held, set) else held.extend)(members)
+            (held.update if isinstance(held, set) else held.extend)(saved)
+    else:
+        members = saved if type(saved) is tuple else _members(vars(_load(saved))) or ()
+        getattr(owner, "__dict__", {}).clear()
+        kind: type = type(owner)
+        for slot in _slots_of(kind) or ():
+            with suppress(AttributeError):
+                slot.__delete__(owner)
+        for name, value in zip(members[::2], members[1::2], strict=True):
+            if type(name) is MemberDescriptorType:
+                name.__set__(owner, value)
+            else:
+                vars(owner)[name] = value
