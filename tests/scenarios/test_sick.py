@@ -262,7 +262,6 @@ def test_machines_that_differ_as_busy_ones_do_are_not_called_slow():
     assert stage.totals.bytes_spilled
 
 
-@pytest.mark.xfail(strict=True, reason="a disk under 12 times slower counts as healthy")
 def test_a_disk_that_is_ten_times_slower_does_not_set_a_job_s_pace():
     def night(factor):
         stage = warmed(8, disk_rate=200e6)

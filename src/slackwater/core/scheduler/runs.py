@@ -58,7 +58,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
         run.once, run.logs = options.gang is not None, options.logs
     # A worker with a slow disk is given only what fits in memory.
-    slow = task.worker and task.worker.slow
+    slow = task.worker and task.worker.spared
     if group.size >= LEAST_FORECAST and cluster.room and not (slow and slow.disk > 1):
         run.overflow = _overflow(task, next_use, cluster)
     bulk += COPIES * (inline + len(task.payload))

@@ -373,7 +373,8 @@ class Worker:
     capacity: int = 0  # for results in memory and on disk, short of pausing
     assigned: dict[int, Task] = field(default_factory=dict)  # its window: running or queued there
     busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
-    slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next two as well
+    slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next three as well
+    spared: Slowness | None = None  # that, or a lagging disk, for which it passes tasks on
     pace: float = 1.0  # its latest tasks' time over their siblings',
     pace_lapses: float = 0.0  # and until when that is held against it
     one_slow_task: bool = False  # is all that its pace rests on, so the task may be to blame

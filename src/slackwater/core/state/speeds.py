@@ -9,6 +9,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
+from heapq import nlargest
 from itertools import islice
 from math import inf
 from statistics import fmean, median, median_high, median_low
@@ -21,6 +22,7 @@ from slackwater.protocol.workers import Health
 # Times the median. Healthy machines that are short of CPU were seen to differ 3, 9 and 5 times.
 SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
 LAGGING = 1.5  # too little for a verdict, but enough to go last among free workers
+LAGGING_DISK = 4.0  # likewise, but enough to pass on the tasks that would outrun that disk
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
@@ -180,13 +182,15 @@ def _counted_on(seconds: dict[str, float], hosts: Iterable[str]) -> dict[str, fl
 
 
 class Speeds:
-    """Keeps `Worker.slow`."""
+    """Keeps `Worker.slow` and `Worker.spared`."""
 
     def __init__(self, cluster: _Cluster) -> None:
         self.slow: dict[Worker, None] = {}
+        self.spared: dict[Worker, None] = {}  # those, and the ones whose disks only lag
+        self._lagging_disks: dict[str, float] = {}
         self.timed_disks: dict[str, float] = {}  # times as slow, by their own writes and reads
         self._cluster = cluster
-        self._disks, self._links = _Rates(SLOW_DISK), _Rates(SLOW_LINK)
+        self._disks, self._links = _Rates(LAGGING_DISK), _Rates(SLOW_LINK)
         self._disk_rates = _DiskRates()
         self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
         self._poor_disks: set[str] = set()
@@ -245,7 +249,7 @@ class Speeds:
         if now - when < REVIEW_SECONDS:
             return
         # At a barrier nothing finishes, as the last tasks may be waiting for this verdict.
-        if is_idle and not (self.slow or any(job.active for job in cluster.jobs.values())):
+        if is_idle and not (self.spared or any(job.active for job in cluster.jobs.values())):
             return
         self._reviewed, workers = (now, cluster.totals.tasks_finished), cluster.workers.values()
         self._typical = max(median_low([worker.pace for worker in workers] or [1.0]), 1.0)
@@ -255,18 +259,34 @@ class Speeds:
             # The second is poor in any case, even if the others have had little to write.
             least = max(DELIVERING * deliveries.typical, self._disks.typical / SLOW_DISK)
             self._poor_disks = {host for host, n in deliveries.lately.items() if n < least}
-        self.timed_disks = {h: times for h, times in disks.items() if h in self._poor_disks}
+        self._lagging_disks = self._find_lagging(disks)
+        self.timed_disks = {
+            h: n for h, n in disks.items() if n >= SLOW_DISK and h in self._poor_disks
+        }
         senders = self._senders.slow_machines(workers, now)
         disks = {host: senders[host] for host in self._senders.by_disk} | self.timed_disks
         links = senders | self._links.slow_machines(fetched, now)
-        self.slow = {}
+        self.slow, self.spared = {}, {}
+        suspects = {*disks, *links, *self._lagging_disks}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:
                 worker.pace = min(worker.pace, 2 * self._typical)
-            if worker.slow is not None or worker.host in disks or worker.host in links:
+            if worker.spared is not None or worker.host in suspects:
                 self._judge(worker, disks.get(worker.host, 1.0), links.get(worker.host, 1.0))
         if self.slow:
             self._tell_jobs()
+
+    def _find_lagging(self, disks: dict[str, float]) -> dict[str, float]:
+        """Only the worst few, as healthy disks differ as much at times.
+
+        None that could get a verdict, or its having little to write would count against it.
+        """
+        lately, least = self._deliveries.lately, self._disks.typical / LAGGING_DISK
+        hosts = [
+            h for h, times in disks.items() if times < SLOW_DISK and lately.get(h, inf) < least
+        ]
+        few = -(-len(lately) // ONE_SICK_IN)
+        return {host: disks[host] for host in nlargest(few, hosts, key=disks.__getitem__)}
 
     def _tell_jobs(self) -> None:
         slow = {
@@ -283,3 +303,9 @@ class Speeds:
             self.slow.pop(worker, None)
         else:
             worker.slow, self.slow[worker] = slow, None
+        spared = slow._replace(disk=max(disk, self._lagging_disks.get(worker.host, 1.0)))
+        if max(spared) == 1.0:
+            worker.spared = None
+            self.spared.pop(worker, None)
+        else:
+            worker.spared, self.spared[worker] = spared, None

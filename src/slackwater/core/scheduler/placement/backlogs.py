@@ -79,7 +79,7 @@ class Backlogs(dict[Worker, Backlog]):
     ) -> Worker | None:
         """A healthy rival that would end a task first, even after its part of `waiting` others."""
         cluster = self._cluster
-        able = (w for w in rivals if w.open and not w.slow and may_move(cluster, task, slow, w))
+        able = (w for w in rivals if w.open and not w.spared and may_move(cluster, task, slow, w))
         if (rival := self.soonest(task, able)) is None:
             return None
         ahead = self[rival].queued_and_sent + waiting * rival.slots / cluster.slots

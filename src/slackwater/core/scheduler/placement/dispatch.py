@@ -130,7 +130,7 @@ class Placement:
                 # What is now ready may have waited for this worker, as it is the slowest.
                 defers = bool(backlogs.idle) and self._cluster.speeds.lags(worker)
                 self._fill(worker, whole_window=False, from_lanes=not defers)
-                is_held = worker.slow or worker in self.pacing.waits
+                is_held = worker.spared or worker in self.pacing.waits
                 if len(worker.assigned) < worker.slots and not is_held:
                     backlogs.idle[worker] = None
                 if defers:
@@ -158,10 +158,10 @@ class Placement:
             self._backlogs.arrange_idle(by_machine=False)
         self._stirred = False
         speeds = self._cluster.speeds
-        were_slow = [worker for worker in speeds.slow if worker.alive]
+        were_slow = [worker for worker in speeds.spared if worker.alive]
         speeds.review()
         # These are offered nothing, but look for work. One that has recovered is then idle again.
-        for worker in (*were_slow, *speeds.slow):
+        for worker in (*were_slow, *speeds.spared):
             self._backlogs.idle.pop(worker, None)
             self._backlogs.changed[worker] = None
         self._stealing.relieve_stuck()
@@ -290,7 +290,7 @@ class Placement:
                 most = window(task, worker, self._cluster.lag) if whole_window else most
             if len(worker.assigned) >= most:
                 return False
-            if worker.slow and (rival := self._relief(task, share, worker, rival)):
+            if worker.spared and (rival := self._relief(task, share, worker, rival)):
                 self._backlogs.add(task, share, rival)
                 continue
             may_yield = any_step or (from_lanes and task.options is not None)

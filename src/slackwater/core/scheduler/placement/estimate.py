@@ -32,7 +32,7 @@ def ending(
     seconds, slots = task.group.seconds, worker.slots
     if copying is None:
         copying = missing_bytes(task.deps, worker) / cluster.network_rate
-    if (slow := worker.slow) is not None:
+    if (slow := worker.spared) is not None:
         seconds, copying = _slowly(cluster, task, worker, slow), copying * slow.link
     if ahead < slots:
         return copying + seconds

@@ -108,9 +108,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
         """Whether its first task would end here before others ran them all. [dear-table]"""
         backlogs = self._backlogs
-        if not (worker.slow or missing_bytes(lane.hot, worker)) or (head := lane.first()) is None:
+        if not (worker.spared or missing_bytes(lane.hot, worker)) or (head := lane.first()) is None:
             return True
-        if worker.slow and backlogs.sooner_than(worker, head, len(lane), backlogs.sample()):
+        if worker.spared and backlogs.sooner_than(worker, head, len(lane), backlogs.sample()):
             return False  # or it would pass the whole lane on to them, in one turn
         if not missing_bytes(lane.hot, worker):
             return True
