@@ -1,0 +1,13 @@
+# A state disk that is nearly full for a moment fails `put` and `set` at once
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** The state disk had 2 MiB free for 3 s. Each `Queue.put` in that time raised a plain
+  `ClusterError` at once, where a change should wait 10 s for room and then raise `ClusterFull`. So
+  did `Variable.set`, and a user's state quota does the same.
+- **Cause:** `Coordination._try` is patient only once a write has failed. `_check_room` turns the
+  quota's objection into a final refusal.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_put_does_not_wait_for_room.py`
