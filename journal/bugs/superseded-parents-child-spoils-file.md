@@ -1,0 +1,15 @@
+# The children of a superseded run go on, and truncate the files of a job that has returned
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task calls `to_csv` on the cluster, and its worker is frozen. It starts again
+  elsewhere and submits its children again, while the first ones run on healthy workers. One of
+  those opens a file that the second has finished, and the job returns. When the worker thaws, that
+  child is stopped in mid-write: 83,650 of 150,000 rows were left, for good and in silence.
+- **Cause:** A lease holds only the parent still. Its children belong to its client's session, which
+  lasts until its process is seen to end or `client_grace` passes. Nothing stops them before the
+  parent starts again.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_superseded_parents_child_spoils_file.py`
