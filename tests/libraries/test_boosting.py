@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import dask.array as da
@@ -16,8 +17,11 @@ from xgboost import dask as dxgb
 from xgboost.collective import Config
 
 from slackwater import Client, ClusterError, LocalCluster, get_worker
+from slackwater.bridge import retraining
+from tests.deploy.processes import eventually
 
 X, Y = make_classification(4_000, 8, random_state=0)
+ERRORS = (ClusterError, xgboost.core.XGBoostError, lightgbm.basic.LightGBMError)
 
 
 def spread(client):
@@ -102,15 +106,26 @@ def train_xgboost(client, x, y, objective):
     def loss(predicted, matrix):
         return objective(matrix.get_label(), predicted)
 
-    dxgb.train(client, {}, dxgb.DaskDMatrix(client, x, y), 10, obj=loss)
+    trained = dxgb.train(client, {}, dxgb.DaskDMatrix(client, x, y), 10, obj=loss)
+    return trained["booster"].inplace_predict
 
 
 def train_lightgbm(client, x, y, objective):
-    lightgbm.DaskLGBMRegressor(n_estimators=10, objective=objective, verbose=-1).fit(x, y)
+    model = lightgbm.DaskLGBMRegressor(n_estimators=20, objective=objective, verbose=-1)
+    model.set_params(client=client).fit(x, y)
+    return model.to_local().predict
 
 
-@pytest.mark.xfail(strict=True, reason="ranks never start again")
-def test_training_outlasts_a_workers_death(tmp_path):
+def start_two(fleet):
+    fleet.scheduler()
+    for name in "w0", "w1":
+        fleet.worker(name, cap="1GiB", flags=["--host=127.0.0.1"])  # LightGBM wants an interface
+    (client := fleet.client(set_as_default=True)).wait_for_workers(2, 120)
+    return client
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_training_outlasts_a_workers_death(tmp_path, train):
     with (
         LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
         Client(cluster) as client,
@@ -124,29 +139,81 @@ def test_training_outlasts_a_workers_death(tmp_path):
                 os.killpg(pid, signal.SIGKILL)
             return predicted - labels, np.ones_like(labels)
 
-        train_xgboost(client, *spread(client), objective)
-        assert killed.exists()
+        with pytest.warns(RuntimeWarning, match="a training will start again"):
+            model = train(client, *spread(client), objective)
+        assert killed.exists() and accuracy(model(X)) > 0.7
 
 
 @pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
-def test_a_worker_that_dies_in_training_gives_an_error_and_frees_the_others(train):
+def test_training_goes_on_without_a_worker_that_stays_away(fleet, train, monkeypatch):
+    monkeypatch.setattr(retraining, "RETURN_SECONDS", 0)
+    client, folder = start_two(fleet), fleet.folder
+    pid = fleet.processes["w0"].pid
+
+    def objective(labels, predicted):
+        (folder / f"rows {len(labels)}").touch()
+        if get_worker().name == "w0":
+            os.kill(pid, signal.SIGKILL)
+        return predicted - labels, np.ones_like(labels)
+
+    with pytest.warns(RuntimeWarning, match="a training will start again"):
+        model = train(client, *spread(client), objective)
+    assert (folder / f"rows {len(Y)}").exists() and accuracy(model(X)) > 0.7
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_training_outlasts_a_restart_of_the_scheduler(fleet, train):
+    client, began, restarted = start_two(fleet), fleet.folder / "began", fleet.folder / "restarted"
+
+    def objective(labels, predicted):
+        began.touch()
+        while not restarted.exists():
+            time.sleep(0.05)
+        return predicted - labels, np.ones_like(labels)
+
+    with ThreadPoolExecutor(1) as pool:
+        training = pool.submit(train, client, *spread(client), objective)
+        try:
+            eventually(began.exists, 120)
+            fleet.kill("scheduler")
+            fleet.scheduler()
+        finally:
+            restarted.touch()
+        assert accuracy(training.result(180)(X)) > 0.7
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_a_training_that_fails_by_itself_is_not_repeated(default, tmp_path, train):
+    def objective(labels, predicted):
+        with (tmp_path / get_worker().name).open("a") as file:
+            file.write(".")
+        raise ValueError("a mistake")
+
+    with pytest.raises((ValueError, *ERRORS)):
+        train(default, *spread(default), objective)
+    assert {path.read_text() for path in tmp_path.iterdir()} == {"."}
+
+
+@pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])
+def test_a_worker_that_dies_in_every_attempt_gives_an_error_and_frees_the_others(
+    train, monkeypatch
+):
+    monkeypatch.setattr(retraining, "MOST_REPEATS", 1)
     with (
         LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
         Client(cluster) as client,
     ):
-        name, victim = min(cluster.workers.items())
-        pid, rounds = victim.pid, []
+        name, rounds = min(cluster.workers), []
 
         def objective(labels, predicted):
             from distributed import get_worker
 
             rounds.append(None)
-            if len(rounds) == 3 and get_worker().name == name:
-                os.killpg(pid, signal.SIGKILL)
+            if len(rounds) == 3 and (get_worker().name == name or len(labels) == len(Y)):
+                os.killpg(os.getppid(), signal.SIGKILL)
             return predicted - labels, np.ones_like(labels)
 
-        errors = (ClusterError, xgboost.core.XGBoostError, lightgbm.basic.LightGBMError)
-        with pytest.raises(errors):
+        with pytest.raises(ERRORS):
             train(client, *spread(client), objective)
         client.wait_for_workers(2)
         after = [client.submit(abs, -1, workers=each, pure=False) for each in client.nthreads()]

@@ -16,6 +16,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import slackwater
+from slackwater.bridge.retraining import Attempts
 
 IMPORT_SECONDS = 10.0  # past the tracker's start, for which a busy worker's import is awaited
 
@@ -25,6 +26,7 @@ _imports: ContextVar[Sequence[Any]] = ContextVar("imports", default=())
 def change_xgboost(module: Any) -> None:
     submit_ranks, check_workers = module.map_worker_partitions, module._check_workers_are_alive
     map_parts, meet = module.DaskDMatrix._map_local_data, module._get_rabit_args
+    train = module._train_async
 
     async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
         from slackwater.client.gangs import xgboost_ranks as ranks
@@ -55,12 +57,48 @@ def change_xgboost(module: Any) -> None:
 
         homes = await in_thread(partial(_homes, client, options["data"]))
         await map_parts(matrix, client=client, **options)
-        order = matrix.partition_order
-        matrix.worker_map = _evenly(matrix.worker_map, homes, lambda part: order[part.key])
+        _share_out(matrix, matrix.worker_map, homes)
         return matrix
 
+    async def training_again(*, client: Any, **options: Any) -> Any:
+        if not isinstance(client, slackwater.Client):
+            return await train(client=client, **options)
+        from slackwater.client.asynchronous import in_thread
+
+        matrices = [options["dtrain"], *(matrix for matrix, _ in options["evals"] or ())]
+        attempts = await in_thread(partial(Attempts, client))
+        while True:
+            attempts.workers = _move_from_lost(matrices, attempts.present)
+            try:
+                return await train(client=client, **options)
+            except Exception as error:
+                if not await in_thread(partial(attempts.may_repeat, error)):
+                    raise
+
+    module._train_async = training_again
     module.map_worker_partitions, module._check_workers_are_alive = counting_ranks, importing_early
     module.DaskDMatrix._map_local_data, module._get_rabit_args = mapping_evenly, meeting
+
+
+def _move_from_lost(matrices: list[Any], present: list[str]) -> set[str]:
+    """Shares of workers that have gone go whole to spare ones, or are dealt out. Returns all."""
+    used = dict.fromkeys(worker for matrix in matrices for worker in matrix.worker_map)
+    spare = [worker for worker in present if worker not in used]
+    lost = [worker for worker in used if worker not in present]
+    heirs = {worker: worker for worker in used if worker in present}
+    heirs |= zip(lost, spare, strict=False)
+    if not (lost and heirs):
+        return set(used)
+    for matrix in matrices:
+        shares: dict[str, list[Any]] = {heir: [] for heir in heirs.values()}
+        for worker, parts in matrix.worker_map.items():
+            shares.get(heirs.get(worker, worker), next(iter(shares.values()))).extend(parts)
+        _share_out(matrix, shares, [])
+    return {worker for matrix in matrices for worker in matrix.worker_map}
+
+
+def _share_out(matrix: Any, held: Mapping[str, list[Any]], homes: list[str]) -> None:
+    matrix.worker_map = _evenly(held, homes, lambda part: matrix.partition_order[part.key])
 
 
 def _import_xgboost() -> None:
@@ -114,9 +152,20 @@ def change_lightgbm(module: Any) -> None:
     _ = module._train_part, module._acquire_port  # ranks are recognised by these names
 
     def training_evenly(*, client: Any, **options: Any) -> Any:
-        if isinstance(client, slackwater.Client):
-            client = _BalancingClient(client, _homes(client, options["data"]))
-        return train(client=client, **options)
+        if not isinstance(client, slackwater.Client):
+            return train(client=client, **options)
+        attempts, ranks = Attempts(client), 0
+        while True:
+            homes = _homes(client, options["data"])
+            if ranks:  # what was lost may have been made again on a worker that has a share
+                homes = list(dict.fromkeys([*homes, *attempts.present]))[:ranks]
+            balancing = _BalancingClient(client, homes, attempts)
+            try:
+                return train(client=balancing, **options)
+            except Exception as error:
+                ranks = len(attempts.workers)
+                if not attempts.may_repeat(error):
+                    raise
 
     module._train = training_evenly
 
@@ -124,14 +173,15 @@ def change_lightgbm(module: Any) -> None:
 class _BalancingClient:
     """A client that says where parts should be trained on, when it is asked where they are."""
 
-    def __init__(self, client: Any, homes: list[str]) -> None:
-        self._client, self._homes = client, homes
+    def __init__(self, client: Any, homes: list[str], attempts: Attempts) -> None:
+        self._client, self._homes, self._attempts = client, homes, attempts
 
     def who_has(self, parts: list[Any]) -> dict[Hashable, list[str]]:
         holders, shares = self._client.who_has(parts), defaultdict(list)
         for place, workers in enumerate(holders.values()):
             shares[workers[0]].append(place)
         even = _evenly(shares, self._homes, int)
+        self._attempts.workers = list(even)
         chosen = {place: worker for worker, share in even.items() for place in share}
         return {key: [chosen[place]] for place, key in enumerate(holders)}
 
