@@ -63,7 +63,7 @@ def test_a_folder_older_than_workers_remember_serves_no_dataset(desk, monkeypatc
     ann = desk.client(1)
     publish(ann, "prices", b"monday")
     backup = copy.deepcopy(desk.journal)
-    for name in ["prices", *"abcde"]:
+    for name in ["prices", *"aabbccddee"]:
         publish(ann, name, b"tuesday")
     assert "older copy" in rejoined(desk, backup).client(2).ask("dataset", name="prices").error
     current = rejoined(desk, desk.journal)

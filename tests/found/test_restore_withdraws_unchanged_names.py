@@ -4,11 +4,13 @@ import pytest
 
 from tests.found.backing_up import back_up, restore
 
-BUG = pytest.mark.xfail(strict=True, reason="past 256 changed names, every name is withdrawn")
+BUG = pytest.mark.xfail(strict=True, reason="past 256 replaced names, every name is withdrawn")
 
 
-@pytest.mark.parametrize("later_names", [20, pytest.param(300, marks=BUG)])
-def test_a_dataset_a_module_and_a_token_that_did_not_change(fleet, later_names):
+@pytest.mark.parametrize(
+    ("later_names", "replaced"), [(20, True), (300, False), pytest.param(300, True, marks=BUG)]
+)
+def test_a_dataset_a_module_and_a_token_that_did_not_change(fleet, later_names, replaced):
     (module := fleet.folder / "own" / "rates.py").parent.mkdir()
     module.write_text("RATE = 3")
     with fleet.start(workers=1) as client:
@@ -18,6 +20,8 @@ def test_a_dataset_a_module_and_a_token_that_did_not_change(fleet, later_names):
         back_up(fleet, "backup")
         for number in range(later_names):
             client.publish_dataset(prices, name=f"run-{number}")
+            if replaced:
+                client.publish_dataset(prices, name=f"run-{number}", override=True)
     restore(fleet, "backup")
     (client := fleet.client()).wait_for_workers(1, timeout=60)
     assert client.submit(lambda: __import__("rates").RATE).result(60) == 3

@@ -5,8 +5,6 @@ import pytest
 from slackwater import ClusterError, Variable
 from tests.found.backing_up import back_up, restore
 
-BUG = pytest.mark.xfail(strict=True, reason="the worker forgets the folder that had the change")
-
 
 def read(fleet):
     with fleet.client() as client:
@@ -16,7 +14,7 @@ def read(fleet):
             Variable("v", client).get(timeout=60)
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_newer_backup_is_still_known_to_be_old(fleet, restarts):
     with fleet.start(workers=1) as client:
         for day in ("monday", "tuesday", "wednesday"):

@@ -11,7 +11,7 @@ REMEMBERED_NAMES = 256  # 5 KiB in each worker's greeting
 REMEMBERED_ITEMS = 128
 SHARED_STAMPS = 128  # of the names; an item that leaves its table shares one of these
 REMEMBERED_STARTS = 64
-OTHER_FOLDERS = 2
+OTHER_FOLDERS = 4
 
 
 class Stamps(Message):
@@ -38,7 +38,7 @@ class Stamps(Message):
 
     def merge(self, other: Stamps) -> None:
         if other.starts:
-            kept = [each for each in (self.copy(), *self.others) if each.since(other, 0).newest]
+            kept = [each for each in (self.copy(), *self.others) if not each._goes_on_in(other)]
             self.latest, self.forgotten, self.items = {}, 0, {}
             self.starts, self.others = list(other.starts), kept[:OTHER_FOLDERS]
         latest, items = self.latest, self.items
@@ -76,6 +76,13 @@ class Stamps(Message):
             if at > max(known(name % SHARED_STAMPS), folder.items.get(name, 0))
         }
         return Stamps(latest, self.forgotten, items)
+
+    def _goes_on_in(self, folder: Stamps) -> bool:
+        """An old copy notes the stamps that it lacks, so having them all is not enough."""
+        return not self.newest or (
+            not self.since(folder, 0).newest
+            and (not self.starts or folder._ends().get(self.starts[-1][0], 0) >= self.newest)
+        )
 
     def _ends(self) -> dict[int, int]:
         """For each scheduler, the newest stamp that the next one found."""

@@ -88,7 +88,9 @@ class Names:
         if former := self._durable.datasets.get(change.name):
             self._durable.commit(Shelf.DATASET, former[0], None)
         dataset = StoredDataset(0, change.name, change.keys, change.description, user=session.user)
-        self._durable.commit(Shelf.DATASET, self._stamp(Shelf.DATASET, change.name), dataset)
+        # No older folder has a value for a new name, or else its removal has a stamp.
+        stamp = self._stamp(Shelf.DATASET, change.name) if former else self._stamp(Shelf.FOLDER, "")
+        self._durable.commit(Shelf.DATASET, stamp, dataset)
 
     def unpublish(self, name: str) -> None:
         if name in self._durable.datasets:
