@@ -1,14 +1,13 @@
 # Giving up one scheduler of three lets a stale one lead past the other
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
-- **Showed as:** One of three is gone for good, and the rest are started under a new `cluster_name`,
-  as the documents say. If the one that had stopped earlier is started first, it leads and serves
-  old values. The one with the acknowledged work keeps it, but can't join.
-- **Cause:** A new name gives up all rivals, and not only the lost one (`Candidacy.obstacle`). The
-  documents name no order.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Showed as:** The two that are left are started under a new `cluster_name`, the stale one first.
+  It leads and serves old values.
+- **Cause:** A new name gave up every rival.
+- **Fix:** A new name gives up one absent scheduler, and waits if more are absent. `give_up` raises
+  that number.
+- **Cost:** Going on without two or more schedulers takes `--give-up N` as well, which the log says.
 - **Test:**
   `tests/found/test_new_name_drops_the_later_survivor.py::test_the_rest_are_started_under_a_new_name`

@@ -8,14 +8,19 @@ from slackwater import Variable
 from tests.deploy.processes import eventually, free_port
 from tests.found.operating import Schedulers, joins, run
 
+BUG = pytest.mark.xfail(strict=True, reason="nothing that is running knows of the later standby")
 
-@pytest.mark.xfail(strict=True, reason="an empty folder's answer counts, and names no standbys")
-def test_an_old_standby_waits_for_one_that_joined_after_it_stopped(fleet):
+
+@pytest.mark.parametrize("has_worker", [True, pytest.param(False, marks=BUG)])
+def test_an_old_standby_waits_for_one_that_joined_after_it_stopped(fleet, has_worker):
     schedulers = Schedulers(fleet)
     schedulers.ports["c"] = free_port()
     fleet.address += f",tcp://127.0.0.1:{schedulers.ports['c']}"
     schedulers.start("a")
     with fleet.client() as client:
+        if has_worker:
+            fleet.worker("w0")
+            client.wait_for_workers(1, timeout=60)
         assert joins(schedulers.start("c"), client)
         Variable("v", client).set("old")
         fleet.freeze("etcd")
@@ -27,6 +32,8 @@ def test_an_old_standby_waits_for_one_that_joined_after_it_stopped(fleet):
         fleet.stop("a")
         shutil.rmtree(fleet.folder / "a")
         Variable("v", client).set("new")
+        if has_worker:
+            client.submit(abs, -1).result(60)
     fleet.kill("b"), fleet.kill("etcd")
     shutil.rmtree(fleet.folder / "etcd")
     (fleet.folder / "backup").rename(fleet.folder / "etcd")

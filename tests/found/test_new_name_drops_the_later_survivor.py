@@ -6,10 +6,8 @@ from slackwater import Variable
 from tests.deploy.processes import eventually, free_port
 from tests.found.operating import Schedulers
 
-BUG = pytest.mark.xfail(strict=True, reason="a new name gives up every other scheduler")
 
-
-@pytest.mark.parametrize("order", ["cb", pytest.param("bc", marks=BUG)])
+@pytest.mark.parametrize("order", ["cb", "bc"])
 def test_the_rest_are_started_under_a_new_name(fleet, order):
     schedulers = Schedulers(fleet)
     schedulers.ports["c"] = free_port()
@@ -28,3 +26,19 @@ def test_the_rest_are_started_under_a_new_name(fleet, order):
     )
     schedulers.start(order[1], "--cluster-name=second")
     assert Variable("v", fleet.client()).get(60) == "new"
+
+
+def test_two_are_given_up_only_when_that_is_asked_for(fleet):
+    schedulers = Schedulers(fleet)
+    schedulers.ports["c"] = free_port()
+    schedulers.start("a")
+    with fleet.client() as client:
+        schedulers.start("b"), schedulers.start("c")
+        eventually(lambda: len(client.ask("status")["standbys"]["in_step"]) == 2)
+        Variable("v", client).set("kept")
+    fleet.freeze("a"), fleet.kill("b"), fleet.kill("c"), fleet.kill("a")
+    schedulers.start("a", "--cluster-name=second")
+    eventually(lambda: "--give-up 2" in fleet.log("a"))
+    fleet.kill("a")
+    schedulers.start("a", "--cluster-name=second", "--give-up=2")
+    assert Variable("v", fleet.client()).get(60) == "kept"

@@ -53,6 +53,7 @@ class SchedulerSettings:
     # Turn it on where jobs or published data must outlive that machine. See journal/standby.md.
     etcd: str = _setting("", "comma-separated URLs of etcd, to run with standbys")
     cluster_name: str = _setting("default", "tells clusters apart in one etcd")
+    give_up: int = _setting(1, "how many absent schedulers a new cluster_name may go on without")
     contact_address: str = _setting(
         "", "HOST or HOST:PORT by which others reach it, if not as bound"
     )

@@ -48,6 +48,7 @@ class Purpose(IntEnum):
     LIVENESS = 3  # asks whether a process on that machine has ended
     SIDECAR = 4  # carries calls to a process beside the scheduler
     PROBE = 5  # a control link on which the leader first gives its own address
+    SCHEDULERS = 6  # asks a worker which its last leader named
 
 
 class Verdict(IntEnum):

@@ -51,6 +51,7 @@ class Schedulers:
         self._connect = partial(connect, as_worker=as_worker)
         self._given = addresses.split(",")
         self._learnt: list[str] = []
+        self.named: list[str] = []  # the last leader and its standbys, in its own words
         self._name = ""  # what the leader calls itself, which may not be how it was reached
         self._found: Channel | None = None  # to a new leader, which is spared a second handshake
         self._watching: asyncio.Task[None] | None = None
@@ -69,7 +70,7 @@ class Schedulers:
     def learn(self, named: list[str] | None) -> None:
         """Takes what a Ping says: the leader, and then its standbys."""
         if named:
-            self._name = named[0]
+            self._name, self.named = named[0], named
             self._learnt = list(dict.fromkeys(named + self._learnt))[:MOST_LEARNT]
 
     async def connect(self, token: str, timeout: float = STALL_SECONDS) -> Channel:

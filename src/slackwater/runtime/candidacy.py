@@ -3,9 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import random
 import secrets
 import time
+from collections.abc import Callable
 from math import inf
+
+from msgspec.msgpack import Decoder
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import roll_call
@@ -13,6 +18,7 @@ from slackwater.core.scheduler.ancestry import Ancestry
 from slackwater.core.scheduler.roll_call import Answer, Standing
 from slackwater.core.scheduler.succession import BEAT_SECONDS, GIVEN_UP, LEASE_SECONDS, Seen
 from slackwater.core.state.stored import Head
+from slackwater.net.links import Purpose, connect
 from slackwater.protocol.standby import Peer
 from slackwater.runtime import StartError
 from slackwater.runtime.etcd import Etcd
@@ -20,15 +26,27 @@ from slackwater.runtime.standing import GIVING_UP, is_new_name, named
 
 BLIND_SECONDS = 10.0  # without an answer from etcd, in which it could have been restored
 FORMER_BEATS = 2 * LEASE_SECONDS / BEAT_SECONDS  # then the former name is alive, and this is a copy
+WORKERS_ASKED, ASKING_SECONDS = 32, 3.0
+_ADDRESSES = Decoder(list[str])
 
 
 class Candidacy:
-    def __init__(self, settings: SchedulerSettings, peer: Peer, standing: Standing) -> None:
+    def __init__(
+        self,
+        settings: SchedulerSettings,
+        peer: Peer,
+        standing: Standing,
+        token: str,
+        workers: Callable[[], list[str]],
+    ) -> None:
+        """`workers` gives the addresses of those that the folder knows."""
         self.standing = standing
         self.has_watched = False  # ever since it last heard from a leader whose heir it was
         self.looked_at = -inf
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
-        self._peer = peer
+        self._peer, self._token, self._workers = peer, token, workers
+        self._most_given_up = settings.give_up
+        self._hearsay: list[Peer] | None = None  # what workers said, during this call
         self._call = self._former_beats = 0
         self._seen = Seen("", None)
 
@@ -48,6 +66,7 @@ class Candidacy:
             self.has_watched = False
         if was_blind or seen != self._seen:
             self._call, self._former_beats = secrets.randbits(63), 0
+            self._hearsay = None
         self.looked_at, self._seen = time.monotonic(), seen
 
     def believes_mark(self, folder: Ancestry) -> bool:
@@ -57,20 +76,50 @@ class Candidacy:
         """Answers the roll call. Says why this scheduler must wait, if it must."""
         mark = self._seen.mark
         gives_up = mark is None and is_new_name(self.standing, self._name)
-        rivals = [] if gives_up else self.standing.rivals
+        rivals = self.standing.rivals
         answers: list[Answer] = await asyncio.to_thread(etcd.answers)
+        if rivals and any(not each.folder.head.epoch for each in answers):
+            rivals = rivals + await self._named_by_workers()
         own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
         if own not in answers:
             await asyncio.to_thread(etcd.answer, own)
         if ahead := roll_call.ahead(own, answers, mark):
             return f"no scheduler leads, and {named(ahead)} has work that this lacks. {GIVING_UP}"
-        if absent := roll_call.absent(own, answers):
+        absent = roll_call.absent(own, answers)
+        if gives_up and len({each.address for each in absent}) <= self._most_given_up:
+            return ""
+        if absent and gives_up:
+            return (
+                f"no scheduler leads: waiting for {named(absent)}, which may have later work. "
+                "Start those that are left under this name too. To go on without them all, start "
+                f"this one with --give-up {len(absent)}"
+            )
+        if absent:
             return (
                 f"no scheduler leads: waiting for {named(absent)}, which may have later work. "
                 "Start it. If its folder is lost, start every other scheduler, and then that one "
                 f"on an empty folder. {GIVING_UP}"
             )
         return ""
+
+    async def _named_by_workers(self) -> list[Peer]:
+        """An empty folder can't name the standbys that had joined it, but a worker was told."""
+
+        async def ask(worker: str) -> list[str]:
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(ASKING_SECONDS):
+                    channel = await connect(worker, self._token, Purpose.SCHEDULERS)
+                    with contextlib.closing(channel):
+                        return await channel.receive(_ADDRESSES)
+            return []
+
+        if self._hearsay is None:
+            workers = self._workers()
+            asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
+            said = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
+            known = {each.address for each in (self._peer, *self.standing.rivals)}
+            self._hearsay = [Peer(each, f"a worker names {each}") for each in sorted(said - known)]
+        return self._hearsay
 
     async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> bool:
         """So that the schedulers that were given up don't lead again, beside this one.

@@ -105,6 +105,8 @@ class Peers:
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
         if channel.encrypted:
             channel.count_sent = self._count_sent
+        if purpose is Purpose.SCHEDULERS:
+            channel.send(self._schedulers.named)
         while purpose is Purpose.DATA:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if isinstance(request, GetSections):

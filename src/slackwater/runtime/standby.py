@@ -30,7 +30,7 @@ from slackwater.core.scheduler.succession import (
     Term,
     next_step,
 )
-from slackwater.core.state.stored import EXPENDABLE, Row, Shelf
+from slackwater.core.state.stored import EXPENDABLE, Row, Shelf, decode
 from slackwater.net.channel import Channel
 from slackwater.net.handshake import is_local
 from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
@@ -96,7 +96,9 @@ class Standby:
     ) -> None:
         self._settings = settings
         self._address, self._peer = address, this_peer(settings, address)
-        self._candidacy = Candidacy(settings, self._peer, standing_of(journal))
+        self._candidacy = Candidacy(
+            settings, self._peer, standing_of(journal), token, self._workers
+        )
         port = settings.dashboard_port or plan_port(settings.host, settings.state_dir)
         self._dashboard = f"{address.removeprefix('tcp://').rpartition(':')[0]}:{port}"
         self._token = token
@@ -145,6 +147,9 @@ class Standby:
                     vacant_since = inf
                     self._say(f"waiting for etcd: {error}")
                 await asyncio.sleep(BEAT_SECONDS)
+
+    def _workers(self) -> list[str]:
+        return [decode(*row).value.address for row in self._journal.load(Shelf.WORKER)]
 
     def _next_step(self, seen: Seen, vacant_for: float) -> Step:
         step = next_step(self._folder, self._has_data, bool(self._machine), seen, vacant_for)
