@@ -272,6 +272,8 @@ class Job:
     failed: int = 0  # tasks
     error: JobError | None = None
     error_write: int = 0  # the number of the write that stores it, once there is one
+    finished_in_write: int = 0  # by its latest record, which may be on its way to the disk
+    finished_on_disk: int = 0
     was_retried: bool = False  # one of its failures has been taken back
     retried_error: JobError | None = None  # which stands again unless all its tasks finish
     in_memory: int = 0  # bytes of every copy of its results

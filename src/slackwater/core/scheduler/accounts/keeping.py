@@ -103,6 +103,9 @@ class Accounts:
             account = self.account(job := cluster.turned.popitem(last=False)[0])
             if job.error and not job.error_write:
                 job.error_write = self._cluster.history.taken + 1
+            if job.finished > job.finished_in_write:
+                job.finished_in_write = job.finished
+                cluster.history.after_disk(partial(setattr, job, "finished_on_disk", job.finished))
             if job.live:
                 self._save(account)
                 continue
