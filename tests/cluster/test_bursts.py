@@ -6,12 +6,9 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from tests.cluster.rig import MIB, Rig
 
 
-@pytest.mark.xfail(strict=False, reason="a burst of threads can outrun the guard and its reserve")
 def test_a_burst_of_threads_never_passes_a_small_cap():
     def burst(each):
         reserve, ready = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE), threading.Barrier(32)

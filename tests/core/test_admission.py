@@ -396,3 +396,21 @@ def test_an_exception_that_there_is_no_room_for_arrives_in_its_short_form():
     assert node.orders[-1] == Tell(0, process.Granted())
     assert not node.grows(0, 1050)
     assert node.take(Erred) == [Erred(1, short)] and node.take(End)
+
+
+def test_many_threads_start_only_once_results_are_out_of_their_reach():
+    node = Busy(slots=2)
+    copies = [node.acquire(100 * MIB) for _ in range(6)]
+    node.run(11)
+    node.says(0, NeedMemory(20 * MIB, 20 * MIB, exposed=700 * MIB))
+    ledger, slot = node.machine.ledger, node.machine.slots.at(0)
+    while slot.request:
+        assert not any(isinstance(each.message, Allow) for each in node.orders)
+        assert node.finish_writes()
+        node.says(0)
+    assert node.orders[-1] == Tell(0, Allow(slot.allowance, cleared=700 * MIB))
+    assert ledger.untouched >= 700 * MIB and all(map(node.store.has, copies))
+    node.run(12)
+    assert node.grows(1, 500)  # other tasks may still have that room
+    node.finishes(0)
+    assert not node.machine.slots.exposed

@@ -217,7 +217,7 @@ class FakeWorker:
     def _grant(self, need):
         self.waits.append(need)
         if need.wanted <= self.most:
-            self.gate.allow(max(need.wanted + MIB, self.gate.limit), self.denied)
+            self.gate.allow(max(need.wanted + MIB, self.gate.limit), self.denied, need.exposed)
         elif self.denied:
             raise CannotFit(need.wanted)
         else:

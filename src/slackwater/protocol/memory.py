@@ -39,12 +39,13 @@ class NeedMemory(Message):
     least: int  # in all, if such blocks are only watched
     stage: Stage = Stage.RUNNING
     free_heap: int = 0
-    burst: int = 0  # that its threads could fill unseen; part of `wanted` until it is denied
+    exposed: int = 0  # that its threads could fill unseen, at worst. They wait until it is cleared
 
 
 class Allow(Message):
     allowance: int
     denied: bool = False  # until its next task, the process must make do with its `least`
+    cleared: int = 0  # of results, beyond the allowance, until its task ends
 
 
 class Recount(Message):

@@ -97,7 +97,7 @@ class Gate:
     def begin_task(self, limit: int, is_expendable: bool = False) -> None:
         page = self._page
         page.longest_hold = int(HOLD_SECONDS * 1e6) if is_expendable else 0
-        page.refused = page.peak = page.waited = page.stage = page.denied = 0
+        page.refused = page.peak = page.waited = page.stage = page.denied = page.cleared = 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
             page.dozing = 0
@@ -112,9 +112,9 @@ class Gate:
     def reprieve(self) -> None:
         self._page.reprieves += 1
 
-    def allow(self, limit: int, denied: bool) -> None:
+    def allow(self, limit: int, denied: bool, cleared: int = 0) -> None:
         page = self._page
-        page.limit, page.denied = limit, denied
+        page.limit, page.denied, page.cleared = limit, denied, max(cleared, page.cleared)
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
@@ -129,9 +129,11 @@ class Gate:
         shared = self._native.slackwater_survey(self._address, False)
         wanted = shared + self._native.slackwater_private(self._address, page.denied)
         least = shared + self._native.slackwater_private(self._address, True)
-        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap, page.burst)
+        exposed = page.exposed if page.in_task else 0
+        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap, exposed)
         if need.wanted <= page.limit:
-            self.allow(page.limit, page.denied)
+            if exposed <= page.cleared:
+                self.allow(page.limit, page.denied)
         elif page.denied and (tidying % 2 or tidying != page.tidying) and not page.stopped:
             return None
         return need

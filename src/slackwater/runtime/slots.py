@@ -207,7 +207,7 @@ class SlotDriver:
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
         elif isinstance(message, Allow):
-            process.gate.allow(message.allowance, message.denied)
+            process.gate.allow(message.allowance, message.denied, message.cleared)
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance, may_run_again(slot))

@@ -46,6 +46,8 @@ class Allowance:
     def begin_task(self) -> None:
         """Waits for the worker's lease. Until `rest`, all is held still whenever that lapses."""
         _gate.slackwater_begin_task()
+        if self.page.exposed:  # an earlier task has left many threads
+            _gate.slackwater_settle()
 
     def claim_output(self) -> bool:
         """False if the worker may have taken back the space that it set aside for the result."""

@@ -127,7 +127,8 @@ class Grants:
         if slot.request is not None:
             growth = slot.request.wanted - slot.allowance
             # Memory that is being freed for the first in line is not for others to use up.
-            modest = first_waits is not When.SOON or growth <= self._slots.small_grant
+            is_small = growth <= self._slots.small_grant and slot.request.exposed <= slot.exposed
+            modest = first_waits is not When.SOON or is_small
             yields = first_waits is not When.NEVER and self._must_yield(slot, slot.request)
             return modest and not yields and self._grant(slot, slot.request)
         if slot.task is None or first_waits is When.SOON:
@@ -140,9 +141,9 @@ class Grants:
         ledger = self._ledger
         if self._must_yield(slot, need):
             return When.AFTER_TASKS
-        lacks_reserve = slot.denied and need.burst > 0
-        if lacks_reserve and self._clears_room_for_burst(slot, need):
+        if need.exposed and self._clears_room_for_burst(slot, need):
             return When.SOON
+        lacks_reserve = slot.denied and need.exposed > 0
         extra = self._extra(slot, need) if len(line) == 1 and not lacks_reserve else 0
         if self._grant(slot, need, extra):
             return When.NOW
@@ -168,8 +169,9 @@ class Grants:
         return when
 
     def _clears_room_for_burst(self, slot: Process, need: NeedMemory) -> bool:
-        """A task that is too large to be granted that room still has results moved out of it."""
-        room = max(need.wanted - slot.allowance, 0) + need.burst
+        """That room is not granted, as idle pools would then keep other tasks from running."""
+        others = self._slots.exposed - slot.exposed
+        room = max(need.wanted - slot.allowance, 0) + need.exposed + others
         if (short := room - self._ledger.available) > 0:
             self._store.evict(short)
         self._ledger.settle(spare=room)
@@ -217,11 +219,13 @@ class Grants:
         return self._ledger.usable - self._ledger.heap - pinned_bytes([slot]) - others
 
     def _grant(self, slot: Process, need: NeedMemory, extra: int = 0) -> bool:
-        if need.wanted > slot.allowance:
+        if grows := need.wanted > slot.allowance:
             if not slot.grow(need.wanted + extra - slot.allowance):
                 return False
             slot.counted_at = -inf
-            self._slots.tell(slot, Allow(slot.allowance, slot.denied))
+        if grows or need.exposed:
+            slot.exposed = max(slot.exposed, need.exposed) if slot.task else 0
+            self._slots.tell(slot, Allow(slot.allowance, slot.denied, need.exposed))
         slot.note_growth(need, self._store.now)
         if slot.need is None:
             slot.waiting_since = slot.stuck_since = None

@@ -224,7 +224,7 @@ class WorkerMachine:
         if self._departure.deadline < inf and self._departure.advance(bool(self.assigned)):
             self._effects.append(Exit(self._departure.count_unsaved(), self.store.disk.error))
         self.store.disk.end_run()  # a page on disk is written only once
-        self.ledger.settle()
+        self.ledger.settle(spare=self.slots.exposed)
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now

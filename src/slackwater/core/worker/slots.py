@@ -57,7 +57,12 @@ class Slots(Pool):
         """What running tasks, and those about to start, are expected to take on top of that."""
         growths = [max(slot.expected - slot.held, 0) for slot in self.all if slot.task]
         free = max(self.count - len(growths), 0)
-        return sum(growths) + sum([task.scratch for task in self.queue[:free]])
+        return sum(growths) + sum([task.scratch for task in self.queue[:free]]) + self.exposed
+
+    @property
+    def exposed(self) -> int:
+        """The room that is kept clear of results, as tasks' threads could fill it unseen."""
+        return sum([slot.exposed for slot in self.everyone if slot.task])
 
     def working(self) -> list[Process]:
         """Those whose tasks may end by themselves: they wait neither for memory nor for others."""
@@ -211,7 +216,7 @@ class Slots(Pool):
         slot.move(State.IDLE)
         task, slot.task, slot.raising = slot.task, None, None
         slot.shrunk = slot.is_blocked = slot.has_seceded = False
-        slot.is_used, slot.claim = slot.is_used or task is not None, None
+        slot.is_used, slot.claim, slot.exposed = slot.is_used or task is not None, None, 0
         if task and slot.held - slot.base > self._ledger.usable // 4:
             self._caching.append(session_of(task.run.key))
         if slot.is_used:

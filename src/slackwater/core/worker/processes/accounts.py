@@ -20,6 +20,7 @@ class Account:
     left_behind: int = 0  # the part of that which earlier tasks had left
     peak: int = 0  # the most that it has held since
     expected: int = 0  # what it is likely to hold at the peak of its running task
+    exposed: int = 0  # what that task's threads could fill unseen, beyond the allowance
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     grew_from: int = 0  # its `peak` until then
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it

@@ -20,7 +20,6 @@
 
 #define MOST_CREDIT (is_root ? 8 * MIB : MIB) /* measuring costs as much as touching 10 KiB */
 #define LEAST_CREDIT (MIB / 4)
-#define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define SURVEY_US 100000       /* at least, between two looks at what a fork still shares */
 #define HALF_LIFE_US 8000      /* of `surge`: two ticks */
 #define TOGETHER_US 200        /* within which threads share one measurement */
@@ -165,7 +164,12 @@ EXPORT int64_t slackwater_total(struct page *tree, int denied) {
 
 static int64_t total(void) { return slackwater_total(page, page->denied); }
 
-static int is_over(void) { return total() > page->limit; }
+/* A limit beyond the cap is no limit: the worker has gone, or has done with this tree. */
+static int lacks_clearance(void) {
+    return page->in_task && page->exposed > page->cleared && page->limit <= page->largest;
+}
+
+static int is_over(void) { return total() > page->limit || lacks_clearance(); }
 
 /* Whether enough is untouched to be worth only watching, once the worker has no more. */
 static int is_sampled(void) { return pending > page->largest / 32; }
@@ -232,7 +236,7 @@ static int has_room(int64_t allocated, int64_t next) {
         publish(next);
     }
     int64_t used = total();
-    if (used > page->limit) return 0;
+    if (used > page->limit || lacks_clearance()) return 0;
     int64_t ahead = surge + page->surge + room_for_burst(page, page->denied);
     if (!page->untidy) page->peak = MAX(page->peak, used - page->free_heap - ahead);
     /* A tick or a fork must not undo a rest: an idle process would stay charged for its credit. */
@@ -277,6 +281,8 @@ void settle(int64_t allocated, int64_t coming) {
     await_room(allocated, coming);
     inside = 0;
 }
+
+EXPORT void slackwater_settle(void) { settle(0, 0); }
 
 /* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
 void on_tick(int number) {

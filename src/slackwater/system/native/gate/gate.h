@@ -41,6 +41,7 @@
 #define MOST_WRITTEN 4
 #define MOST_KNOWN 4096
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
+#define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 
 /* libc's own function, or that of an allocator that was preloaded after this library.
@@ -97,6 +98,8 @@ struct page {
     cell foreign;    /* and the memory of processes that are not members */
     cell surge;      /* set by the guard: what the tree may gain unannounced by its next look */
     cell burst;      /* what the root's threads could fill at once, beyond the slack */
+    cell exposed;    /* the same at worst, which the worker keeps clear of results */
+    cell cleared;    /* as far as it has said so, in this task */
     cell stopped;    /* the guard has stopped the tree */
     cell outgrew;    /* what the tree held when the guard killed it */
     cell dozing;     /* the guard must be woken when a task begins */

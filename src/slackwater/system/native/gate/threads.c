@@ -23,13 +23,15 @@ static const char *const FORKABLE[] = {"libpython", "blas", "libgomp", "libomp",
 static PER_THREAD int timer;
 static pthread_key_t ending;
 
-/* Each that has a core may fill for the guard's shortest look. The slack is 1/64 of the cap. */
+/* Each that has a core may fill for the guard's shortest look, and for two ticks if the guard is
+ * late. The slack is 1/64 of the cap. */
 static void count_threads(int change) {
     cpu_set_t cores;
     int64_t busy = (threads += change) - IDLE_THREADS;
     if (!is_root) return;
     if (busy > 0 && !sched_getaffinity(0, sizeof cores, &cores)) busy = MIN(busy, CPU_COUNT(&cores));
     page->burst = MAX(MIN(busy * FILL_A_MS, page->largest / 8) - page->largest / 64, 0);
+    page->exposed = MAX(busy * FILL_A_TICK - MAX(page->largest / 64, FILL_A_TICK), 0);
 }
 
 static void end_thread(void *unused) {
@@ -63,7 +65,7 @@ static void *run_thread(void *given) {
     count_threads(1);
     start_timer();
     if (is_root) add_alarm();
-    if (is_root && page->burst) settle(0, 0);
+    if (is_root && page->burst + page->exposed) settle(0, 0);
     pthread_setspecific(ending, &ending);
     return start.function(start.argument);
 }
