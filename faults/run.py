@@ -15,6 +15,7 @@ import traceback
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from math import inf
 from pathlib import Path
 from random import Random
 
@@ -25,14 +26,25 @@ from faults.checks import check
 from faults.cluster import Cluster
 from faults.inject import Injector
 from faults.observer import DEFAULTS
-from faults.plan import CLIENTS, ETCD, FORGETTING, OF_STANDBYS, RESTARTING, Plan, make_plan
+from faults.plan import (
+    CLIENTS,
+    ETCD,
+    FORGETTING,
+    OF_STANDBYS,
+    RESTARTING,
+    SILENCES,
+    Plan,
+    make_plan,
+)
 from faults.processes import ROOT, Process
-from faults.record import Load, Outcome, Record, Violation
+from faults.record import Injected, Load, Outcome, Record, Violation
 from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
 from slackwater.deploy.machine import raise_file_limit
 
 DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
+REDIAL_SECONDS = 4.0  # of that, which count towards a worker's absence
+LONG_ABSENCE_SECONDS = 30.0
 HANG_SECONDS = 60.0
 TIDY_SECONDS = 15.0
 SHUNNED_SECONDS = 30.0  # for which a worker that nobody could read from gets no work
@@ -169,8 +181,8 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     record.began, injector = time.monotonic(), Injector(cluster)
     with injector.lasting:
         await injector.inject_all()
-        if plan.routed:  # the last jobs get no help from a wait
-            cluster.spawn(_await_return(cluster))
+        if plan.routed or _has_long_absence(record.injected):
+            cluster.spawn(_await_return(cluster))  # the last jobs get no help from a wait
         assert clients.child.stdin
         clients.child.stdin.close()
         # A run that is merely slow has not hung, and computing the references takes a while too.
@@ -183,6 +195,19 @@ async def _load_and_inject(cluster: Cluster, skipped: list[str]) -> bool:
     if status != 0:
         record.violate("crash" if status else "hang", f"the clients' exit status is {status}")
     return status == 0
+
+
+def _has_long_absence(injected: list[Injected]) -> bool:
+    """Whether faults, one upon another, kept some worker from the scheduler for long."""
+    began = ended = -inf
+    for each in sorted(injected, key=lambda each: each.began):
+        kind, victim, manner = each.fault.kind, each.fault.victim, each.fault.manner
+        if kind in SILENCES and victim not in CLIENTS and manner not in ("peers", "port"):
+            began = began if each.began < ended + REDIAL_SECONDS else each.began
+            ended = max(ended, each.ended)
+            if ended + REDIAL_SECONDS - began > LONG_ABSENCE_SECONDS:
+                return True
+    return False
 
 
 async def _await_return(cluster: Cluster) -> None:

@@ -27,7 +27,6 @@ from slackwater.core.replicas.interface import (
 )
 from slackwater.core.scheduler import chores, rescue, saving, transitions
 from slackwater.core.scheduler.placement import tuning
-from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
 from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
 
@@ -111,10 +110,8 @@ def run(world: World) -> None:
         world.run(within=3000.0)
         world.add_client(_tidy_up)
         world.run()
-        # A task that must run again may rightly wait for a blocked holder, for HOPELESS_SECONDS.
-        world.run_until(
-            lambda: not any(w.blocked for w in world.workers.values()), HOPELESS_SECONDS
-        )
+        # A task that must run again may rightly wait for a blocked holder.
+        world.run_until(lambda: not any(w.blocked for w in world.workers.values()), 300.0)
         world.settle(within=300.0)
         world.run_for(world.pace.heartbeat)  # for the last records to be made
         for client in world.clients:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-from math import inf
 from signal import SIGKILL
 from typing import Any
 
@@ -52,7 +51,6 @@ class Faults:
         """Nobody can read from a worker, though its link to the scheduler works."""
         worker = self._world.workers[name]
         self._block(worker, +1)
-        self._world.unreadable_seconds += seconds or inf
         self._begin(f"{name} can't be read from", seconds, self._block, worker, -1)
 
     def reset(self, name: str) -> None:

@@ -36,7 +36,6 @@ from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
 from slackwater.core.scheduler.machine import TICK_SECONDS
-from slackwater.core.scheduler.tuning import HOPELESS_SECONDS
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import Cause
 
@@ -99,7 +98,6 @@ class World:
         self.faults = 0  # while there has been none, no finished task may run again
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
-        self.unreadable_seconds = 0.0  # for which workers' data ports are blocked, in all
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
         self.garbled = 0.0  # the chance that a stream of a broadcast has a bad byte
         self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
@@ -171,8 +169,6 @@ class World:
             self.run_for(self.pace.heartbeat)
 
     def may_fail(self, cause: Cause) -> bool:
-        if cause is Cause.LOST:
-            return self.unreadable_seconds > HOPELESS_SECONDS
         return cause is Cause.NO_ROOM and self.short_of_room
 
     def finished(self, key: int) -> None:

@@ -4,9 +4,10 @@ import pytest
 from core.graph_rig import Rig, copy_of, holders, sent, state, told_finished
 from msgspec.structs import replace
 
-from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, HOPELESS_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, RETURN_SECONDS
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Collected
+from slackwater.protocol.workers import Damaged, Fetched
 
 FIRST, SECOND = 111, 222  # two generations' checksums
 
@@ -198,19 +199,42 @@ def test_a_result_is_not_made_again_on_top_of_its_only_copy():
     rig = Rig("a", "b")
     model = rig.made(on="a")
     reader = rig.submit(model, on="b")
-    fail_to_read(rig, model, HOPELESS_SECONDS + 8)
+    fail_to_read(rig, model, 300)
+    assert rig.engine.reachability.give_up(rig.cluster.workers["a"])
+    fail_to_read(rig, model, 8)
     assert (model.ready, rig.cluster.workers["a"].assigned) == (True, {})
     assert reader.error.cause is Cause.LOST  # in the end its reader gives up, but the copy stays
     assert not sent(rig.session, Collected)
 
 
-@pytest.mark.xfail(strict=True, reason="the wait for a holder that can't be read has an end")
 def test_a_reader_waits_for_as_long_as_the_only_copy_is_there():
     rig = Rig("a", "b")
     model = rig.made(on="a")
     reader = rig.submit(model, on="b")
-    fail_to_read(rig, model, HOPELESS_SECONDS + 8)
+    fail_to_read(rig, model, 1000)
     assert reader.error is None
+    assert rig.engine.reachability.awaited() == {rig.cluster.workers["a"]: [model]}
+
+
+@pytest.mark.parametrize("end", ["read", "damaged", "given up", "restarted without it"])
+def test_a_copy_that_is_set_aside_is_awaited_until_its_fate_is_known(second_run, end):
+    rig, model = model_on_a()
+    rig.collect(model)
+    holder, original = rig.cluster.workers["a"], copy_of(model)
+    rig.say(holder, Damaged(model.key, model.holders[holder], True, FIRST))
+    second_run(rig, model)
+    rig.pass_time(1000)
+    assert state(model) == "missing"
+    if end == "read":
+        rig.say(holder, Fetched(model.key, original.copy + 1, FIRST, model.size))
+    elif end == "damaged":
+        rig.say(holder, Damaged(model.key, 0))
+    elif end == "given up":
+        assert rig.engine.failures.absences.give_up_unreadable(holder)
+    else:
+        rig.join("a")
+    rig.pass_time(1)
+    assert model.ready if end == "read" else state(model) == "failed"
 
 
 def test_a_task_that_is_cancelled_while_it_must_run_again_is_let_go():

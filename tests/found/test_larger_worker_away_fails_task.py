@@ -38,7 +38,6 @@ def test_a_large_task_waits_for_the_large_worker_to_return(fleet, fault):
     assert future.result(60) == 400 << 20
 
 
-@pytest.mark.xfail(strict=True, reason="a scattered value is judged by the connected workers")
 def test_a_large_value_waits_for_the_large_worker_to_return(fleet):
     client = fleet.start(1, cap="128MiB")
     fleet.worker("large", cap="1GiB", machine=1)

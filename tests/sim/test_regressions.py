@@ -240,7 +240,7 @@ def test_a_leak_does_not_fail_a_later_task_that_takes_its_inputs_step_by_step():
     assert not run(cluster_of("a"), program).failures
 
 
-def test_a_result_that_is_tied_to_an_unreadable_worker_fails_in_the_end():
+def test_a_result_that_is_tied_to_an_unreadable_worker_fails_once_that_is_given_up():
     world = cluster_of("ab")
     Faults(world).block_data("a")
 
@@ -248,6 +248,10 @@ def test_a_result_that_is_tied_to_an_unreadable_worker_fails_in_the_end():
         part = client.task("part", size=MIB, options=on("a"))
         reader = client.task("read", [part], options=on("b"))
         client.submit([part, reader], [reader])
+        yield from client.sleep(400.0)
+        assert not world.scheduler.machine.cluster.result(reader.key).error
+        world.may_fail = lambda cause: cause is Cause.LOST
+        assert not (yield from client.ask("give_up", workers=["a"])).error
         yield from client.collect([reader])
 
     assert run(world, program).failures == {Cause.LOST: 1}

@@ -104,7 +104,7 @@ def build_parser() -> Parser:
     explain.add_argument("key", metavar="KEY", nargs="+", help="as `status` shows it, or x,0,1")
     retire = question("retire", "move workers' results elsewhere, then stop them")
     retire.add_argument("names", metavar="NAME", nargs="+", help="a name, an address or a host")
-    retire.add_argument("--gone", action="store_true", help="they are lost, and will not be back")
+    retire.add_argument("--gone", action="store_true", help="they are lost or unreadable for good")
     unclaimed = question("unclaimed", "list results that workers keep for another state folder")
     unclaimed.add_argument("--delete", action="store_true", help="give them up, for good")
     cancel = question("cancel", "cancel a job")

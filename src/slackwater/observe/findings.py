@@ -112,8 +112,8 @@ def _silences(status: Status) -> list[str]:
         results = count_text(sum(each.results for each in awaited), "result")
         found.append(
             f"{_some([each.name for each in awaited], 'awaited')}, for {results} that no other "
-            f"has or can make, such as {awaited[0].example}. If a worker is gone for good, "
-            "`slackwater retire --gone NAME` fails what waits for it."
+            f"has or can make, such as {awaited[0].example}. If a worker is gone or "
+            "unreadable for good, `slackwater retire --gone NAME` fails what waits for it."
         )
     return found
 

@@ -69,7 +69,7 @@ class LostWorker(Struct):
 
 
 class AwaitedWorker(Struct):
-    """A lost worker that may be back with results that no other has or can make."""
+    """A worker that is lost or can't be read, with results that no other has or can make."""
 
     name: str
     address: str

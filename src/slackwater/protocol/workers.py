@@ -58,6 +58,7 @@ class Register(Message):
     resources: dict[str, float] = {}
     seceded: list[int] = []  # those of `running` that have
     identity: Process | None = None  # by which its end can be seen
+    set_aside: list[tuple[int, int]] = []  # keys and checksums of copies that can't be read
     held_locks: HeldLocks | None = None
 
 
@@ -140,6 +141,7 @@ class Damaged(Message):
     key: int
     copy: int
     may_return: bool = False  # it is kept, and will be announced once it can be read
+    checksum: int = 0  # if it may
 
 
 class WorkerWelcome(Message):

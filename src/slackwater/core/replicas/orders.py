@@ -6,7 +6,8 @@ tick, and returns its answer.
 
 from __future__ import annotations
 
-from collections.abc import Generator, Iterable, Iterator
+from bisect import bisect_left
+from collections.abc import Callable, Generator, Iterable, Iterator
 from heapq import heapify, heappop, heappush
 from itertools import islice
 from typing import Protocol
@@ -17,6 +18,7 @@ from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import Result, Session, Worker
+from slackwater.core.state.stored import StoredWorker
 from slackwater.core.state.unclaimed import with_unclaimed
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.workers import Stop
@@ -40,13 +42,13 @@ class PastQuota(OrderFailed):
     pass
 
 
-def _check_fit(results: list[Result], pool: list[Worker]) -> None:
-    if roomiest := max(pool, key=lambda w: w.memory_limit - w.health.overhead, default=None):
-        cap = roomiest.memory_limit
-        for result in results:
-            if result.size > cap - roomiest.health.overhead:
-                size = f"{result.name} has {result.size / MIB:.0f} MiB"
-                raise OrderFailed(f"{size}, and does not fit a worker's cap of {cap / MIB:g} MiB")
+def _room(worker: Worker) -> int:
+    return worker.memory_limit - worker.health.overhead
+
+
+def _fitting(result: Result, wanted: int, rooms: list[int]) -> int:
+    """A literal is safe in the state folder, so it does with the workers that can hold it."""
+    return min(wanted, len(rooms) - bisect_left(rooms, result.size)) if result.literal else wanted
 
 
 class _Targets:
@@ -84,7 +86,16 @@ class _Targets:
 class Orders:
     """Every order ends: with its answer, or with OrderFailed once it has stopped progressing."""
 
-    def __init__(self, cluster: Cluster, arbiter: Arbiter, membership: Membership) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        arbiter: Arbiter,
+        membership: Membership,
+        larger: Callable[[int, list[str]], StoredWorker | None],
+    ) -> None:
+        """`larger` finds an absent worker with more than this cap, and one of these names."""
+        self.too_large: dict[Result, Worker | StoredWorker] = {}  # with whom each waits for
+        self._larger = larger
         self._membership = membership
         self._cluster = cluster
         self._arbiter = arbiter
@@ -104,6 +115,7 @@ class Orders:
         elif len(self._everywhere) > 2 * len(cluster.requested_copies):
             self._everywhere &= cluster.requested_copies.keys()
         self._workers, self._ticks = len(cluster.workers), self._ticks + 1
+        self.too_large = {}  # orders that still wait say so again
         if not self._short and not cluster.retiring:
             return
         targets = _Targets(cluster.workers.values(), cluster.now)
@@ -185,8 +197,8 @@ class Orders:
         deadline, began = cluster.now + ORDER_SECONDS, cluster.now
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
+            too_large = self._check_fit(left[:ORDERED_AT_ONCE], pool, names)
             pool = [worker for worker in pool if not worker.retiring]
-            _check_fit(left[:ORDERED_AT_ONCE], pool)
             wanted, targets = min(asked, len(pool)), _Targets(pool, cluster.now)
             # A literal is safe in the state folder, so its copies can follow when workers resume.
             able = sum(worker.open for worker in pool)
@@ -194,25 +206,48 @@ class Orders:
                 each.literal for each in left[:ORDERED_AT_ONCE]
             ):
                 wanted = min(wanted, able)
-            among = set(pool) if names else None
+            among, rooms = set(pool) if names else None, sorted(map(_room, pool))
             unfinished = [
                 result
                 for result in left[:ORDERED_AT_ONCE]
                 if result.refs
                 and result.error is None
-                and not (pool and self._top_up(result, wanted, targets, "a user asked", among))
+                and not (
+                    pool
+                    and result not in too_large
+                    and self._top_up(
+                        result, _fitting(result, wanted, rooms), targets, "a user asked", among
+                    )
+                )
             ]
             moving = any(
                 not (result.ready or result.error) or self._is_moving(result)
                 for result in unfinished
             )
-            if len(unfinished) < len(left[:ORDERED_AT_ONCE]) or moving or not pool:
+            if len(unfinished) < len(left[:ORDERED_AT_ONCE]) or moving or too_large or not pool:
                 deadline = cluster.now + ORDER_SECONDS
             elif cluster.now > deadline:
                 lack = f"too few workers have room for a copy of {left[0].name}"
                 raise OrderFailed(with_unclaimed(lack, self._cluster.workers.values()))
             if left := unfinished + left[ORDERED_AT_ONCE:]:
                 yield
+
+    def _check_fit(
+        self, results: list[Result], pool: list[Worker], names: list[str] | None
+    ) -> set[Result]:
+        """Gives those that must wait for a larger worker, which is away or may be restarting."""
+        roomiest = max((each for each in pool if not each.retiring), key=_room, default=None)
+        if roomiest is None:
+            return set()
+        cap = roomiest.memory_limit
+        large = [each for each in results if each.size > _room(roomiest)]
+        for result in large:
+            leaving = next((each for each in pool if result.size <= _room(each)), None)
+            if not (worker := leaving or self._larger(max(cap, result.size), names or [])):
+                size = f"{result.name} has {result.size / MIB:.0f} MiB"
+                raise OrderFailed(f"{size}, and does not fit a worker's cap of {cap / MIB:g} MiB")
+            self.too_large[result] = worker
+        return set(large)
 
     def _spread(self, result: Result, targets: _Targets) -> None:
         """Adds a copy on a second machine, if they are all on one."""

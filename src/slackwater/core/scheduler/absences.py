@@ -8,7 +8,7 @@ from itertools import chain
 import xxhash
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.tuning import HOPELESS_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
@@ -50,18 +50,34 @@ class Absences:
         for absence in list(self._absent.values()):
             if absence.worker.name == worker.name or absence.worker.address == worker.address:
                 self._end(absence)
+        self._unreadable.pop(worker.name, None)
         self._store(worker.name, _stored(worker))
 
     def left(self, worker: Worker, results: list[Result]) -> None:
         """It had these. Copies that others have count too, since those may be lost next."""
         copies = {each.key: each.checksum for each in results if not each.literal}
+        if unreadable := self._unreadable.pop(worker.name, None):
+            copies |= unreadable.copies
         has_ended = worker.name in self._cluster.drained
         self._absent[worker.name] = Absence(_stored(worker), copies, self._listened, has_ended)
 
-    def set_aside(self, worker: Worker, result: Result) -> None:
-        """Its disk may give this back. A bad sector never will, so that wait has an end."""
+    def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
+        """Its disk may give this back. A bad sector never will, so an operator can end the wait."""
         absence = self._unreadable.setdefault(worker.name, Absence(_stored(worker), {}, 0.0))
-        absence.copies[result.key], absence.since = result.checksum, self._listened
+        absence.copies[key] = checksum
+
+    def was_read(self, worker: Worker, key: int) -> None:
+        """Whole or damaged, this copy is set aside no longer."""
+        if self._unreadable and (absence := self._unreadable.get(worker.name)):
+            absence.copies.pop(key, None)
+            if not absence.copies:
+                del self._unreadable[worker.name]
+
+    def has_unreadable(self, worker: Worker) -> bool:
+        return worker.name in self._unreadable
+
+    def give_up_unreadable(self, worker: Worker) -> bool:
+        return self._unreadable.pop(worker.name, None) is not None
 
     def restarted(self) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
@@ -85,6 +101,9 @@ class Absences:
         absences = pool if names else self._absent.values()
         return next((each for each in absences if each.worker.memory_limit > cap), None)
 
+    def larger_worker(self, cap: int, names: list[str]) -> StoredWorker | None:
+        return absence.worker if (absence := self.larger(cap, names)) else None
+
     def process_ended(self, process: Process) -> None:
         for absence in self._absent.values():
             if absence.worker.process == process:
@@ -107,8 +126,6 @@ class Absences:
 
     def tick(self, listened: float) -> None:
         self._listened += listened
-        lately, earlier = self._listened - HOPELESS_SECONDS, self._unreadable.items()
-        self._unreadable = {name: each for name, each in earlier if each.since > lately}
         if not self._absent:
             return
         cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE
@@ -130,6 +147,7 @@ class Absences:
 
     def _end(self, absence: Absence) -> None:
         del self._absent[absence.worker.name]
+        self._unreadable.pop(absence.worker.name, None)
         self._store(absence.worker.name, None)
 
     def _store(self, name: str, worker: StoredWorker | None) -> None:

@@ -116,6 +116,7 @@ class Claims:
                 cluster.totals.bytes_refetched += size
             if key not in worker.asked:
                 cluster.note("add", result, worker, "a task there takes it")
+        self._failures.absences.was_read(worker, key)
         self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
 
     def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
@@ -131,10 +132,12 @@ class Claims:
     def damaged(self, worker: Worker, damaged: link.Damaged) -> None:
         key = damaged.key
         self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
+        if damaged.may_return:
+            self._failures.absences.set_aside(worker, key, damaged.checksum)
+        else:
+            self._failures.absences.was_read(worker, key)
         result = worker.held.get(key)
         if result is not None and result.holders and result.holders[worker] == damaged.copy:
-            if damaged.may_return:
-                self._failures.absences.set_aside(worker, result)
             fault = "can't be read" if damaged.may_return else "was damaged"
             self.lose(result, worker, f"its copy on disk {fault}")
 

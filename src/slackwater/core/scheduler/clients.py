@@ -15,6 +15,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.intake import Intake, NoRoom
 from slackwater.core.scheduler.questions import Questions
+from slackwater.core.scheduler.tuning import PATIENCE_SECONDS
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredSession
@@ -23,9 +24,6 @@ from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
 from slackwater.protocol.coordination import Coordinate, Process
 from slackwater.protocol.parts import Joiner, Part
 
-# For which a client waits for the state folder to have room, or to work again, before it is told.
-# Long enough for a job's earlier tasks to make room, and for a passing fault to cost only time.
-PATIENCE_SECONDS = 10.0
 HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more often than this
 
 

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.lock_witnesses import LockWitnesses
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.tuning import PATIENCE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
@@ -32,7 +33,6 @@ from slackwater.protocol.coordination import Item, Outcome, Process, receipt_num
 SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live client pings sooner
 SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
 PAGE_ITEMS = 1_000
-PATIENCE_SECONDS = 10.0  # for which a change waits for a state folder that takes no writes
 
 
 _Line = tuple[str, type]  # a name, and a kind of step

@@ -106,7 +106,7 @@ class Engine:
             cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
-        self.orders = Orders(cluster, arbiter, members)
+        self.orders = Orders(cluster, arbiter, members, failures.absences.larger_worker)
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,
@@ -153,6 +153,8 @@ class Engine:
         self.recovery.joined(hello)
         self.parting.joining(hello.name)
         worker = self.membership.join(hello)
+        for key, checksum in hello.set_aside:
+            self.failures.absences.set_aside(worker, key, checksum)
         if worker.resources:
             self.reservations.offered(worker)
         return worker

@@ -278,13 +278,20 @@ class Questions:
         return described
 
     def _give_up(self, names: list[str]) -> list[str]:
-        absences = self._engine.failures.absences
+        """Of a worker that is connected, only the copies that can't be read are given up."""
+        absences, reachability = self._engine.failures.absences, self._engine.reachability
         for name in names:
-            if not absences.named(name):
-                is_here = self._cluster.find_workers([name])
-                why = "it is connected" if is_here else "no lost worker of that name is waited for"
+            here = self._cluster.find_workers([name])
+            is_unreadable = any(w.unreachable or absences.has_unreadable(w) for w in here)
+            if not (absences.named(name) or is_unreadable):
+                why = "it is connected" if here else "no lost worker of that name is waited for"
                 raise OrderFailed(f"can't give up {name!r}: {why}")
-        return [each for name in names for each in absences.give_up(name)]
+        unreadable = [
+            worker.name
+            for worker in self._cluster.find_workers(names)
+            if absences.give_up_unreadable(worker) | reachability.give_up(worker)
+        ]
+        return [each for name in names for each in absences.give_up(name)] + unreadable
 
     def _cancel_job(self, asker: Session, name: str) -> Order:
         job, user = self._reports.job(name), asker.user

@@ -9,7 +9,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import SCHEDULER, Transfers
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
-from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, HOPELESS_SECONDS
+from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Result, Worker
 from slackwater.protocol import workers as link
@@ -29,7 +29,8 @@ class Reachability:
     """A worker that can't be read from, or can't fetch, is shunned: it gets no work for a while.
 
     A last copy on it stays on record, and the result is made a second time elsewhere. If that
-    fails or gives other bytes, the original is still the result, and its users wait for it.
+    fails or gives other bytes, the original is still the result, and its users wait for it,
+    until an operator gives it up.
     """
 
     def __init__(
@@ -47,6 +48,7 @@ class Reachability:
         self._arbiter = arbiter
         self._failing: dict[Worker, dict[int, _Failing]] = {}
         self._swept: set[Worker] = set()  # all that they hold has been made again once
+        self._given_up: set[Worker] = set()
         self._unfetched: dict[tuple[Worker, int], float] = {}  # since when even relays have failed
         self._holders_suspect_until = cluster.now
 
@@ -91,8 +93,23 @@ class Reachability:
         if now >= failing.next_attempt:
             failing.next_attempt = now + max(now - failing.first, FAILED_RELAY_SECONDS)
             self._work_around(worker, result)
-        elif now - failing.first > HOPELESS_SECONDS and result.ready:
+        elif worker in self._given_up and result.ready:
             self._fail_readers(result, worker)
+
+    def awaited(self) -> dict[Worker, list[Result]]:
+        """The results that are wanted, and of which no copy can be read."""
+        found = {
+            worker: [each for each in map(worker.held.get, copies) if each and each.ready]
+            for worker, copies in self._failing.items()
+            if worker.alive and worker.unreachable
+        }
+        return {w: out for w, each in found.items() if (out := [*filter(_is_out_of_reach, each)])}
+
+    def give_up(self, worker: Worker) -> bool:
+        """Until it can be read from again, the tasks that need what only it has fail."""
+        if worker.unreachable:
+            self._given_up.add(worker)
+        return worker.unreachable
 
     def tick(self) -> None:
         lately = self._cluster.now - FAILED_RELAY_SECONDS - STALL_SECONDS
@@ -106,6 +123,7 @@ class Reachability:
             if not (copies or worker.shunned):
                 del self._failing[worker]
                 self._swept.discard(worker)
+                self._given_up.discard(worker)
                 worker.unreachable = False
 
     def _work_around(self, worker: Worker, result: Result) -> None:

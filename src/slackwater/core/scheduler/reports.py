@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import re
 from collections import Counter, deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from heapq import nlargest
 from itertools import chain, islice
 from operator import attrgetter
@@ -22,6 +22,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.membership import SHUN_REASON
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
+from slackwater.core.state.stored import StoredWorker
 from slackwater.protocol import views
 
 LISTED_AT_ONCE = 50_000  # results in one turn: about 5 ms
@@ -73,13 +74,21 @@ class Reports:
             sorted(self.users(), key=lambda user: -user.kept),
             list(cluster.lost.values()),
             self.demand.wanted_workers(),
-            [
-                views.AwaitedWorker(
-                    each.worker.name, each.worker.address, len(tasks), tasks[0].name
-                )
-                for each, tasks in self._engine.failures.awaited().items()
-            ],
+            self._awaited(),
         )
+
+    def _awaited(self) -> list[views.AwaitedWorker]:
+        engine = self._engine
+        waits: list[tuple[Worker | StoredWorker, Sequence[Task | Result]]] = [
+            *((each.worker, tasks) for each, tasks in engine.failures.awaited().items()),
+            *engine.reachability.awaited().items(),
+            *((worker, [result]) for result, worker in engine.orders.too_large.items()),
+        ]
+        by_name: dict[str, views.AwaitedWorker] = {}
+        for worker, wanted in waits:
+            view = views.AwaitedWorker(worker.name, worker.address, 0, wanted[0].name)
+            by_name.setdefault(worker.name, view).results += len(wanted)
+        return list(by_name.values())
 
     def users(self) -> list[views.UserView]:
         clients = Counter(each.user for each in self._cluster.sessions.values() if each.connected)

@@ -13,8 +13,13 @@ LINGERING_SECONDS = 0.5  # after which a run that its task has left counts as ta
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
 MOST_DOUBLINGS = 12  # of that, which is then over a day
 FAILED_RELAY_SECONDS = 3 * STALL_SECONDS  # three tries, so that one bad one condemns no worker
-HOPELESS_SECONDS = 300.0  # after which tasks stop waiting for a copy that has no substitute
 REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
+
+# --- The state folder
+
+# For which a client waits for the state folder to have room, or to work again, before it is told.
+# Long enough for a job's earlier tasks to make room, and for a passing fault to cost only time.
+PATIENCE_SECONDS = 10.0
 
 # --- After a restart
 

@@ -94,6 +94,7 @@ class Enrolment:
             self._recorders,
             settings.resource_amounts,
             [key for key, task in running.items() if task.has_seceded],
+            set_aside=[(copy.key, copy.checksum) for copy in self._store.aside],
             held_locks=self.held_locks,
         )
 

@@ -59,6 +59,7 @@ class Holdings:
 
     def __init__(self, ledger: Ledger, disk_limit: int) -> None:
         self.copies: dict[int, Copy] = {}
+        self.aside: dict[Copy, tuple[float, float]] = {}  # unreadable since when, and its next try
         self.uses: dict[int, int] = {}  # by tasks that are queued or running here
         self.eviction = Eviction()  # the copies on record that could leave memory now
         self.unclaimed = Unclaimed()

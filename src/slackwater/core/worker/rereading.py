@@ -28,7 +28,7 @@ class Rereading:
         self._failing: dict[Copy, float] = {}  # since when
         self._disk_failing_since: float | None = None  # with no read that succeeded
         self._to_read: list[Copy] = []  # these keep their space in memory meanwhile
-        self._aside: dict[Copy, tuple[float, float]] = {}  # since when, and its next try
+        self._aside = store.aside
         self._checking: set[Copy] = set()  # of those
         self._retry_at = 0.0
 
@@ -129,4 +129,6 @@ class Rereading:
             store.insert(copy)
             store.announce(copy)
             store.outbox.append(link.Spilled([copy.key], []))
+        else:
+            store.outbox.append(link.Damaged(copy.key, 0))
         store.unpin(copy, used=False)

@@ -170,7 +170,8 @@ class Store(Spilling):
 
     def damaged(self, copy: Copy, may_return: bool = False) -> None:
         if copy.number:
-            self.outbox.append(link.Damaged(copy.key, copy.number, may_return))
+            checksum = copy.checksum if may_return else 0
+            self.outbox.append(link.Damaged(copy.key, copy.number, may_return, checksum))
         self.delete(copy)
 
     def damaged_on_disk(self, copy: Copy) -> None:
