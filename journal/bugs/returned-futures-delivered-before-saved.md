@@ -1,0 +1,13 @@
+# A result with futures in it fails if its worker dies just after it is delivered
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A deterministic task returns futures, and its user reads them. Its worker is killed
+  a moment later. The task runs again and makes other futures, so its users get `ResultDiverged`.
+  A kill a second later does no harm.
+- **Cause:** `Saving` chooses such a result on the next tick and copies it in the background, while
+  `Delivery` hands it over at once.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_returned_futures_delivered_before_saved.py`
