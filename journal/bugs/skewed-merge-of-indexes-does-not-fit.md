@@ -1,12 +1,15 @@
-# A skewed merge that can't be sliced exactly must fit whole
+# A skewed merge of two indexes had to fit whole
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent review of 0.3's promises
-- **Showed as:** `TaskMemoryError` if both sides join on their index, or the keys are of the kinds
-  that docs/exchanges.md lists.
+- **Showed as:** `TaskMemoryError` if both sides join on their index.
 - **Cause:** pandas joins two indexes by other algorithms, whose order depends on whether the whole
   of each is sorted or unique.
-- **Fix:** Not tried yet.
-- **Cost:** None.
-- **Test:** `tests/exchange/test_skew.py::test_a_merge_of_two_indexes_is_sliced`
+- **Fix:** Where a merged label is repeated, as skew implies, pandas orders rows as for columns, so
+  the same slices serve. Slices that match nothing get the whole's order and index name. Indexes
+  of objects or of unlike types, outer merges with missing labels, and the other keys that
+  docs/exchanges.md lists are still merged whole.
+- **Cost:** Up to two more passes over the slices.
+- **Test:** `tests/exchange/test_skew.py::test_a_merge_of_two_indexes_is_sliced`,
+  `test_slices_of_two_indexes_give_what_dask_gives`

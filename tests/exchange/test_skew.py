@@ -272,7 +272,30 @@ def test_long_text_is_sliced_within_a_piece_and_through_string_functions(monkeyp
     assert largest_merge(monkeypatch, lengths.sum, hops) < MIB / 8
 
 
-@pytest.mark.xfail(strict=True, reason="a merge of two indexes is not sliced, and must fit whole")
+@pytest.mark.parametrize("seed", range(24 * ROUNDS))
+def test_slices_of_two_indexes_give_what_dask_gives(monkeypatch, seed):
+    pick = random.Random(seed)
+    key = pick.choice([*KEYS.values(), KEYS["integers"], lambda n: hours(n, "Europe/Paris")])
+    is_sorted, is_unique = pick.random() < 0.3, pick.random() < 0.5
+
+    def indexed(part, name, is_small):
+        part = part.drop(columns="j").set_index("k").rename_axis(name)
+        part = part[~part.index.duplicated()] if is_small and is_unique else part
+        return part.sort_index(kind="stable") if is_sorted else part
+
+    large = table(pick, key, "axu", 200, 0.7, [5, 5, 5, 2, 34])
+    small = table(pick, key, "byv", pick.choice([2, 4, 12]), 0.2, [2, 3, 5])
+    sides = [
+        each.map_partitions(indexed, pick.choice(["k", "k", "other", None]), each is small)
+        for each in (large, small)
+    ]
+    left, right = sides[:: pick.choice([1, -1])]
+    options = {"left_index": True, "right_index": True, "broadcast": False}
+    use = USES[pick.choice(["all", "all", "all", "filtered", "sum", "sums", "by partition"])]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    check(lambda: use(left.merge(right, HOWS[seed % 4], **options)), describe, all_hops=[1])
+
+
 def test_a_merge_of_two_indexes_is_sliced(monkeypatch):
     sides = heavy(40_000, "u"), heavy(1, "v")
     left, right = (s.map_partitions(pd.DataFrame.set_index, "k").clear_divisions() for s in sides)
@@ -373,12 +396,20 @@ def test_a_skewed_merge_is_written_to_the_files_that_dask_writes(client, tmp_pat
     assert write(tmp_path / "ours", client.get) == write(tmp_path / "dask's", "sync")
 
 
-@pytest.mark.xfail(strict=True, reason="to_json makes one string of a skewed partition")
 def test_a_skewed_merge_is_written_as_json(client, tmp_path):
     left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
     merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
-    files = merged.to_json(tmp_path, compute_kwargs={"scheduler": client.get})
+    with client.as_current():  # it makes its graph at once
+        files = merged.to_json(tmp_path)
     assert len(files) == merged.npartitions
+
+
+def test_a_skewed_merge_is_written_in_folders(client, tmp_path):
+    left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+    merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
+    merged = merged.assign(odd=merged.k % 2)
+    merged.to_parquet(tmp_path, partition_on="odd", compute_kwargs={"scheduler": client.get})
+    assert len(pd.read_parquet(tmp_path, columns=["k"])) == 60 * 50_000
 
 
 def test_wide_text_that_a_heavy_key_repeats_is_merged_in_slices(client, tmp_path):

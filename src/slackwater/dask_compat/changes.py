@@ -11,7 +11,7 @@ from slackwater.dask_compat import (
     partitions,
     seeds,
 )
-from slackwater.dask_compat.exchanges import arrays, bags, frames
+from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
 from slackwater.system.imports import after_import
 
 
@@ -32,5 +32,7 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr", seeds.install_for_frames)
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
+    after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
+    after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)

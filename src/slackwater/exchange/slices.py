@@ -104,6 +104,20 @@ class Slicing:
     other: Any  # the other side, whole
     rows: int  # that a pair should give
 
+    @property
+    def has_two_indexes(self) -> bool:
+        return self.on == ([INDEX], [INDEX])
+
+    def is_like_columns(self) -> bool:
+        """Whether pandas joins the two indexes as it would two columns, if a label is repeated."""
+        other, is_outer = self.other.index, self.how == "outer"
+        if other.dtype == object or (is_outer and not len(other)):
+            return False
+        indexes = (each.index for each in self.slices())
+        return all(
+            same_dtype(e.dtype, other.dtype) and not (is_outer and e.hasnans) for e in indexes
+        )
+
     def pairs(self) -> Iterator[Pair]:
         """pandas gives rows in the order of one side's, or for an outer merge of the keys."""
         leader = {"outer": None, "right": RIGHT}.get(self.how, LEFT)
@@ -171,6 +185,9 @@ class Slicing:
 
     def relabelled(self, pair: Pair, merged: Any) -> Any:
         """A merge with one side's index takes the other's labels, unless that one has no rows."""
+        if self.has_two_indexes:  # whose result has the leading side's name, if both have rows
+            is_whole = not len(self.other)
+            return merged if is_whole else merged.rename_axis(pair[self.how == "right"].index.names)
         if [INDEX] not in self.on or len(pair[side := 1 - self.on.index([INDEX])]):
             return merged
         whole = next(self.slices()) if side == self.large else self.other
@@ -216,6 +233,8 @@ class Slicing:
         return frame[~self._keys(frame, self.large).duplicated().to_numpy()]
 
     def _pair(self, large: Any, other: Any) -> Pair:
+        if self.has_two_indexes and self.how == "outer" and not len(other):
+            large = large.sort_index(kind="stable")  # as the whole is. pandas' own is not stable
         return (large, other) if self.large == LEFT else (other, large)
 
     def _is_on_index(self, frame: Any, side: int) -> bool:

@@ -162,7 +162,7 @@ def is_constant(expr: Any) -> bool:
 
 
 def _keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
-    """Each side's. None unless all of one side's are columns."""
+    """Each side's. None unless all of one side's are columns, or both are indexes."""
     keys: list[list[Any]] = []
     has_columns = False
     for side, labels, by_index in (
@@ -178,7 +178,8 @@ def _keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
             has_columns = True
         elif not by_index and [type(each) for each in listed] == [str] and listed == [name]:
             keys.append(listed)
-    return (keys[0], keys[1]) if len(keys) == 2 and has_columns else None
+    is_usual = len(keys) == 2 and has_columns
+    return (keys[0], keys[1]) if is_usual or keys == [[INDEX], [INDEX]] else None
 
 
 def _is_by_row(expr: Any) -> bool:

@@ -137,7 +137,12 @@ class _Run:
         self._last, self._total = next(reversed(recipe.tasks)), recipe.total
         self._slicing, self._width = slicing, width
         self._is_numbered = [INDEX] not in recipe.on  # otherwise rows keep one side's labels
-        if not self._is_numbered and slicing.has_even_index():
+        if slicing.has_two_indexes:
+            # pandas has other ways for unique labels, which may also come out evenly spaced.
+            labels = (self._merge_of(pair).index for pair in slicing.pairs())
+            if not slicing.is_like_columns() or all(each.is_unique for each in labels):
+                raise CannotSliceError
+        elif not self._is_numbered and slicing.has_even_index():
             raise CannotSliceError
         # A merged row, with the types of all the slices so far, or of the whole if it `_is_known`.
         pair = slicing.sample()
