@@ -3,14 +3,11 @@
 import os
 import zlib
 
-import pytest
-
 from slackwater import wait
 from tests.cluster.fleet import TESTS
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="the task waits for the memory that the hung read has")
 def test_a_task_with_a_large_input_leaves_a_hung_disk(fleet):
     (disk := fleet.folder / "disk").touch()
     healthy = dict(fleet.environment)

@@ -6,10 +6,8 @@ import pytest
 
 from tests.cluster.fleet import given_up
 
-BUG = pytest.mark.xfail(strict=True, reason="it waits for the file before each try, with no limit")
 
-
-@pytest.mark.parametrize("hangs", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("hangs", [False, True])
 def test_a_worker_comes_back_while_the_scheduler_file_hangs(fleet, hangs):
     flag = f"--scheduler-file={(file := fleet.folder / 'scheduler.json')}"
     client = fleet.start(1, flag)
@@ -21,4 +19,4 @@ def test_a_worker_comes_back_while_the_scheduler_file_hangs(fleet, hangs):
     fleet.freeze("w1")
     given_up(client, "w1")
     fleet.thaw("w1")
-    client.wait_for_workers(2, timeout=15 if hangs else 60)
+    client.wait_for_workers(2, timeout=60)

@@ -7,10 +7,9 @@ from pathlib import Path
 import pytest
 
 ARCHIVE = Path(__file__).parents[1] / "upgrade" / "stub-3.tar.xz"
-BUG = pytest.mark.xfail(strict=True, reason="the stub is offered as the result")
 
 
-@pytest.mark.parametrize("keeps_spill_folder", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("keeps_spill_folder", [False, True])
 def test_an_unfinished_job_makes_its_unpicklable_input_again(fleet, keeps_spill_folder):
     with tarfile.open(ARCHIVE) as files:
         files.extractall(fleet.folder, filter="data")

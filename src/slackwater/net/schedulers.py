@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import threading
 from collections.abc import AsyncIterator
+from concurrent.futures import Future
 from functools import partial
 from math import inf
 
@@ -20,6 +22,7 @@ from slackwater.net.links import Purpose, WrongToken, WrongVersion, connect
 SUSPECT_SECONDS = 2.5  # of silence from a leader, after which the others are tried
 PROBE_SECONDS = 0.25
 CROWD_SECONDS = 10.0  # more for a handshake with a new leader, which everyone calls at once
+FILE_SECONDS = 1.0  # for which a try waits for the scheduler file
 MOST_LEARNT = 8
 
 _NAME = Decoder(str)
@@ -48,6 +51,7 @@ class Schedulers:
     def __init__(self, addresses: str, as_worker: bool = False, file: str = "") -> None:
         """A scheduler `file` is read before each try, as the next scheduler may be elsewhere."""
         self._file = file
+        self._reading: Future[list[str]] | None = None  # of that
         self._connect = partial(connect, as_worker=as_worker)
         self._given = addresses.split(",")
         self._learnt: list[str] = []
@@ -78,15 +82,29 @@ class Schedulers:
         channel, self._found = self._found, None
         if channel is None or channel.closed:
             if self._file:
-                with contextlib.suppress(TimeoutError, SettingError, ValueError):
-                    address, _ = await asyncio.to_thread(scheduler_file.read, self._file, 0)
-                    self.learn(normal_addresses(address).split(","))
+                await self._look_at_file()
             channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
         self.leader, self._name = channel.address, ""
         if self._watching is not None:
             self._watching.cancel()
         self._watching = asyncio.create_task(self._watch_for_new_leader(channel, token))
         return channel
+
+    async def _look_at_file(self) -> None:
+        """Its disk may hang, so a read that is late is left to end by itself."""
+        if self._reading is None:
+            self._reading = Future()
+            threading.Thread(target=self._read_file, args=[self._reading], daemon=True).start()
+            await asyncio.wait([asyncio.wrap_future(self._reading)], timeout=FILE_SECONDS)
+        if self._reading is not None and self._reading.done():
+            self.learn(self._reading.result())
+            self._reading = None
+
+    def _read_file(self, outcome: Future[list[str]]) -> None:
+        named = []
+        with contextlib.suppress(OSError, SettingError, ValueError):
+            named = normal_addresses(scheduler_file.read(self._file, 0)[0]).split(",")
+        outcome.set_result(named)
 
     async def _first_to_answer(
         self, addresses: list[str], token: str, purpose: Purpose, timeout: float

@@ -13,6 +13,7 @@ import fcntl
 import logging
 import mmap
 import os
+import re
 import sys
 import threading
 import time
@@ -50,6 +51,8 @@ TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this o
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
 SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
 MOST_THREADS = 8
+LARGEST_STUB = KIB
+_STUB = re.compile(rb"(?s).{14}\x80\x05\x95.{8}\x8c\x17slackwater\.task\.staying\x94\x8c\x05_find")
 
 
 class Unreadable(OSError):
@@ -139,6 +142,7 @@ class SpillFile:
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
         self._punching: Future[None] | None = None
+        self._probe: Future[None] | None = None
         self._writing = self._reading = 0
         self._complained_at = -COMPLAINT_SECONDS
         self._timed = 0, 0.0  # the bytes and seconds of reads that are not yet in the rate
@@ -163,13 +167,26 @@ class SpillFile:
         """What an earlier worker left here. It lists at most this many copies."""
         size = os.fstat(self.descriptor).st_size
         try:
-            copies = self.catalogue.load(most)
+            copies = self._without_stubs(self.catalogue.load(most))
             if not self.catalogue:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
         self._has_packed |= bool(copies)
         return Found(copies, size, self.catalogue.unlisted)
+
+    def _without_stubs(self, copies: list[Copy]) -> list[Copy]:
+        """Version 0.3 listed those of results that had stayed in a process, which is gone now."""
+        stubs: set[Copy] = set()
+        small = [each for each in copies if each.size <= LARGEST_STUB]
+        for batch in batches(small, writing=False):
+            start, end = batch[0].disk, batch[-1].disk + batch[-1].size
+            with contextlib.suppress(OSError):
+                data = self._read_piece(self._buffer(), start, end - start)
+                stubs.update(c for c in batch if _STUB.match(data[c.disk - start :][: c.size]))
+        for stub in stubs:
+            self.catalogue.remove(stub.disk)
+        return [each for each in copies if each not in stubs]
 
     def write(self, copies: list[Copy]) -> Future[list[str]]:
         """Takes one of `batches`. Gives each copy's error, or ""."""
@@ -189,6 +206,20 @@ class SpillFile:
     def check(self, check: Check) -> Future[tuple[bool, bool | None]]:
         """Gives whether the bytes in memory, and those on disk, are intact."""
         return self._checkers[check.disk >= 0].submit(self._check, check)
+
+    def probe(self) -> None:
+        """Writes a page beside the file. Once a task's hung call is ended, only this can tell."""
+        if not self.is_probing:
+            self._probe = self._writers.submit(self._write_a_page)
+
+    @property
+    def is_probing(self) -> bool:
+        return self._probe is not None and not self._probe.done()
+
+    def _write_a_page(self) -> None:
+        flags = os.O_TMPFILE | os.O_WRONLY | os.O_DIRECT
+        with contextlib.suppress(OSError), open(os.open(self.path.parent, flags), "wb", 0) as file:
+            os.pwrite(file.fileno(), self._buffer()[:PAGE], 0)
 
     def punch(self, offset: int, size: int) -> None:
         self._punching = self._puncher.submit(punch_hole, self.descriptor, offset, size)

@@ -5,17 +5,18 @@ from __future__ import annotations
 import mmap
 import os
 import sys
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any, BinaryIO, NoReturn
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
 from slackwater.system import compression
+from slackwater.system.gate_page import Page
 
 _MAX_PARTS = 1024  # IOV_MAX
 _BOUNCE_BYTES = MIB
@@ -38,14 +39,26 @@ def write_all(descriptor: int, offset: int, parts: list[memoryview]) -> None:
 class SpillFile:
     """Bypasses the page cache, which needs aligned memory, offsets and lengths."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, gate: Callable[[], Page] = Page) -> None:
+        self._gate = gate
         self.path = os.path.abspath(path)  # a task may change directory
         self._bounce = mmap.mmap(-1, _BOUNCE_BYTES, flags=mmap.MAP_PRIVATE)
         self._window_at = 0
 
+    @contextmanager
+    def _calling(self) -> Iterator[None]:
+        """Around each short use of the disk, so that the worker sees one that hangs."""
+        page = self._gate()
+        page.disk_calls += 1
+        try:
+            yield
+        finally:
+            page.disk_calls += 1
+
     def write(self, offset: int, result: Serialized) -> None:
         try:
-            descriptor = os.open(self.path, os.O_WRONLY | os.O_DIRECT)
+            with self._calling():
+                descriptor = os.open(self.path, os.O_WRONLY | os.O_DIRECT)
             self._stream(descriptor, offset, result)
             os.close(descriptor)
         except OSError as error:
@@ -70,7 +83,7 @@ class SpillFile:
             if placed.size < MIB:
                 mapped.madvise(mmap.MADV_RANDOM)  # reading ahead would cost far more than it
             try:
-                if not _is_intact(mapped, placed):
+                if self._checksum(mapped) != placed.checksum:
                     _leave_damage_to_the_worker()
                 if read is not None:
                     return read(file.fileno(), memoryview(mapped))
@@ -78,6 +91,14 @@ class SpillFile:
             finally:
                 mapped.madvise(mmap.MADV_DONTNEED)
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def _checksum(self, mapped: mmap.mmap) -> int:
+        digest = xxh3_64()
+        with memoryview(mapped) as view:
+            for start in range(0, len(view), _BOUNCE_BYTES):
+                with self._calling():
+                    digest.update(view[start : start + _BOUNCE_BYTES])
+        return as_checksum(digest.intdigest())
 
     def _open_plain(self, placed: Placed) -> BinaryIO:
         """The spill file or, if it is packed there, a nameless one with it at the same offset."""
@@ -94,7 +115,8 @@ class SpillFile:
             with mmap.mmap(-1, compression.PIECE_BYTES, mmap.MAP_PRIVATE) as aligned:
                 for index, piece in enumerate(pieces):
                     aligned[: len(piece)] = piece
-                    os.pwrite(plain.fileno(), aligned, placed.offset + index * len(aligned))
+                    with self._calling():
+                        os.pwrite(plain.fileno(), aligned, placed.offset + index * len(aligned))
             return plain
         except OSError:
             _leave_damage_to_the_worker()
@@ -116,7 +138,11 @@ class SpillFile:
     def _read(self, offset: int, most: int, least: int = 0) -> memoryview:
         """Into the bounce buffer."""
         pages = memoryview(self._bounce)[: most + -most % PAGE]
-        with suppress(OSError), open(os.open(self.path, os.O_DIRECT), "rb", buffering=0) as file:
+        with (
+            self._calling(),
+            suppress(OSError),
+            open(os.open(self.path, os.O_DIRECT), "rb", buffering=0) as file,
+        ):
             if os.preadv(file.fileno(), [pages], offset) >= least:
                 return pages[:most]
         _leave_damage_to_the_worker()
@@ -129,12 +155,14 @@ class SpillFile:
                 bounce[filled : filled + size], part = part[:size], part[size:]
                 filled += size
                 if filled == len(bounce):
-                    write_all(descriptor, offset, [bounce])
+                    with self._calling():
+                        write_all(descriptor, offset, [bounce])
                     offset, filled = offset + filled, 0
-        write_all(descriptor, offset, [bounce[:filled]])
+        with self._calling():
+            write_all(descriptor, offset, [bounce[:filled]])
 
 
-def _is_intact(data: memoryview | mmap.mmap, placed: Placed) -> bool:
+def _is_intact(data: memoryview, placed: Placed) -> bool:
     return as_checksum(xxh3_64_intdigest(data)) == placed.checksum
 
 

@@ -63,7 +63,9 @@ class Slot:
         self._console = Console(self._link)
         self._witness = Witness(self._link)
         self._kept = Kept(
-            ArenaMap(arena, arena_bytes), SpillFile(spill_path), self._setup.plugins.hold_tasks_data
+            ArenaMap(arena, arena_bytes),
+            SpillFile(spill_path, lambda: self._allowance.page),
+            self._setup.plugins.hold_tasks_data,
         )
         self._allowance = Allowance(gate)
         self._prefaulter = Prefaulter(self._allowance)

@@ -144,6 +144,12 @@ class SlotDied(Struct, gc=False):
     overheld: bool = False  # it was killed while held still, to free its locks
 
 
+class StuckOnDisk(Struct, gc=False):
+    """A task process's own read or write of the spill file has hung."""
+
+    slot: int
+
+
 class Ended(Struct, gc=False):
     """Answers an End."""
 
@@ -153,4 +159,14 @@ class Ended(Struct, gc=False):
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
 CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack | TakenApart
-Event = ToWorker | NodeEvent | CopyEvent | SectionSizes | SlotSaid | SlotDied | Ended | Installed
+Event = (
+    ToWorker
+    | NodeEvent
+    | CopyEvent
+    | SectionSizes
+    | SlotSaid
+    | SlotDied
+    | StuckOnDisk
+    | Ended
+    | Installed
+)

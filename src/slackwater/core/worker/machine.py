@@ -170,12 +170,12 @@ class WorkerMachine:
                 self._tick()
             case events.Signal.READS_HUNG:
                 self._rereading.hung()
-                self._pausing.disk_hung()
+                self._disk_hung()
             case events.Signal.WRITES_HUNG:
-                self._pausing.disk_hung()
-                for task in [s.task for s in self.slots.all if s.task and s.waiting_since]:
-                    if not (task.run.once or task.run.sets_up):  # another worker has the room
-                        self._tasks.end(task)
+                self._disk_hung()
+            case events.StuckOnDisk():
+                self._tasks.leave_hung_disk(self.slots.at(event.slot))
+                self._disk_hung()
             case events.Signal.HEARTBEAT:
                 self._report_health()
             case events.Measured():
@@ -203,6 +203,13 @@ class WorkerMachine:
                 self._report_health()
             case events.Found():
                 self._vouching.unchecked = self._enrolment.restore(event)
+
+    def _disk_hung(self) -> None:
+        """The memory that tasks wait for may never be free again, so they go elsewhere."""
+        self._pausing.disk_hung()
+        for slot in [each for each in self.slots.all if each.waiting_since]:
+            self._tasks.leave_hung_disk(slot)
+        self._tasks.hand_back()
 
     def _advance(self) -> None:
         pausing = self._pausing

@@ -18,6 +18,7 @@ class Reason(Enum):
     INTERRUPTED = 100, Cause.CANCELLED, "the signal that cancelled another task reached it"
     HELD = 10, Cause.RAISED, "it raised after being held still while the scheduler was away"
     OVERHELD = 10, Cause.CRASHED, "it had locks or connections open while its worker was cut off"
+    HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"

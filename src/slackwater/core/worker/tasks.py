@@ -266,6 +266,10 @@ class Tasks:
         else:
             self._slots.queue.insert(0, task)
 
+    def leave_hung_disk(self, slot: Process) -> None:
+        if may_run_again(slot):
+            self._stop(slot, Reason.HUNG_DISK)
+
     def oust(self, slot: Process) -> None:
         """Its task must give way to others, and start again later."""
         task = slot.task
