@@ -4,6 +4,7 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.reruns import RERUN_SECONDS
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.tasks import Lease, Renew
@@ -118,7 +119,7 @@ def test_a_task_that_is_wanted_again_waits_until_its_stopped_run_has_unwound():
     assert state(result) == "running"
 
 
-def needless_second_run(rig):
+def overtaken_second_run(rig):
     """The original is back while it is being made again."""
     model = rig.made()
     original = copy_of(model)
@@ -126,6 +127,44 @@ def needless_second_run(rig):
     rig.freeze("a")
     second = model.task.worker
     rig.join("a", [original])
+    assert state(model) == "running" and holders(model) == {"a"}
+    return model, second
+
+
+@pytest.mark.parametrize("checksum", [None, 7])
+def test_an_original_is_ready_once_the_second_run_has_finished(checksum):
+    rig = Rig("a")
+    model, _ = overtaken_second_run(rig)
+    first = model.checksum
+    rig.finish(model, checksum)
+    assert model.ready and model.checksum == first and "a" in holders(model)
+
+
+def test_an_original_is_ready_at_once_if_the_second_run_had_not_begun():
+    rig = Rig("a")
+    model, second = overtaken_second_run(rig)
+    rig.say(second, workers.Returned([model.key]))
+    assert model.ready
+
+
+def test_a_second_run_that_is_killed_is_made_good_although_the_original_is_back():
+    rig = Rig("a")
+    model = rig.made()
+    original = copy_of(model)
+    rig.join("other")
+    rig.freeze("a")
+    rig.kill("other")
+    rig.join("third")
+    rig.join("a", [original])
+    assert state(model) == "running"
+    rig.finish(model)
+    assert model.ready
+
+
+def needless_second_run(rig):
+    """It has taken so long that the original is used."""
+    model, second = overtaken_second_run(rig)
+    rig.pass_time(RERUN_SECONDS + 10)
     assert state(model) == "finished" and model.key in second.strays
     return model, second
 

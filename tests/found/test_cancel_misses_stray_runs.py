@@ -22,7 +22,6 @@ def endless_task(fleet):
     return endless, started
 
 
-@pytest.mark.xfail(strict=True, reason="an inner task that was cancelled in its absence runs on")
 @pytest.mark.parametrize("away", ["scheduler", "w0"])
 def test_cancelling_an_output_stops_inner_tasks_once_they_can_be_reached(fleet, away):
     client = fleet.start(2)
@@ -42,7 +41,6 @@ def test_cancelling_an_output_stops_inner_tasks_once_they_can_be_reached(fleet, 
     assert client.submit(abs, -2, workers=["w0"]).result(PATIENCE) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="after a restart, a run with no future is in no job")
 def test_cancelling_a_job_after_a_restart_stops_tasks_whose_futures_were_dropped(fleet):
     client = fleet.start(1)
     endless, started = endless_task(fleet)

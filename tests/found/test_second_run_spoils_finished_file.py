@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from slackwater import wait
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
@@ -35,7 +33,6 @@ def saved(fleet, client):
     return future, holder, path, gate
 
 
-@pytest.mark.xfail(strict=True, reason="the original is delivered while a second run rewrites")
 def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
     client = fleet.start(2)
     future, holder, path, gate = saved(fleet, client)
@@ -51,7 +48,6 @@ def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
     assert path.read_text() == WHOLE
 
 
-@pytest.mark.xfail(strict=True, reason="a client's end interrupts the second run of a done task")
 def test_closing_a_client_leaves_its_finished_files_whole(fleet):
     client = fleet.start(2)
     future, holder, path, gate = saved(fleet, client)

@@ -3,13 +3,10 @@
 import contextlib
 import time
 
-import pytest
-
 from slackwater import wait
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a run whose task has moved on is not counted")
 def test_a_released_task_keeps_its_resource_through_a_restart(fleet):
     fleet.scheduler()
     fleet.worker("w0", slots=2, flags=["--resources=GPU=1"])

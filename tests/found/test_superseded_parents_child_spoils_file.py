@@ -3,14 +3,11 @@
 import contextlib
 import time
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 WHOLE = "first half, second half"
 
 
-@pytest.mark.xfail(strict=True, reason="the children of a superseded run are not fenced")
 def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
     client = fleet.start(2, slots=2)
     folder = fleet.folder

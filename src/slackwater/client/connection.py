@@ -49,6 +49,7 @@ class VersionMismatchWarning(UserWarning):
 
 class Connection(MaybeAsynchronous):
     depth = 0  # of its tasks; see Options.depth
+    parent = 0  # likewise
 
     def __init__(
         self,

@@ -35,6 +35,7 @@ def lend_client(task: worker.Task) -> Client:
         if _client is None:
             _client = Client(access.scheduler, token=access.token, set_as_default=False)
             _client.depth = access.depth + 1
+        _client.parent = access.key
         defaults.add(_client)
         if task.sets_up:  # its forks could not use the link
             task.at_end.append(_client.close)

@@ -272,7 +272,9 @@ def _graph_job(
 
 
 def _at_depth(client: Connection, options: Options | None) -> Options | None:
-    return replace(options or Options(), depth=client.depth) if client.depth else options
+    if not client.depth:
+        return options
+    return replace(options or Options(), depth=client.depth, parent=client.parent)
 
 
 def _survey(client: Connection) -> tuple[int, int]:

@@ -60,6 +60,7 @@ class Options(Record):
     logs: dict[str, int] | None = None  # loggers whose records go to the client, from these levels
     source_group: Count = 0  # of a wide exchange, from 1. One site makes all of its sources
     regroups: bool = False  # `team` is then a part of the site that made the group
+    parent: Key = 0  # the task that submitted it
 
 
 class Literal(Record):

@@ -77,6 +77,7 @@ class Access(Message):
     scheduler: str
     token: str
     depth: int  # the task's; see Options.depth
+    key: int  # likewise
 
 
 class Forget(Message):

@@ -237,7 +237,8 @@ class SlotDriver:
         if isinstance(message, NeedAccess):
             assert slot.task is not None
             token = task_token(self._token, session_of(slot.task.run.key))
-            process.tell(Access(",".join(self._schedulers.addresses), token, slot.task.run.depth))
+            addresses, asker = ",".join(self._schedulers.addresses), slot.task.run
+            process.tell(Access(addresses, token, asker.depth, asker.key))
             return
         run = slot.task.run if slot.task else None
         if run is not None:

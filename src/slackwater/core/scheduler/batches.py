@@ -113,6 +113,8 @@ class Batches:
                 self._lifecycle.supply(task, literal.size, data)
             elif spec.options is not None and spec.options.gang:
                 self._gangs.add(task)
+            if spec.options is not None and spec.options.parent:
+                cluster.offspring.setdefault(spec.options.parent, {})[task] = None
             for dep in deps:
                 dep.children += 1
                 if dep.dependents is None:

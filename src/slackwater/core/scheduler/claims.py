@@ -162,6 +162,11 @@ class Claims:
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []
+        copied = {held.key for worker, held in postponed if worker.alive}
+        for worker, keys in self._running.items():
+            for result in self._cluster.results(sorted(copied.intersection(keys))):
+                if worker.alive and not self._strays.superseded(result.task, worker):
+                    self._states.reruns.sent(result.task)
         for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
             if worker.alive:
                 self._judge(worker, held, needs_known=False)
@@ -178,7 +183,11 @@ class Claims:
         may_go_on = worker.alive and not (earlier and earlier.stopped)
         is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
         if task and is_to_do and may_go_on and not self._strays.superseded(task, worker):
+            if has_original := self._states.reruns.has_original(task):
+                self._states.reruns.handed_back(task)  # or this run would be counted twice
             self._states.adopt(task, worker)
+            if has_original:
+                self._states.recall(task, stop=False)
             if has_seceded:
                 self._states.secede(task, worker)
         else:
@@ -204,6 +213,11 @@ class Claims:
             self._transfers.gained(result, worker)
             if not result.refs:
                 self._states.unneeded.append(result)
+        elif self._states.reruns.holds_up(task, worker):
+            self._states.recall(task, stop=False)
+            cluster.mark_staying(result, held.stays)
+            result.size = held.size
+            cluster.record(result, worker, held.copy)
         else:
             if task.state in (MISSING, FAILED):
                 cluster.note("keep", result, worker, "the original is back")

@@ -229,6 +229,7 @@ class Engine:
         self.parting.tick()
         self.arbiter.tick()
         self.lifecycle.tick()
+        self.outcomes.offspring.tick()
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)

@@ -112,7 +112,9 @@ class Lifecycle:
             self._check(states.crowd)
 
     def tick(self) -> None:
-        """Stops the unneeded tasks whose clients have gone since."""
+        """Stops the unneeded tasks whose clients have gone since, and ends overlong waits."""
+        for task in self._states.reruns.overdue():
+            self._states.finish(task)
         running_on, self._running_on = self._running_on, {}
         for task in running_on:
             if task.state == RUNNING and not task.result.refs:
@@ -363,13 +365,7 @@ class Lifecycle:
             self._forgetting.candidates.append(task)
 
     def _release_running(self, task: Task, asked: bool) -> None:
-        """It may be writing a file, so only a cancellation or its client's end stops it."""
-        session = task.group.session
-        if (
-            task.result.cancelled is not None
-            or task.key <= session.reset_at
-            or session.number not in self._cluster.sessions
-        ):
+        if task.result.cancelled is not None or self._states.strays.is_deserted(task):
             self._states.recall(task, stop=True)
             self.requeue(task)
         else:

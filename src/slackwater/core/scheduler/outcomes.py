@@ -12,6 +12,7 @@ from slackwater.core.scheduler.exchanges import with_skew_named
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.offspring import Offspring
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.rescue import calls_off, drop_stranded, remake_inputs
@@ -51,12 +52,15 @@ class Outcomes:
         self._gangs = gangs
         self._saving = saving
         self._draws = Draws()
+        self.offspring = Offspring(cluster, states, lifecycle)
 
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states = self._cluster, self._states
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
+            if task.key in cluster.offspring and task.state == QUEUED:
+                self.offspring.stop(task)
             if task.key in cluster.strays and task.state == QUEUED:
                 states.set_aside(task, WAITING)  # until that run has ended
             if task.state != QUEUED:
@@ -101,6 +105,8 @@ class Outcomes:
             if (task := worker.seceded.get(key)) is None:
                 return self._claims.made(worker, done)
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
+        if cluster.offspring:
+            self.offspring.leave(task)
         if not made_from_current_inputs(task, done.basis):
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.requeue(task)
@@ -109,9 +115,12 @@ class Outcomes:
             return self._lifecycle.fail(task, failure)
         worker.busy_since = cluster.now
         self._count(task, worker, done)
+        result = task.result
+        if done.checksum != result.checksum and self._states.reruns.has_original(task):
+            cluster.discard(worker, key, done.copy)
+            return self._states.finish(task)
         if not self._generations.accept(task, done.checksum, done.meaning):
             return cluster.discard(worker, key, done.copy)
-        result = task.result
         result.size, result.data = done.size, None if done.stays else done.data
         if done.stays or result.stays:
             cluster.mark_staying(result, done.stays)
@@ -127,6 +136,8 @@ class Outcomes:
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         self._states.strays.reported(worker, erred.key)
         if (task := worker.task(erred.key)) is not None:
+            if erred.failure.cause is Cause.RAISED:
+                self.offspring.leave(task)
             self._blame(task, worker, erred.failure)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
@@ -149,7 +160,13 @@ class Outcomes:
                     return self._blame(task, worker, failure)
             if is_here:
                 self._gangs.returned(task, worker)
-                self._lifecycle.requeue(task)
+                reruns = self._states.reruns
+                if not returned.crashes:
+                    reruns.handed_back(task)
+                if reruns.has_original(task) and not reruns.is_unfinished(task):
+                    self._states.finish(task)
+                else:
+                    self._lifecycle.requeue(task)
 
     def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
         if (task := worker.assigned.get(seceded.key)) is not None:

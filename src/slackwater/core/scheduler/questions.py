@@ -311,6 +311,7 @@ class Questions:
                 if task.group.job is job and task.state < DONE and _is_worth_cancelling(task):
                     self._engine.lifecycle.cancel(task.result, failure)
 
+        self._engine.states.strays.cancel(job)
         return self._reports.scan(cancel)
 
     def _set_user(self, question: q.SetUser) -> bool:
@@ -347,4 +348,4 @@ def _is_worth_cancelling(task: Task) -> bool:
     """The rest of a job has no future and has not begun, so it stops for want of users."""
     if any(result.holds for result in task.results):
         return True
-    return task.active and not task.made and (task.result.watched or task.state == RUNNING)
+    return task.state == RUNNING or (task.active and not task.made and task.result.watched)

@@ -104,7 +104,8 @@ class Reservations:
                 self.add(task)
 
     def fits(self, task: Task, worker: Worker, beside: Iterable[Task] = ()) -> bool:
-        others = [*self._by_worker.get(worker, ()), *beside]
+        strays = filter(None, (each.task for each in worker.strays.values()))
+        others = [*self._by_worker.get(worker, ()), *strays, *beside]
         return all(
             amount + sum(resources_of(other).get(name, 0.0) for other in others)
             <= worker.resources.get(name, 0.0) * (1 + ROUNDING)
@@ -123,6 +124,10 @@ class Reservations:
             if not self._by_worker[worker]:
                 del self._by_worker[worker]
             self._by_user[task.group.session.principal] -= 1
+            self._freed[worker] = None
+
+    def stray_ended(self, worker: Worker) -> None:
+        if worker.resources and worker.alive:
             self._freed[worker] = None
 
     def assignments(self) -> list[Task]:

@@ -14,7 +14,7 @@ from slackwater.core.scheduler.tuning import (
     REMEMBERED_PROCESSES,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Stray, Task, Worker
+from slackwater.core.state.records import RUNNING, Job, Stray, Task, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
@@ -32,10 +32,13 @@ class Strays:
 
     slots_changed: Callable[[Worker], None]  # see Membership.fit_slots
 
-    def __init__(self, cluster: Cluster, cleared: Callable[[Task], None]) -> None:
-        """`cleared` is told of a task whose last stray has ended."""
+    def __init__(
+        self, cluster: Cluster, cleared: Callable[[Task], None], freed: Callable[[Worker], None]
+    ) -> None:
+        """`cleared` is told of a task whose last stray has ended, and `freed` of each's worker."""
         self._cluster = cluster
         self._cleared = cleared
+        self._freed = freed
         self._workers: dict[Worker, None] = {}  # that have any
         self._given_up_earlier: set[str] = set()
         self._noted: set[Worker] = set()  # as given up, in a write that is not yet on disk
@@ -107,8 +110,25 @@ class Strays:
         if (until := self._locked.pop(task.key, None)) is None:
             return False
         self._excused[task.key] = until
-        self._cluster.strays[task.key] += 1
+        self.hold_up(task.key)
         return True
+
+    def hold_up(self, key: int) -> None:
+        """Its task starts nowhere until `uncount`."""
+        self._cluster.strays[key] += 1
+
+    def is_deserted(self, task: Task) -> bool:
+        """A run may be writing a file, so only a cancellation or its client's end stops it. The
+        second does not stop one that rewrites what the client has been given whole."""
+        session = task.group.session
+        has_left = task.key <= session.reset_at or session.number not in self._cluster.sessions
+        return has_left and not task.made
+
+    def cancel(self, job: Job) -> None:
+        for worker in self._workers:
+            for key, stray in worker.strays.items():
+                if stray.task is not None and stray.task.group.job is job:
+                    self._stop(worker, key)
 
     def returned(self, worker: Worker) -> dict[int, Stray]:
         """Takes the strays of its earlier incarnations off the record, and returns them."""
@@ -151,8 +171,7 @@ class Strays:
                 continue
             for key, stray in worker.strays.items():
                 if not stray.stopped and self._is_unwanted(stray):
-                    stray.stopped = True
-                    cluster.tell(worker, Recall([key], stop=True))
+                    self._stop(worker, key)
             self._count_slots(worker)
         if self._back:
             self._trust_again()
@@ -161,7 +180,7 @@ class Strays:
                 del self._locked[key]
         for key in [key for key, until in self._excused.items() if until < cluster.now]:
             del self._excused[key]
-            self._uncount(key)
+            self.uncount(key)
 
     def _trust_again(self) -> None:
         """Only once a worker has ended its superseded runs, as the order to may yet be lost."""
@@ -172,14 +191,19 @@ class Strays:
             self.note_given_up([])
 
     def _is_unwanted(self, stray: Stray) -> bool:
-        """It may be writing a file, so only a cancellation or its client's end stops it."""
         task, result = stray.task, stray.result
         assert task is not None and result is not None
-        failure, session = result.cancelled or task.failure, task.group.session
+        failure, job = result.cancelled or task.failure, task.group.job
         if failure is not None and (task.in_gang or failure.cause is Cause.CANCELLED):
             return True
-        has_left = task.key <= session.reset_at or session.number not in self._cluster.sessions
-        return has_left and not result.refs
+        # A graph's cancellation reaches its inner tasks, but leaves no mark on them.
+        is_called_off = job.declared and job.outcome == "cancelled" and not task.made
+        return bool(is_called_off or self.is_deserted(task)) and not result.refs
+
+    def _stop(self, worker: Worker, key: int) -> None:
+        worker.strays[key].stopped = True
+        if worker.alive:
+            self._cluster.tell(worker, Recall([key], stop=True))
 
     def _count_slots(self, worker: Worker) -> None:
         """Most strays end within a round trip, and are not worth moving other tasks for."""
@@ -196,13 +220,14 @@ class Strays:
 
     def _end(self, worker: Worker, key: int) -> None:
         del worker.strays[key]
+        self._freed(worker)
         if not worker.strays:
             del self._workers[worker]
         if worker.stray_slots and worker.alive:
             self._count_slots(worker)
-        self._uncount(key)
+        self.uncount(key)
 
-    def _uncount(self, key: int) -> None:
+    def uncount(self, key: int) -> None:
         cluster = self._cluster
         cluster.strays[key] -= 1
         if not cluster.strays[key]:

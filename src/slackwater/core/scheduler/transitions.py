@@ -24,6 +24,7 @@ from typing import Protocol
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, Chores, consume
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.reruns import Reruns
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.state.cluster import Cluster
@@ -95,7 +96,8 @@ class Transitions:
         self.gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
-        self.strays = Strays(cluster, self._check_again)
+        self.strays = Strays(cluster, self._check_again, reservations.stray_ended)
+        self.reruns = Reruns(cluster)
         self.wanted: list[Task] = []  # idle tasks that may be needed: ancestors, and the revived
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
         # The same for new tasks, and the crowd that a hot result wakes. What follows on from
@@ -177,6 +179,7 @@ class Transitions:
             self.exchanges.start(task)
         elif (worker := task.worker) is not None:
             task.sent_to, worker.runs[task.key] = worker.process, False
+            self.reruns.sent(task)
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """A task turns out to be running on this worker already."""
@@ -199,6 +202,7 @@ class Transitions:
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
         state, exchange = task.state, task.exchange
+        self.reruns.end(task)
         if IDLE < state < DONE:
             self._deactivate(task)
             if exchange is None:
@@ -246,6 +250,7 @@ class Transitions:
     def forget(self, task: Task) -> None:
         if task.state == DONE:
             self._leave(task)  # only a literal is still finished by now
+        self.reruns.end(task)
         task.state = _TO[FORGOTTEN][task.state]
 
     def notify(self, result: Result) -> None:

@@ -58,6 +58,7 @@ class Cluster:
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.given_up: dict[str, None] = {}  # the names of those that were lost with tasks
         self.strays: Counter[int] = Counter()  # by key
+        self.offspring: dict[int, dict[Task, None]] = {}  # by the key of what submitted them
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
         self.spilled_bytes = 0  # of those that are only on disk
@@ -118,6 +119,10 @@ class Cluster:
         if self.meanings or self.steered or self.retries_used or self.crashes:
             for notes in self.meanings, self.steered, self.retries_used, self.crashes:
                 notes.pop(task.key, None)
+        if task.options is not None and (siblings := self.offspring.get(task.options.parent)):
+            siblings.pop(task, None)
+            if not siblings:
+                del self.offspring[task.options.parent]
         task.deps, task.payload, task.result = (), b"", NO_RESULT
         task.exchange = None
         group = task.group

@@ -1,0 +1,67 @@
+"""Stops the tasks that an unfinished run had submitted, before its own task starts again."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import RUNNING, Result, Session, Task
+
+NOBODY = -1  # in place of a worker's process
+
+
+class Offspring:
+    """A lease holds a run still, but not its children on other workers. The next run submits them
+    afresh, so they would write the same files. Those that something else wants are spared."""
+
+    release: Callable[[Session, Result], None]  # set by the owner of holds
+
+    def __init__(self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._stopping: dict[int, list[Task]] = {}  # by the key of the task that waits for that
+
+    def leave(self, parent: Task) -> None:
+        """Its run has got to its end, and its process may have a use for what it submitted."""
+        self._cluster.offspring.pop(parent.key, None)
+
+    def stop(self, parent: Task) -> None:
+        """It is about to run. If it had children, it counts as having a stray until they end."""
+        cluster, family = self._cluster, list[Task]()
+        stack = [parent]
+        while stack:
+            task = stack.pop()
+            children = cluster.offspring.pop(task.key, ())
+            if not task.made or self._states.reruns.is_unfinished(task):
+                stack += children
+                family += children
+        if not family:
+            return
+        family.sort(key=lambda each: -each.key)  # each before its inputs
+        for task in family:
+            session = task.group.session
+            for result in task.results:
+                if result.key in session.held:
+                    self.release(session, result)
+            self._lifecycle.call_off(task.result)
+        parent.sent_to = NOBODY  # so that the earlier run never goes on without them
+        if parent.key not in self._stopping:
+            self._states.strays.hold_up(parent.key)
+        self._stopping.setdefault(parent.key, []).extend(family)
+
+    def tick(self) -> None:
+        for key, family in list(self._stopping.items()):
+            family[:] = [task for task in family if self._runs_unwanted(task)]
+            for task in family:
+                if task.state == RUNNING:
+                    self._lifecycle.call_off(task.result)
+            if not family:
+                del self._stopping[key]
+                self._states.strays.uncount(key)
+
+    def _runs_unwanted(self, task: Task) -> bool:
+        may_be_unwanted = task.active and (not task.needed or bool(self._states.called_off))
+        return may_be_unwanted or task.key in self._cluster.strays
