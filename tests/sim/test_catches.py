@@ -89,7 +89,12 @@ BREAKAGES = {
     "generations mix": (Generations, "_replace", lambda *_: True, "promise 2: .* mixed"),
     "inputs are not pinned": (Slots, "pin", overlook_pins, "promise 2: .* read other bytes"),
     "the ledger undercounts": (Ledger, "available", property(undercount), "promise 3: .* holds"),
-    "freed pages are never punched": (Ledger, "settle", lambda _: None, "promise 3: .* holds"),
+    "freed pages are never punched": (
+        Ledger,
+        "settle",
+        lambda _, spare=0: None,
+        "promise 3: .* holds",
+    ),
     "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
     "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
     "leases are not awaited": (Strays, "left", Strays._end_all, "after it had started elsewhere"),
