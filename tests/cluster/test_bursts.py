@@ -6,10 +6,12 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.cluster.rig import MIB, Rig
 
 
-def test_a_burst_of_threads_never_passes_a_small_cap():
+def make_burst():
     def burst(each):
         reserve, ready = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE), threading.Barrier(32)
         start = ctypes.addressof(ctypes.c_char.from_buffer(reserve))
@@ -22,9 +24,20 @@ def test_a_burst_of_threads_never_passes_a_small_cap():
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(fill, range(32)))
 
+    return burst
+
+
+def test_a_burst_of_threads_never_passes_a_small_cap():
     with Rig(1) as rig:
         (worker,) = rig.pids
         for _ in range(3):
             blocks = rig.fill(worker, 256)
-            rig.on(worker, burst, 4 * MIB).result(120)
+            rig.on(worker, make_burst(), 4 * MIB).result(120)
             rig.check_intact(blocks)
+
+
+@pytest.mark.xfail(strict=False, reason="threads with blocked signals can outrun the guard")
+def test_nor_does_one_that_takes_more_than_there_is():
+    with Rig(1) as rig:
+        for _ in range(6):
+            assert isinstance(rig.on("0", make_burst(), 20 * MIB).exception(120), MemoryError)
