@@ -1,6 +1,6 @@
 # The documented commands can make a backup without the work, or restore nothing
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** If the state folder is a symbolic link, the backup is only a link to it. After an
@@ -9,6 +9,7 @@ Status: open
   and the scheduler starts on what it had.
 - **Cause:** `cp -a` follows no link, and copies into a target that exists. The restore goes on
   after `mv` has failed, as it also would on a mount point.
-- **Fix:** not tried yet
+- **Fix:** The commands copy and move the folder's contents, each try has a new folder, and the
+  first step that fails ends them.
 - **Cost:** none
 - **Test:** `tests/found/test_backup_commands_copy_the_wrong_thing.py`

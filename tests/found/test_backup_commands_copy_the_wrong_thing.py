@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from slackwater import Variable
 from tests.found.backing_up import back_up, restore
 
@@ -17,7 +15,6 @@ def read(fleet):
     return Variable("v", fleet.client()).get(timeout=10)
 
 
-@pytest.mark.xfail(strict=True, reason="`cp -a` copies the link, not the folder")
 def test_a_state_folder_that_is_a_link(fleet):
     (disk := fleet.folder / "disk").mkdir()
     fleet.state.symlink_to(disk)
@@ -31,7 +28,6 @@ def test_a_state_folder_that_is_a_link(fleet):
     assert read(fleet) == "saved"
 
 
-@pytest.mark.xfail(strict=True, reason="the interrupted copy becomes the backup")
 def test_a_second_try_after_an_interrupted_one(fleet):
     fleet.scheduler("--recovery-wait=1")
     save(fleet, "old")
@@ -43,7 +39,6 @@ def test_a_second_try_after_an_interrupted_one(fleet):
     assert read(fleet) == "saved"
 
 
-@pytest.mark.xfail(strict=True, reason="`mv` fails, and the backup is copied into the folder")
 def test_a_state_folder_that_is_typed_with_a_slash(fleet):
     fleet.scheduler("--recovery-wait=1")
     save(fleet, "saved")
