@@ -1,11 +1,8 @@
 """A settings file may be a pipe, as in `--config <(envsubst < settings.toml)`."""
 
-import pytest
-
 from tests.found.operating import SLACKWATER, run
 
 
-@pytest.mark.xfail(strict=True, reason="the second reading of the pipe finds it empty")
 def test_up_gives_its_workers_the_cap_in_a_piped_file(fleet):
     (fleet.folder / "settings").write_text('[worker]\nmemory_limit = "256MiB"\n')
     words = *SLACKWATER, "up", "--nodes=1", f"--port={fleet.port}", f"--spill-dir={fleet.folder}"

@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Iterable, Mapping
 from dataclasses import Field, fields
+from pathlib import Path
 from typing import Any, TypeVar
 
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
@@ -22,6 +23,7 @@ _SECONDS = {"ms": 0.001, "s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "min
 _SECONDS |= {"h": 3600, "hour": 3600, "d": 86_400, "day": 86_400, "w": 604_800, "week": 604_800}
 # Kubernetes sets these for any Service whose name starts with "slackwater".
 _SERVICE_LINK = re.compile(r"_SERVICE_(HOST|PORT)|_PORT_\d+_|_PORT=tcp://")
+_piped: dict[tuple[Path, int], str] = {}
 
 
 def parse_size(text: str) -> int:
@@ -156,14 +158,22 @@ def _variables() -> dict[str, str]:
     return found
 
 
+def _read(file: Path) -> str:
+    """A pipe can be read only once, but settings are loaded for each role."""
+    if not file.is_fifo():
+        return file.read_text("utf-8-sig")
+    if (pipe := (file, file.stat().st_ino)) not in _piped:
+        _piped[pipe] = file.read_text("utf-8-sig")
+    return _piped[pipe]
+
+
 def _tables(path: str | None) -> dict[str, dict[str, Any]]:
     if not path:
         return {}
     import tomllib
 
     try:
-        with open(os.path.expanduser(path), encoding="utf-8-sig") as file:
-            document = tomllib.loads(file.read())
+        document = tomllib.loads(_read(Path(os.path.expanduser(path))))
     except (OSError, ValueError) as error:
         raise SettingError(f"can't read settings from {path}: {error}") from None
     known = {"scheduler": names_of(SchedulerSettings), "worker": names_of(WorkerSettings)}
