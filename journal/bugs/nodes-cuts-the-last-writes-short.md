@@ -1,6 +1,6 @@
 # `nodes` kills workers that are still writing their results
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** SIGTERM to `nodes`, with more in memory than the disk takes by 10 s after
@@ -8,7 +8,7 @@ Status: open
   A plain `worker` saves all of them.
 - **Cause:** `cli/groups.py` gives up at `drain_timeout + EXIT_SECONDS`, and closing the supervisor
   sends SIGINT.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** `nodes` waits for its workers. Each gives up by itself on a disk that makes no progress.
+- **Cost:** `nodes` also waits for a worker that is frozen. Ctrl-C still ends all at once.
 - **Test:**
   `tests/found/test_nodes_cuts_the_last_writes_short.py::test_nodes_waits_for_a_worker_that_is_still_writing`

@@ -4,10 +4,8 @@ import pytest
 
 from tests.found.operating import make_counted, runs
 
-BUG = pytest.mark.xfail(strict=True, reason="no worker opens the folders past the new count")
 
-
-@pytest.mark.parametrize("count", [2, pytest.param(1, marks=BUG)])
+@pytest.mark.parametrize("count", [2, 1])
 def test_results_are_found_by_a_start_with_fewer_workers(fleet, count):
     fleet.scheduler()
     words = "nodes", fleet.address, "--name=n", "--spill-dir=spill", "--memory-limit=256MiB"

@@ -2,13 +2,10 @@
 
 from pathlib import Path
 
-import pytest
-
 from slackwater import wait
 from tests.found.operating import SLACKWATER, make_counted, run, runs
 
 
-@pytest.mark.xfail(strict=True, reason="`nodes` ends its workers 10 s after drain_timeout")
 def test_nodes_waits_for_a_worker_that_is_still_writing(fleet):
     fleet.scheduler()
     words = *SLACKWATER, "nodes", fleet.address, "--nodes=1", "--name=n", "--spill-dir=spill"

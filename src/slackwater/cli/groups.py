@@ -6,12 +6,13 @@ import argparse
 import contextlib
 import logging
 import os
+import re
 import signal
 import time
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from slackwater.cli import CommandError, standbys
+from slackwater.cli import standbys
 from slackwater.cli.locate import find_scheduler
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
@@ -21,7 +22,10 @@ from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import contact_of
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
+from slackwater.runtime.merging import merge
 from slackwater.runtime.owners import owner_of
+
+log = logging.getLogger(__name__)
 
 
 def up(options: argparse.Namespace) -> None:
@@ -66,7 +70,9 @@ def nodes(options: argparse.Namespace) -> None:
     if not count:
         raise SettingError("nodes must be at least 1")
     node_group.check_count(count)
-    prefix = settings.name or f"{os.uname().nodename.partition('.')[0]}-{os.getpid()}"
+    host = os.uname().nodename.partition(".")[0]
+    prefix = settings.name or f"{host}-{os.getpid()}"
+    earlier_prefixes = re.escape(settings.name) or rf"{re.escape(host)}-\d+"
     settings = replace(node_group.with_memory_share(settings, count), name=prefix)
     if count > 1 and len({contact_of(settings.contact_address, "", n) for n in (1, 2)}) == 1:
         raise SettingError("several workers can't share a port: give contact_address a host alone")
@@ -84,6 +90,8 @@ def nodes(options: argparse.Namespace) -> None:
         for lasting in filter(None, folders):
             stack.callback(_remove_if_empty, lasting)
         supervisor = stack.enter_context(contextlib.closing(Supervisor(settings.spill_dir)))
+        if settings.spill_dir:
+            _take_over_surplus(settings, earlier_prefixes, list(filter(None, folders)))
         for index, folder in enumerate(folders):
             node_group.start_node(supervisor, address, settings, index, environment, folder=folder)
         while supervisor.names() and not terminated:
@@ -91,10 +99,7 @@ def nodes(options: argparse.Namespace) -> None:
             supervisor.check()
             supervisor.reap_orphans()
         supervisor.drain(supervisor.names())
-        deadline = time.monotonic() + settings.drain_timeout + node_group.EXIT_SECONDS
-        while supervisor.names():
-            if time.monotonic() > deadline:
-                raise CommandError(f"{len(supervisor.names())} workers did not drain in time")
+        while supervisor.names():  # each gives up by itself, on a disk that makes no progress
             time.sleep(POLL_SECONDS)
 
 
@@ -106,6 +111,19 @@ def _lasting_folder(settings: WorkerSettings, index: int) -> Path | None:
     files = sorted(place.glob(f"*-{index}/spill-*"))
     own = (file.parent for file in files if owner_of(file) == f"{settings.name}-{index}")
     return next(own, place / f"{os.uname().nodename}-{index}")
+
+
+def _take_over_surplus(settings: WorkerSettings, prefixes: str, folders: list[Path]) -> None:
+    """Deals out the results of the workers that an earlier start had beyond this one's."""
+    for file in sorted(Path(settings.spill_dir).absolute().glob("*-*/spill-*")):
+        own = re.fullmatch(rf"{prefixes}-(\d+)", owner_of(file))
+        if own and int(own[1]) >= len(folders) and file.parent.name.endswith(f"-{own[1]}"):
+            heir = int(own[1]) % len(folders)
+            try:
+                merge(file, folders[heir], f"{settings.name}-{heir}")
+            except OSError as error:
+                log.error("the results in %s stay there, as they can't be moved: %s", file, error)
+            _remove_if_empty(file.parent)
 
 
 def _remove_if_empty(folder: Path) -> None:

@@ -162,6 +162,12 @@ class Catalogue:
                 "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
             )
 
+    def sync(self) -> None:
+        """After `close`. Raises OSError unless every row is on the disk."""
+        if self._error:
+            raise OSError(self._error)
+        os.fsync(self._descriptor)
+
     def _write(self, changes: dict[int, bytes]) -> None:
         unwritten = self._unwritten
         unwritten.update(changes)

@@ -63,7 +63,11 @@ class Damaged(OSError):
     """The bytes were read, and are wrong."""
 
 
-def _claim(folder: Path, name: str) -> tuple[Path, int]:
+def catalogue_of(spill_file: Path) -> Path:
+    return spill_file.with_name(f"catalogue-of-{spill_file.name}")
+
+
+def claim(folder: Path, name: str) -> tuple[Path, int]:
     """Opens a spill file that no live worker has locked: its own, else another, else a new one."""
     found = [path for path in sorted(folder.glob("spill-*")) if path.name[6:].isdecimal()]
     found = sorted(filter(Path.is_file, found), key=lambda path: owner_of(path) != name)
@@ -128,8 +132,8 @@ class SpillFile:
             place.mkdir(mode=0o700, parents=True, exist_ok=True)
             if is_in_memory(place):
                 raise StartError(f"the spill folder {place} is on tmpfs, which is memory, not disk")
-            self.path, self.descriptor = _claim(place, settings.name)
-            self.catalogue = Catalogue(self.path.with_name(f"catalogue-of-{self.path.name}"))
+            self.path, self.descriptor = claim(place, settings.name)
+            self.catalogue = Catalogue(catalogue_of(self.path))
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()

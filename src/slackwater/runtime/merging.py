@@ -1,0 +1,47 @@
+"""Moves the results in a spill file that no worker will open into another worker's."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import os
+from pathlib import Path
+
+from slackwater.config.limits import PAGE
+from slackwater.core.worker.extents import whole_pages
+from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.owners import note_owner
+from slackwater.runtime.spill import catalogue_of, claim
+
+
+def merge(source: Path, folder: Path, name: str) -> None:
+    """For the worker of this name and folder, before it starts. A file that is in use is left.
+
+    The source goes last, so a failure at any step loses nothing: a result may only come twice.
+    """
+    with contextlib.ExitStack() as stack:
+        old = stack.enter_context(source.open("rb")).fileno()
+        try:
+            fcntl.flock(old, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        target, lock = claim(folder, name)
+        stack.callback(os.close, lock)
+        new = stack.enter_context(target.open("r+b")).fileno()
+        copies = Catalogue(catalogue_of(source)).load()
+        catalogue = Catalogue(catalogue_of(target))
+        ends = (copy.disk + copy.size for copy in catalogue.load())
+        shift, at = whole_pages(max(os.fstat(new).st_size, max(ends, default=0))), 0
+        for start, size in sorted((copy.disk, copy.size) for copy in copies):
+            at, end = max(at, start & -PAGE), whole_pages(start + size)
+            while at < end and (count := os.copy_file_range(old, new, end - at, at, at + shift)):
+                at += count
+        os.fsync(new)
+        for copy in reversed(copies):
+            catalogue.add(copy, copy.disk + shift, copy.recorded_by)
+        catalogue.close(keep=True)
+        catalogue.sync()
+        catalogue_of(source).unlink()
+        note_owner(source, "")
+        source.unlink()
