@@ -73,11 +73,11 @@ class Pipe:
         self.slowdowns = [1.0]  # the worst of these factors applies
         self.carried = 0  # bytes
         self._clock = clock
-        self._free_at = 0.0
+        self.free_at = 0.0
 
     def carry(self, size: int) -> float:
         """Books a transfer, and returns the seconds until it ends."""
         now = self._clock.now
         self.carried += size
-        self._free_at = max(self._free_at, now) + size * max(self.slowdowns) / self.rate
-        return self._free_at - now
+        self.free_at = max(self.free_at, now) + size * max(self.slowdowns) / self.rate
+        return self.free_at - now

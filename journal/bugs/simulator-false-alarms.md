@@ -10,7 +10,7 @@ Status: fixed
   In 360391 nothing leaked: a simulated disk keeps the slow rate for all that was queued during a fault, so
   its writes ended 6 s after the check's 300 s. Left to run, the worker emptied.
 - **Fix:** The history check accepts "failed" for exactly those jobs whose error lies unread on a dead
-  client's connection. Seed 360391 now takes another course and passes, with its check unchanged. The
-  simulated disk is also unchanged, so another seed could raise the same false alarm.
+  client's connection. The leak check's 300 s now begin once the simulated disks have finished what
+  was queued on them when the faults ended.
 - **Cost:** none
 - **Test:** `tests/sim/test_seeds.py::test_the_history_agrees_with_what_clients_were_told`
