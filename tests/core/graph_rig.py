@@ -49,6 +49,7 @@ class Rig:
 
         submit = clients.Submit(0, 0, "job", 0, [group], [spec], keys)
         self.engine.batches.add(session, submit, Batch(key), hold)
+        session.jobs[0].finished_on_disk = 1 << 60  # it has no disk, and keeps no history of jobs
         self.settle()
         return self.cluster.result(key)
 

@@ -48,7 +48,6 @@ def test_a_fault_on_a_workers_message_has_a_culprit():
     assert culprit_of_fault_with(desk.cluster.workers["a"])
 
 
-@pytest.mark.xfail(strict=True, reason="a job's success is told before it is on disk")
 def test_a_job_that_its_client_saw_finish_is_in_the_history_after_a_crash():
     desk = Desk()
     desk.worker("a")
@@ -58,3 +57,24 @@ def test_a_job_that_its_client_saw_finish_is_in_the_history_after_a_crash():
     desk.wait(0.05)
     found = desk.restarted().client(2).ask("history").value["jobs"]
     assert not ann.heard(clients.Finished) or [job["state"] for job in found] == ["finished"]
+
+
+def test_a_jobs_last_result_waits_for_the_disk_but_not_for_one_that_is_stuck():
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+
+    def finish(job):
+        ann.batch(spec := ann.spec(), job=job, steps=1)
+        desk.handle(events.WorkerSpoke("a", [workers.Done(spec.key, job, MIB, 7, 0, 0.1)]))
+        return len(ann.heard(clients.Finished))
+
+    assert finish(1) == 1
+    (later := desk.restarted()).worker("b")
+    later.wait(70)  # until its client is given up, the lost result is being made again
+    found = later.client(2).ask("history").value["jobs"]
+    assert [job["state"] for job in found] == ["finished"]
+    desk.syncing = False
+    assert finish(2) == 1
+    desk.wait(11)
+    assert finish(3) == 3

@@ -10,6 +10,7 @@ from slackwater.core.scheduler.bad_news import BadNews
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
+from slackwater.core.scheduler.good_news import GoodNews
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -29,6 +30,7 @@ class _Collection:
     fetched: int
     due: list[_Collection]  # where it puts itself once it may be answerable
     unfinished: int = 0
+    has_waited: bool = False  # for its jobs' ends to reach the disk
 
     def ended(self, result: Result) -> None:
         self.unfinished -= 1
@@ -56,6 +58,7 @@ class Delivery:
         self._revived = failures.revived
         failures.report_job = self.report_job
         self._bad_news = BadNews(cluster)
+        self._good_news = GoodNews(cluster)
         self._unsettled = generations.unsettled
         self._reporters: dict[Session, Callable[[Result], None]] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
@@ -92,6 +95,7 @@ class Delivery:
         if self._revived:
             self._report_revived()
         self._bad_news.advance()
+        self._good_news.advance()
         while self._postponed and not self._unsettled:
             self._postponed.pop()()
         while self._due:
@@ -108,7 +112,7 @@ class Delivery:
         else:
             self._cluster.reply(job.session, link.JobFailed(job.number, failure))
 
-    def _tell(self, session: Session, result: Result) -> None:
+    def _tell(self, session: Session, result: Result, has_waited: bool = False) -> None:
         """Adds its end to the session's latest Finished or Failed, or else sends a new one."""
         job, error = result.group.job, result.error
         latest = session.outbox[-1] if session.outbox else None
@@ -123,6 +127,10 @@ class Delivery:
                 self._cluster.reply(session, link.Failed([result.key], error))
         elif result in self._unsettled:
             self._postponed.append(partial(self._report_if_wanted, session, result))
+        elif not has_waited and self._good_news.postpones(
+            [job], partial(self._tell_stored, session, result)
+        ):
+            return
         elif isinstance(latest, link.Finished):
             latest.keys.append(result.key)
         else:
@@ -132,6 +140,13 @@ class Delivery:
         """One that has been revived since is reported for that reason."""
         if result.error is not None:
             self._tell(session, result)
+
+    def _tell_stored(self, session: Session, result: Result) -> None:
+        """One that has been lost since is reported once it has been made again."""
+        if result.ready and session.connected and result.key in session.wanted:
+            self._tell(session, result, has_waited=True)
+        else:
+            self._report_if_wanted(session, result)
 
     def _report_if_wanted(self, session: Session, result: Result) -> None:
         if result.key in session.wanted:
@@ -165,11 +180,17 @@ class Delivery:
                 del self._open[session][request]
                 self._cluster.reply(session, link.Collected(request, [], failure=failure))
         elif unfinished:
+            collection.has_waited = False
             collection.unfinished, watcher = len(unfinished), collection.ended
             for result in unfinished:
                 self._lifecycle.watch(result, watcher)
         elif self._unsettled and not self._unsettled.isdisjoint(results):
             self._postponed.append(partial(self._due.append, collection))
+        elif not collection.has_waited and self._good_news.postpones(
+            dict.fromkeys(result.group.job for result in results),
+            partial(self._due.append, collection),
+        ):
+            collection.has_waited = True
         else:
             del self._open[session][request]
             self._answer(collection)
