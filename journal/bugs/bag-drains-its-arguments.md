@@ -1,13 +1,11 @@
-# An iterator that is passed to a bag's function as a delayed value is drained
+# A delayed iterator that a bag's function took as an argument was listed
 
-Status: open
+Status: fixed
 
-- **Found by:** an independent test of the clients and connectors
-- **Showed as:** `bag.map_partitions(f, delayed(itertools.repeat)("x"))` fills a worker and raises
-  `TaskMemoryError`, though one machine and dask.distributed give the answer. A delayed database
-  cursor reaches `bag.map` as a `list_iterator`, so the function raises `AttributeError`.
-- **Cause:** `graph.bags.partitions_of` takes every task in a bag's graph for a partition, its
-  delayed arguments too, and `partitions.copied` lists any lazy or unpicklable iterator.
-- **Fix:** Not tried yet.
-- **Cost:** None.
+- **Found by:** an independent test of one machine's answers
+- **Showed as:** `itertools.repeat` as a delayed argument of `map_partitions` gave `TaskMemoryError`,
+  and a database cursor arrived as a list's iterator. 0.3 did the same.
+- **Cause:** Every task in a bag's graph was taken to make a partition.
+- **Fix:** A delayed call counts only if `from_delayed` takes it (`graph/bags.py`).
+- **Cost:** Such a generator stays in its process, as any other task's does.
 - **Test:** `tests/found/test_bag_drains_its_arguments.py`

@@ -7,20 +7,17 @@ import dask.bag as db
 import pytest
 from dask import delayed
 
-DRAINED = pytest.mark.xfail(strict=True, reason="a bag's delayed argument is taken for a partition")
 
-
-@DRAINED
-def test_an_endless_iterator_is_not_listed(fleet):
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_an_endless_iterator_is_not_listed(fleet, is_chained):
     client = fleet.start(1)
+    labels = delayed(itertools.repeat)(delayed(str)("x") if is_chained else "x")
     bag = db.from_sequence(range(4), npartitions=2)
-    pairs = bag.map_partitions(
-        lambda part, labels: list(zip(part, labels, strict=False)), delayed(itertools.repeat)("x")
-    )
+    pairs = bag.map_partitions(lambda part, labels: list(zip(part, labels, strict=False)), labels)
     assert client.compute(pairs).result(20) == pairs.compute(scheduler="sync")
 
 
-@pytest.mark.parametrize("is_cursor", [False, pytest.param(True, marks=DRAINED)])
+@pytest.mark.parametrize("is_cursor", [False, True])
 def test_a_cursor_keeps_its_methods(fleet, is_cursor):
     def connect():
         connection = sqlite3.connect(":memory:", check_same_thread=False)
