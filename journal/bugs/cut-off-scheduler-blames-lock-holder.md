@@ -1,12 +1,13 @@
 # A scheduler that was cut off calls a healthy lock holder silent
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** The scheduler hears nobody for over 30 s. A client that waits for a lock reconnects
   a moment before its holder, and gets `HolderSilent` at once.
 - **Cause:** `Coordination.cycle` counts holders' silence even while the scheduler hears from no
   one, which `Clients.cycle` does not.
-- **Fix:** not tried yet
+- **Fix:** Holders' silence is counted by the same rule as clients' absence: only while the
+  scheduler hears from someone.
 - **Cost:** none
 - **Test:** `tests/found/test_cut_off_scheduler_blames_lock_holder.py`

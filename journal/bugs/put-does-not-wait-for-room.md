@@ -1,6 +1,6 @@
 # A state disk that is nearly full for a moment fails `put` and `set` at once
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** The state disk had 2 MiB free for 3 s. Each `Queue.put` in that time raised a plain
@@ -8,6 +8,7 @@ Status: open
   did `Variable.set`, and a user's state quota does the same.
 - **Cause:** `Coordination._try` is patient only once a write has failed. `_check_room` turns the
   quota's objection into a final refusal.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Any lack of room, in a quota or on the disk, now holds the step for 10 s from when it was
+  first met. It then fails with `ClusterFull`.
+- **Cost:** A put past a user's quota fails after 10 s, and not at once.
 - **Test:** `tests/found/test_put_does_not_wait_for_room.py`

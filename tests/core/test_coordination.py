@@ -486,3 +486,15 @@ def test_each_item_is_got_once_and_a_lock_is_held_once_whenever_the_scheduler_di
         got += [item.data for item in heard.items]
     got += [item.data for item in do(clients[1], 1000, steps.Take("queue", 0)).items]
     assert put and Counter(got) == Counter(put)
+
+
+def test_a_put_goes_through_once_a_get_has_made_room_in_its_quota():
+    desk = Desk()
+    desk.client(9, "root").ask("set_user", name="ann", state_quota=1_500)
+    ann, put = desk.client(1), steps.Append("queue", Item(bytes(1_000)), 0)
+    assert do(ann, 1, put).done
+    assert do(ann, 2, put) is None
+    desk.wait(5)
+    do(ann, 3, steps.Clear("queue"))
+    desk.wait(0.1)
+    assert outcome(ann, 2).done

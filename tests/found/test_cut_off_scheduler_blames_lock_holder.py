@@ -4,13 +4,10 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from slackwater import Lock
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
 
 
-@pytest.mark.xfail(strict=True, reason="a holder's silence is counted while nobody is heard")
 def test_a_scheduler_that_was_cut_off_gives_a_holder_time_to_return(fleet):
     fleet.scheduler()
     holder, waiter = fleet.client("holder"), fleet.client("waiter")

@@ -5,7 +5,6 @@ import pytest
 from slackwater import ClusterFull, Queue
 
 
-@pytest.mark.xfail(strict=True, reason="a put is refused at once, and with a plain ClusterError")
 def test_a_put_with_no_room_ends_in_cluster_full(fleet):
     fleet.scheduler()
     client = fleet.client(name="ann")

@@ -171,6 +171,12 @@ class Clients:
             )
         ]
 
+    @property
+    def hears_anyone(self) -> bool:
+        """A scheduler that hears nobody may be the one that is cut off."""
+        hears_clients = self._cluster.now - self._heard_at < HEARING_SECONDS
+        return hears_clients or self._engine.membership.hears_workers
+
     def cycle(self, elapsed: float) -> None:
         for session, connection in list(self._connections.items()):
             if connection.inbox:
@@ -180,11 +186,7 @@ class Clients:
         if self._failing_for > PATIENCE_SECONDS:
             self._failing_for = PATIENCE_SECONDS - 1
             self._report_stall()
-        # A scheduler that hears nobody may be the one that is cut off.
-        hears_clients = self._cluster.now - self._heard_at < HEARING_SECONDS
-        if (
-            hears_clients or self._engine.membership.hears_workers
-        ) and not self._cluster.recovering:
+        if self.hears_anyone and not self._cluster.recovering:
             for session in [each for each in self._cluster.sessions.values() if not each.connected]:
                 session.absent += elapsed
                 if session.absent > self._cluster.settings.client_grace:

@@ -42,13 +42,17 @@ class _Refusal(Exception):
     """Raised before anything of a step is committed."""
 
 
+class _NoRoom(_Refusal):
+    pass
+
+
 @dataclass(slots=True, eq=False)
 class _Waiter:
     session: Session
     request: int
     step: steps.Step
     deadline: float
-    came: float
+    short_since: float = inf  # when the state folder first had no room for it
 
     @property
     def number(self) -> int:
@@ -85,7 +89,7 @@ class Coordination:
         self._names = names
         self.witnesses = LockWitnesses(cluster, durable, names)
         self._early: dict[int, _Waiter] = {}  # came before the state folder could be trusted
-        self._stalled: dict[int, _Waiter] = {}  # until the state folder takes writes again
+        self._stalled: dict[int, _Waiter] = {}  # until the state folder has room
         self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
         self._lines: dict[_Line, dict[_Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
@@ -95,7 +99,7 @@ class Coordination:
 
     def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
-        waiter = _Waiter(session, message.request, message.step, deadline, self._cluster.now)
+        waiter = _Waiter(session, message.request, message.step, deadline)
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
@@ -210,6 +214,7 @@ class Coordination:
         self._serve()
 
     def cycle(self, elapsed: float) -> None:
+        """`elapsed` is the time in which a holder could have been heard."""
         self._names.cycle()
         self.witnesses.appoint()
         holders = {self._owner(number) for number, _ in self._leases()}
@@ -284,17 +289,17 @@ class Coordination:
 
     def _try(self, waiter: _Waiter, at_once: bool = False) -> None:
         self._stalled.pop(waiter.number, None)
-        is_patient = self._cluster.now - waiter.came < PATIENCE_SECONDS
-        is_change = isinstance(waiter.step, steps.Set | steps.Append)
-        if is_change and is_patient and self._cluster.history.error:
-            self._stalled[waiter.number] = waiter
-            return
         try:
             if (outcome := self._attempt(waiter, at_once)) is not None:
                 self._answer(waiter, outcome)
         except _Refusal as refusal:
+            if is_full := isinstance(refusal, _NoRoom):
+                waiter.short_since = min(waiter.short_since, self._cluster.now)
+                if self._cluster.now - waiter.short_since < PATIENCE_SECONDS:
+                    self._stalled[waiter.number] = waiter
+                    return
             self._withdraw(waiter.number)
-            answer = Answer(waiter.request, error=str(refusal))
+            answer = Answer(waiter.request, error=str(refusal), is_full=is_full)
             self._cluster.history.reply_when_durable(waiter.session, answer)
 
     def _answer(self, waiter: _Waiter, outcome: Outcome) -> None:
@@ -408,7 +413,7 @@ class Coordination:
                 "scatter it, and share its future"
             )
         if objection := self._quota.objection(waiter.session.principal, size):
-            raise _Refusal(objection)
+            raise _NoRoom(objection)
         self._cluster.history.reserve(size)
 
     def _add(self, name: str, user: str, item: Item, owned: bool) -> int:
