@@ -1,15 +1,10 @@
-# One client's task that is to be redone keeps other clients' remade results from them
+# One client's task that must be redone keeps results from every other client
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
-- **Showed as:** An unseeded result is lost and remade, so a finished task on it must run again.
-  That task is tied to the lost worker, and waits. From then on, no client gets any unseeded result
-  that is remade, or what is made from one, even after the first client has closed. `status` gives
-  no reason. A long task does the same for as long as it runs.
-- **Cause:** `Generations` has one set of owed tasks and one of unsettled results for the whole
-  cluster, and clears the second only when the first is empty. An owed task's hold outlives its
-  client.
-- **Fix:** not tried yet
+- **Showed as:** A finished task is tied to a worker that dies, and its unseeded input comes out differently. From then on no client is given any result that was remade with other bytes, or anything made from one.
+- **Cause:** There was one set of owed tasks for the whole cluster, and new generations waited until it was empty.
+- **Fix:** A new generation waits only for the owed tasks that follow from it, and for those of results that it has since been combined with (scheduler/debts.py).
 - **Cost:** none
-- **Test:** `tests/found/test_owed_task_holds_up_other_clients.py`
+- **Test:** `tests/found/test_owed_task_holds_up_other_clients.py`, `tests/core/test_redoing.py`

@@ -1,15 +1,10 @@
-# A pause makes the scheduler delete a finished result that it can't make again
+# A worker's pause destroys a finished result that lies on another worker
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
-- **Showed as:** A model is made from a table and an unseeded sample, and lies on a healthy worker.
-  The table has been released, and can't be made again: it is unseeded and was read, or its file is
-  gone. The sample's worker is frozen for 5 s. The model's last copy is deleted, and it fails with
-  `ResultDiverged` or the loader's error for good, though that worker returns with everything.
-- **Cause:** The sample is made again and differs. No user has it or the model, so
-  `Generations._replace` undoes the model at once. It neither waits for the absent holder nor keeps
-  the old copies until it knows that they can be redone.
-- **Fix:** not tried yet
-- **Cost:** none
-- **Test:** `tests/found/test_redoing_destroys_irreplaceable_result.py`
+- **Showed as:** A model is made from an unseeded sample and a table that has since been released and can't be made again. The sample's worker pauses for 5 s. The model's copies are deleted, and it fails for good, though no byte was lost.
+- **Cause:** When the sample came out differently, `Generations._replace` undid all that was made from it at once, without knowing that it could be redone.
+- **Fix:** The lost result is put on trial (scheduler/trials.py). Each released input that the redoing would take is first made once more. If one can't be, the finished results stand, and the lost one waits for its holder or fails with `ResultDiverged`. While a user holds one of those results, a holder that may be back is also awaited for 30 s. What remains is in [redone-task-fails-by-itself](redone-task-fails-by-itself.md).
+- **Cost:** Only when a lost result comes out differently: it and those inputs run once more, and it may wait 30 s.
+- **Test:** `tests/found/test_redoing_destroys_irreplaceable_result.py`, `tests/core/test_redoing.py`

@@ -16,7 +16,6 @@ def drawn_on(client, worker):
     return drawn
 
 
-@pytest.mark.xfail(strict=True, reason="remade results wait for every owed task in the cluster")
 def test_a_remade_result_is_delivered_while_a_stranger_has_a_task_to_redo(fleet):
     stranger, client = fleet.start(3), fleet.client()
     theirs = drawn_on(stranger, "w0")

@@ -11,7 +11,6 @@ from tests.cluster.fleet import given_up, holders
 PATIENCE = 4  # seconds for which a faulty scheduler is given the chance to redo the result
 
 
-@pytest.mark.xfail(strict=True, reason="a result is undone though it can't be made again")
 @pytest.mark.parametrize("other_input", ["unseeded and read", "a file that is gone"])
 def test_a_pause_does_not_undo_a_result_whose_other_input_is_gone(fleet, other_input):
     client = fleet.start(2)

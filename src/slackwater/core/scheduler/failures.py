@@ -27,6 +27,7 @@ class _Wait:
     is_own: bool
     holder: Absence | None = None
     cap: int = 0  # that it does not fit, if it waits for a worker with more
+    is_on_trial: bool = False  # and `Trials` says when it runs again, or fails
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
@@ -64,6 +65,12 @@ class Failures:
             self._states.recall(task, stop=False)
             if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
                 self.condemn(task, failure)
+
+    def suspend(self, task: Task, failure: Failure) -> None:
+        """It neither runs nor fails until it is told to, but its original may come back."""
+        failure.task = task.name
+        self._states.set_aside(task, MISSING)
+        self._missing[task] = _Wait(failure, True, is_on_trial=True)
 
     def condemn(self, task: Task, failure: Failure) -> None:
         """Fails a task whatever copies there are."""
@@ -182,6 +189,8 @@ class Failures:
         for task, wait in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]
+            elif wait.is_on_trial:
+                self._may_return(task, wait)
             elif wait.cap and (larger := self._larger(task, wait.cap)):
                 self._cluster.steered[task.key] = larger
                 self._states.wait_again(task)

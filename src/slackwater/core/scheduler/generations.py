@@ -8,12 +8,14 @@ from __future__ import annotations
 
 from operator import attrgetter
 
+from slackwater.core.scheduler.debts import Debts
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.trials import Trials
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, RUNNING, Result, Task
+from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure, basis_of
 
 DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
@@ -28,9 +30,9 @@ def made_from_current_inputs(task: Task, basis: int) -> bool:
     return basis == basis_of(checksums) and 0 not in checksums
 
 
-def _diverged() -> Failure:
+def _diverged(used_in: str = "a delivered result") -> Failure:
     text = "was lost, and came out differently when recomputed after its first version was used"
-    return Failure(Cause.DIVERGED, f"{text} in a delivered result")
+    return Failure(Cause.DIVERGED, f"{text} in {used_in}")
 
 
 def _has_older_layout(task: Task) -> bool:
@@ -66,12 +68,7 @@ def derived_from(result: Result) -> dict[Task, None]:
 
 
 class Generations:
-    """Decides whether a new result may be taken, and undoes what came from the one it replaces.
-
-    A task that a user was told had finished may have written files. If it is undone, it is *owed*:
-    it runs again even if nobody needs it. Until none is owed, users don't hear of anything made
-    from the new generation, so they never find its output beside the old one's.
-    """
+    """Decides whether a new result may be taken, and undoes what came from the one it replaces."""
 
     def __init__(
         self,
@@ -86,9 +83,10 @@ class Generations:
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
-        self._owed: set[Result] = set()
+        self._trials = Trials(cluster, states, lifecycle, failures, derived_from)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
-        self.unsettled: set[Result] = set()  # of a new generation, while tasks are owed
+        self.debts = Debts(lifecycle)
+        self.unsettled = self.debts.unsettled.keys()
 
     def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
         """Judges a result made from current inputs. If False, the task has been dealt with."""
@@ -100,13 +98,14 @@ class Generations:
                 self._take_as_equal(result)
             elif meaning and not self._meaning(result) and _has_older_layout(task):
                 self._lay_out_afresh(result, meaning)
-            elif not self._replace(result):
+            elif self._may_replace(result):
+                self._replace(result)
+            else:
                 return False
             self._facts.record(result, _CHECKSUM, checksum)
         if meaning and meaning != self._meaning(result):
             self._facts.record(result, Fact.MEANING, meaning)
-        if self.unsettled and any(dep in self.unsettled for dep in task.deps):
-            self.unsettled.add(result)
+        self.debts.note_made(task)
         return True
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
@@ -114,8 +113,7 @@ class Generations:
         self.learn_exchange(task)
         for result, size in zip(task.results, sizes, strict=True):
             result.size = size
-        if self.unsettled and any(dep in self.unsettled for dep in task.deps):
-            self.unsettled.update(task.results)
+        self.debts.note_made(task)
         self._states.finish(task)
 
     def learn(self, task: Task, checksum: int, basis: int, meaning: int) -> None:
@@ -172,23 +170,17 @@ class Generations:
     def restore(self, marked: list[Task]) -> None:
         """After a restart, finds the tasks that were undone and have not run again."""
         for task in marked:
-            if task.made and not task.result.checksum and self._owe(task):
-                self.unsettled.update(task.deps)
+            if task.made and not task.result.checksum and self.debts.owe(task):
+                self.debts.withhold_inputs(task)
 
     def tick(self) -> None:
         """Lets replaced results go once their client has no work left."""
+        self._trials.tick()
         sessions = {result.group.session for result in self._replaced}
         busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
         for result in [each for each in self._replaced if each.group.session not in busy]:
             if self._replaced.pop(result):
                 self._lifecycle.let_go(result)
-
-    def _ended(self, result: Result) -> None:
-        """An owed task has run again, or never will."""
-        self._owed.remove(result)
-        self._lifecycle.let_go(result)
-        if not self._owed:
-            self.unsettled.clear()
 
     def _meaning(self, result: Result) -> int:
         known = self._cluster.meanings.get(result.key)
@@ -210,12 +202,16 @@ class Generations:
         else:
             self._replace(result)
 
-    def _replace(self, result: Result) -> bool:
-        """Undoes all that came from a result's earlier bytes. False if it is too late for that."""
-        derived = derived_from(result)
-        if _is_too_late(result, derived):
+    def _may_replace(self, result: Result) -> bool:
+        if _is_too_late(result, derived_from(result)):
+            self._trials.end(result)
             self._failures.fail(result.task, _diverged())
             return False
+        return self._trials.allows(result, _diverged("a result that can't be made again"))
+
+    def _replace(self, result: Result) -> None:
+        """Undoes all that came from a result's earlier bytes."""
+        derived = derived_from(result)
         reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
         self._cluster.note("recompute", result, None, reason)
         self._cluster.strike_all(result)
@@ -226,12 +222,10 @@ class Generations:
         for task in derived:
             self._lifecycle.undo(task)
         for task in derived:
-            self._owe(task)
+            self.debts.owe(task)
         for task in derived:
             self._lifecycle.activate(task.result)
-        if self._owed:
-            self.unsettled.add(result)
-        return True
+        self.debts.withhold(result)
 
     def _keep_if_replaced_before(self, result: Result) -> None:
         """Redone tasks need their other inputs again. If those are random too, and are let go
@@ -241,13 +235,3 @@ class Generations:
         elif not self._replaced[result] and result.cancelled is None:
             self._replaced[result] = True
             self._lifecycle.hold(result)
-
-    def _owe(self, task: Task) -> bool:
-        result = task.result
-        runs = task.state != FAILED and result.cancelled is None
-        if not (task.made and result.watched and runs) or result in self._owed:
-            return False
-        self._owed.add(result)
-        self._lifecycle.hold(result)
-        self._lifecycle.watch(result, self._ended)
-        return True
