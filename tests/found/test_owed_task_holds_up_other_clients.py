@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from slackwater import wait
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually

@@ -115,8 +115,9 @@ class FakeWorker:
         return SimpleNamespace(resident=self.held)
 
     def close(self):
+        tree = list(process_tree(self.process.pid))  # first, or its children would be orphans
         self.link.close()
-        for pid in list(process_tree(self.process.pid)):
+        for pid in tree:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
         self.process.wait()

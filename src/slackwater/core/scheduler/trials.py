@@ -17,7 +17,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FAILED, MISSING, Result, Task
 from slackwater.protocol.base import Failure
 
-# No trial shows that a user's result can itself be made again, so its input's holder gets this long.
+# No trial shows that a user's result can itself be made again, so an absent holder gets this long.
 PATIENCE_SECONDS = 30.0
 SURVEY_SECONDS_A_TASK = 1e-4  # between surveys, so that large ones leave the scheduler its time
 
