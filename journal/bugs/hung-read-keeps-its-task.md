@@ -1,6 +1,6 @@
 # A task with a large input stays on a worker whose disk has hung
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to spill disks and the cap
 - **Showed as:** The read of a spilled input of 130 MiB hung on a worker of 256 MiB. After 20 s the
@@ -9,6 +9,7 @@ Status: open
 - **Cause:** From reading the code: a stalled worker keeps one task
   (`WorkerMachine._pause_changed`), and `READS_HUNG` hands back none. That task must fetch its
   input, and waits for the memory that the hung read still has.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A hung disk, whether for reads or writes, hands back the whole queue and the tasks that
+  wait for memory.
+- **Cost:** A task that had begun starts again, with a warning.
 - **Test:** `tests/found/test_hung_read_keeps_its_task.py`

@@ -1,6 +1,6 @@
 # A disk that hangs as a task writes its result is not noticed
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to spill disks and the cap
 - **Showed as:** A result of 140 MiB went straight to the disk of a worker of 256 MiB, and that disk
@@ -8,6 +8,8 @@ Status: open
 - **Cause:** `Hangs` watches only the worker's own reads and writes. The task process writes such a
   result itself (`SpillFile.write` in `task/outputs.py`), and `WRITES_HUNG` hands back only tasks
   that wait for memory.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A task process counts its calls to the spill disk on the gate's page, a MiB at a time.
+  After 20 s in one, its task is handed back, and the worker stays paused until a write of its own
+  has ended.
+- **Cost:** That task starts again, with a warning.
 - **Test:** `tests/found/test_hung_write_of_a_result_is_unseen.py`

@@ -1,6 +1,6 @@
 # Work that needs a copy which can't be read fails after five minutes
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent review of 0.3's promises
 - **Showed as:** A connected worker has the only copy of a result that can't be made again, and its
@@ -8,8 +8,11 @@ Status: open
   or `ResultDiverged`. The copy is kept, and can be used once it is readable.
 - **Cause:** `HOPELESS_SECONDS` ends the wait, in `core/scheduler/reachability.py` and
   `absences.py`.
-- **Fix:** Not tried yet. A bad sector never recovers, so `status` would have to name the wait, and
-  an operator be able to end it for a connected worker.
-- **Cost:** None.
+- **Fix:** No time ends the wait. `status` names it, and `retire --gone` ends it for a connected
+  worker too. A worker lists the copies that it has set aside on each new link, and reports one that
+  proves damaged.
+- **Cost:** After a bad sector, work that needs such a result waits for an operator or its own
+  timeout.
 - **Test:**
-  `tests/core/test_generations.py::test_a_reader_waits_for_as_long_as_the_only_copy_is_there`
+  `tests/core/test_generations.py::test_a_reader_waits_for_as_long_as_the_only_copy_is_there`,
+  `tests/found/test_unreadable_holder_is_given_up.py`

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 HUNG_DISK = """
@@ -19,7 +17,6 @@ os.pwritev = pwritev
 """
 
 
-@pytest.mark.xfail(strict=True, reason="a task process's own writes are not watched")
 def test_a_task_leaves_a_disk_that_hangs_as_it_writes_its_result(fleet):
     (sick := fleet.folder / "sick").mkdir()
     (sick / "sitecustomize.py").write_text(HUNG_DISK)

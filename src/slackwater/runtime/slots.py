@@ -16,6 +16,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 from slackwater.core.worker.tasks import may_run_again
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
@@ -93,6 +94,7 @@ class SlotDriver:
         self._closed = self._has_forked = self._has_worked = False
         self._errands = Errands()
         self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
+        self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
         self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
@@ -147,6 +149,14 @@ class SlotDriver:
         held += overhead - self._watchdog.slack + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
         self._sightings.look(self._running())
+
+    def find_stuck(self, seconds: float) -> list[int]:
+        """The processes that have long been in one call to the disk. Time is counted in ticks."""
+        calls = (
+            (index, each.gate.disk_call) for index, each in self._processes.items() if each.is_up
+        )
+        self._on_disk = {call: self._on_disk.get(call, 0.0) + seconds for call in calls if call[1]}
+        return [index for (index, _), took in self._on_disk.items() if took > UNREADABLE_SECONDS]
 
     def before_step(self) -> None:
         has_freed = self._machine.ledger.heap < self._measured_heap - MIB  # it may be resident yet

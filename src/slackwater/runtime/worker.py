@@ -240,8 +240,11 @@ class Worker:
             spill.catalogue.flush()
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)
-            if spill.write_hangs.tick(pause):
+            if spill.write_hangs.tick(pause) or spill.is_probing:
                 self._report(events.Signal.WRITES_HUNG)
+            for index in self._slots.find_stuck(pause):
+                spill.probe()
+                self._report(events.StuckOnDisk(index))
             self._act_on(events.Signal.TICK)
             if (channel := self._channel) is not None:
                 # Any byte counts, since on a busy link one frame may take long.
