@@ -1,6 +1,6 @@
 # After a restart or a pause, a cancellation leaves some tasks running
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** A graph's output is cancelled while the scheduler restarts, or while the worker of
@@ -10,6 +10,7 @@ Status: open
 - **Cause:** Such a run comes back as a stray. `Strays._is_unwanted` sees a cancellation only on the
   task itself, and `call_off_inputs` records none on inner tasks. A job's cancellation looks at
   tasks, and not at strays.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A stray of a cancelled graph is stopped unless something needs it. A job with a stray
+  counts as running, and cancelling it stops that.
+- **Cost:** None.
 - **Test:** `tests/found/test_cancel_misses_stray_runs.py`

@@ -1,6 +1,6 @@
 # A result with futures in it fails if its worker dies just after it is delivered
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** A deterministic task returns futures, and its user reads them. Its worker is killed
@@ -8,6 +8,6 @@ Status: open
   A kill a second later does no harm.
 - **Cause:** `Saving` chooses such a result on the next tick and copies it in the background, while
   `Delivery` hands it over at once.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Such a result is delivered only once it has been saved, or the save has failed.
+- **Cost:** A result with futures in it arrives one write to the state folder later.
 - **Test:** `tests/found/test_returned_futures_delivered_before_saved.py`

@@ -1,6 +1,6 @@
 # A second run leaves a finished task's file half written
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** A task has written its file, and its worker is then frozen or killed, so it runs
@@ -12,6 +12,10 @@ Status: open
 - **Cause:** `Claims._judge` finishes the task with the original, and leaves its second run as a
   stray that nothing waits for. `Strays._is_unwanted` and `Lifecycle._release_running` stop a run
   at its client's end, even if its task had finished before.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** An original that returns is put on record, but is ready only once a second run that may
+  have begun has finished (`core/scheduler/reruns.py`). One that was killed is run again. A client's
+  end does not stop the second run of a task that has finished before.
+- **Cost:** The job waits for that run: at most 60 s and ten times the task's usual time, since a
+  second run may wait for ever for what the first one took. Past that the original is used, and the
+  run goes on beside it.
 - **Test:** `tests/found/test_second_run_spoils_finished_file.py`

@@ -1,6 +1,6 @@
 # The children of a superseded run go on, and truncate the files of a job that has returned
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** A task calls `to_csv` on the cluster, and its worker is frozen. It starts again
@@ -10,6 +10,9 @@ Status: open
 - **Cause:** A lease holds only the parent still. Its children belong to its client's session, which
   lasts until its process is seen to end or `client_grace` passes. Nothing stops them before the
   parent starts again.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Each task names the task that submitted it. Before a run that never ended is replaced,
+  its children and theirs are released and stopped, and the new run waits until they have ended
+  (`core/scheduler/offspring.py`). Children that were fired and forgotten, or that others want, are
+  spared.
+- **Cost:** The new run starts up to 5 s later, as its children unwind.
 - **Test:** `tests/found/test_superseded_parents_child_spoils_file.py`

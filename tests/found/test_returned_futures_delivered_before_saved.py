@@ -1,9 +1,6 @@
 """A result with futures in it must outlive its worker from the moment when it is delivered."""
 
-import pytest
 
-
-@pytest.mark.xfail(strict=False, reason="a result with futures is delivered before it is saved")
 def test_returned_futures_outlive_a_worker_that_dies_as_they_are_delivered(fleet):
     client = fleet.start(2)
 

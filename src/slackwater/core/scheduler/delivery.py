@@ -12,6 +12,7 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.good_news import GoodNews
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.saving import Saving
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.records import FAILED, Job, Result, Session
@@ -51,10 +52,13 @@ class Delivery:
         lifecycle: Lifecycle,
         failures: Failures,
         generations: Generations,
+        saving: Saving,
     ) -> None:
         self._cluster = cluster
         self._facts = facts
         self._lifecycle = lifecycle
+        self._saving = saving
+        self._unsaved: list[tuple[Result, _Collection]] = []
         self._revived = failures.revived
         failures.report_job = self.report_job
         self._bad_news = BadNews(cluster)
@@ -98,6 +102,9 @@ class Delivery:
         self._good_news.advance()
         while self._postponed and not self._unsettled:
             self._postponed.pop()()
+        if unsaved := self._unsaved:
+            self._unsaved = [each for each in unsaved if self._saving.is_due(each[0])]
+            self._due += [each for result, each in unsaved if not self._saving.is_due(result)]
         while self._due:
             collection = self._due.pop()
             if self._open.get(collection.session, {}).get(collection.request) is collection:
@@ -186,6 +193,8 @@ class Delivery:
                 self._lifecycle.watch(result, watcher)
         elif self._unsettled and not self._unsettled.isdisjoint(results):
             self._postponed.append(partial(self._due.append, collection))
+        elif unsaved := next(filter(self._saving.is_due, results), None):
+            self._unsaved.append((unsaved, collection))
         elif not collection.has_waited and self._good_news.postpones(
             dict.fromkeys(result.group.job for result in results),
             partial(self._due.append, collection),

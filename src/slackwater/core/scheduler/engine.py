@@ -81,7 +81,7 @@ class Engine:
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
         self.saving = saving = Saving(cluster, facts, lifecycle, generations)
-        self.delivery = Delivery(cluster, facts, lifecycle, failures, generations)
+        self.delivery = Delivery(cluster, facts, lifecycle, failures, generations, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.old_tiles = old_tiles = OldTiles(cluster, facts)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)

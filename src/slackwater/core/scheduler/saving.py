@@ -107,6 +107,7 @@ class Saving:
         self.changed: dict[Session, Result | None] = {}  # with its latest result to have finished
         self._resting: dict[Session, float] = {}  # until when
         self._with_futures: dict[Result, None] = {}  # that have just ended
+        self._unique: set[Result] = set()  # those of them that are held
         self._chosen: deque[Result] = deque()
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, int] = {}  # checksums, by key
@@ -115,10 +116,15 @@ class Saving:
     def has_futures(self, result: Result) -> None:
         self._with_futures[result] = None
 
+    def is_due(self, result: Result) -> bool:
+        """Whether it has futures and is yet to be saved. A second run would give other futures."""
+        return result in self._with_futures or result in self._unique
+
     def tick(self) -> None:
         now = self._cluster.now
         with_futures, self._with_futures = self._with_futures, {}
         self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
+        self._unique |= self._held.intersection(with_futures)
         for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
             latest = self.changed.pop(session)
             if session.principal.stored > _least_lineage(session.principal):
@@ -190,6 +196,7 @@ class Saving:
 
     def _let_go(self, result: Result) -> None:
         self._held.remove(result)
+        self._unique.discard(result)
         self._lifecycle.let_go(result)
 
 
