@@ -1,15 +1,11 @@
-# `wait`, sets and dicts count the futures of equal calls as one
+# The futures of two equal calls counted as one
 
-Status: open
+Status: fixed
 
-- **Found by:** an independent test of the clients and connectors
-- **Showed as:** With `futures = [client.submit(abs, x) for x in [1, 2, 1]]`, the results in
-  `wait(futures).done` add up to 3, and a dict keyed by the futures has two rows of the three.
-  dask.distributed gives 4 and three rows. Nothing is raised. `wait([y, y.persist()]).done` also
-  has only half the futures.
-- **Cause:** `Handle.__eq__` and `__hash__` go by the result's id, and `futures_of` keeps one future
-  for each id and key. On dask.distributed each `submit` gives a future that equals no other, though
-  equal calls within one `map` do give one future.
-- **Fix:** Not tried yet.
-- **Cost:** None.
+- **Found by:** an independent test of one machine's answers
+- **Showed as:** After two `submit`s with equal arguments, `wait(...).done`, a set of the futures or a
+  dict keyed by them silently lacked one, so a sum over them was short. 0.3 did the same.
+- **Cause:** Futures were equal if they shared a result.
+- **Fix:** A future is equal only to itself, as on Dask. Equal calls still run once.
+- **Cost:** A program that compared two futures with `==` must compare their `key`.
 - **Test:** `tests/found/test_equal_calls_count_as_one_future.py`

@@ -217,7 +217,8 @@ def test_scatter_keeps_its_shape_and_makes_two_copies(client):
     array = client.scatter(np.arange(100_000))
     assert len(client.who_has(array)[array.key]) == 2
     assert client.submit(np.sum, array).result() == np.arange(100_000).sum()
-    assert client.scatter(np.arange(100_000)) == array != client.scatter(np.arange(9), hash=False)
+    again, other = client.scatter(np.arange(100_000)), client.scatter(np.arange(9), hash=False)
+    assert again.id == array.id != other.id
     assert client.gather(client.scatter((1, "b", 1), broadcast=True)) == (1, "b", 1)
     old, new = client.scatter({"k": 1}), client.scatter({"k": 2})
     assert client.gather([old, new]) == [{"k": 1}, {"k": 2}]

@@ -4,8 +4,7 @@ import pytest
 
 from slackwater import as_completed, wait
 
-EQUAL = pytest.mark.xfail(strict=True, reason="futures of equal calls are equal, and count once")
-ITEMS = pytest.mark.parametrize("items", [[1, 2, 3], pytest.param([1, 2, 1], marks=EQUAL)])
+ITEMS = pytest.mark.parametrize("items", [[1, 2, 3], [1, 2, 1]])
 
 
 @ITEMS

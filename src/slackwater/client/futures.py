@@ -296,7 +296,7 @@ def usable(future: Future[Any], session: Session) -> Lease:
 
 def futures_of(o: Any) -> list[Future[Any]]:
     """The distinct futures in nested lists, tuples, sets, dicts and persisted collections."""
-    return list({(future.id, future.key): future for future in _walk(o)}.values())
+    return list(dict.fromkeys(_walk(o)))
 
 
 def _walk(value: Any) -> Iterator[Future[Any]]:

@@ -38,7 +38,8 @@ class Handle:
     """A result that the cluster already knows: `key` is the user's name for it, `id` ours.
 
     To Dask it is plain data, which it leaves as it is. Dask would reduce a `TaskRef` to its key,
-    and two results may have the same key.
+    and two results may have the same key. As in Dask, a handle is equal only to itself, so that
+    sets and dicts keep the futures of equal calls apart.
     """
 
     __slots__ = ("id", "key")
@@ -46,12 +47,6 @@ class Handle:
     def __init__(self, key: Any, id: int) -> None:
         self.key = key
         self.id = id
-
-    def __hash__(self) -> int:
-        return hash(self.id)
-
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, Handle) and other.id == self.id
 
     def __dask_tokenize__(self) -> tuple[str, int]:
         return "slackwater", self.id
