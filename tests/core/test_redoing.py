@@ -93,7 +93,6 @@ def two_results_on_a():
     return rig, first, second
 
 
-@pytest.mark.xfail(strict=True, reason="postponed news waits for every debt")
 def test_a_new_generation_waits_only_for_its_own_owed_tasks():
     rig, first, second = two_results_on_a()
     slow, quick = rig.made(first, on="b"), rig.made(second, on="c")

@@ -64,6 +64,7 @@ class Delivery:
         self._bad_news = BadNews(cluster)
         self._good_news = GoodNews(cluster)
         self._unsettled = generations.unsettled
+        self._debts, self._debts_paid = generations.debts, 0
         self._reporters: dict[Session, Callable[[Result], None]] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
         self._due: list[_Collection] = []
@@ -100,8 +101,10 @@ class Delivery:
             self._report_revived()
         self._bad_news.advance()
         self._good_news.advance()
-        while self._postponed and not self._unsettled:
-            self._postponed.pop()()
+        if self._debts_paid != self._debts.paid:
+            self._debts_paid, postponed, self._postponed = self._debts.paid, self._postponed, []
+            while postponed:
+                postponed.pop()()
         if unsaved := self._unsaved:
             self._unsaved = [each for each in unsaved if self._saving.is_due(each[0])]
             self._due += [each for result, each in unsaved if not self._saving.is_due(result)]
