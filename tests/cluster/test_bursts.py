@@ -4,10 +4,12 @@ import ctypes
 import mmap
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from slackwater.runtime.measures import anonymous_memory, process_tree
 from tests.cluster.rig import MIB, Rig
 
 
@@ -39,5 +41,9 @@ def test_a_burst_of_threads_never_passes_a_small_cap():
 @pytest.mark.xfail(strict=False, reason="threads with blocked signals can outrun the guard")
 def test_nor_does_one_that_takes_more_than_there_is():
     with Rig(1) as rig:
-        for _ in range(6):
-            assert isinstance(rig.on("0", make_burst(), 20 * MIB).exception(120), MemoryError)
+        for _ in range(10):
+            rig.on("0", abs, 0).result(120)
+            pids = list(process_tree(rig.pids["0"]))
+            task, deadline = rig.on("0", make_burst(), 20 * MIB), time.monotonic() + 120
+            while not task.done():  # the rig's own looks are too far apart
+                assert sum(map(anonymous_memory, pids)) <= rig.cap and time.monotonic() < deadline
