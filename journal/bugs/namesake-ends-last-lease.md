@@ -1,13 +1,11 @@
-# A task runs twice at once when a worker under a last lease is replaced by name
+# A worker with the same name ends another's last lease
 
-Status: open
+Status: fixed
 
-- **Found by:** an independent test of the core
-- **Showed as:** The scheduler gets SIGTERM, and a busy worker can't reach the next one. Another
-  worker joins under its name. The task starts there 4 s later, while the first run goes on for up
-  to a minute, and both write to one file.
-- **Cause:** `Parting.joining` shortens the last lease by name alone, though only the process that
-  has it gives it up.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Found by:** an independent test of the leases that fence a worker's tasks
+- **Showed as:** The scheduler is stopped and started, a busy worker can't reach the new one, and a
+  replacement joins under its name. Two runs of its task then write at once.
+- **Cause:** `Parting.joining` took the name for proof that the first process had given up its lease.
+- **Fix:** Only the same process does that.
+- **Cost:** The tasks of a worker that was replaced unseen wait until its last lease has run out.
 - **Test:** `tests/found/test_namesake_ends_last_lease.py`

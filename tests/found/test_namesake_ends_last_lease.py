@@ -4,12 +4,9 @@ import contextlib
 import os
 import time
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a worker with the same name ends another's last lease")
 def test_two_runs_do_not_overlap_when_a_cut_off_worker_is_replaced(fleet):
     fleet.scheduler()
     fleet.worker("w0", wired=True)

@@ -151,7 +151,7 @@ class Engine:
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
-        self.parting.joining(hello.name)
+        self.parting.joining(hello.process)
         worker = self.membership.join(hello)
         for key, checksum in hello.set_aside:
             self.failures.absences.set_aside(worker, key, checksum)

@@ -22,7 +22,7 @@ class Parting:
         self.stored: list[StoredLease] = []
         self._cluster = cluster
         self._strays = strays
-        self._away: dict[str, Worker] = {}  # by name
+        self._away: dict[int, Worker] = {}  # by process
 
     def grant(self) -> list[tuple[Worker, Lease]]:
         """No task may be sent after this."""
@@ -42,7 +42,7 @@ class Parting:
         cluster = self._cluster
         for each in self.stored:
             host = each.address.rpartition(":")[0].strip("[]")
-            worker = self._away[each.name] = Worker(
+            worker = self._away[each.process] = Worker(
                 *(each.name, each.address, host, each.process, 0, 0, {}, Health()),
                 identity=each.identity,
                 alive=False,
@@ -52,16 +52,16 @@ class Parting:
             for key in each.keys:
                 self._strays.add(worker, key, cluster.tasks.get(key), takes_slot=False)
 
-    def joining(self, name: str) -> None:
-        """It is back, or another has been started in its place."""
-        if (worker := self._away.get(name)) is not None:
+    def joining(self, process: int) -> None:
+        """Another process with its name proves nothing, as the first may only be cut off."""
+        if (worker := self._away.get(process)) is not None:
             # Its tasks need a moment to notice that the lease is shorter.
             soon = self._cluster.now + self._cluster.settings.worker_timeout
             worker.lease_ends = min(worker.lease_ends, soon)
 
     def tick(self) -> None:
         if self._away:
-            self._away = {name: each for name, each in self._away.items() if each.strays}
+            self._away = {key: each for key, each in self._away.items() if each.strays}
             if not self._away:
                 self._store([])
 
