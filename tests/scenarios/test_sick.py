@@ -280,6 +280,16 @@ def test_a_link_that_is_four_times_slower_does_not_set_the_pace_of_exchanges():
     assert shuffled(4) < 1.4 * shuffled(1)
 
 
+@pytest.mark.xfail(strict=True, reason="a link under 8 times slower can count as healthy")
+def test_a_link_that_is_seven_times_slower_does_not_set_the_pace_of_exchanges():
+    def shuffled(factor):
+        stage = warmed(8, cap=GIB, link_rate=250e6)
+        stage.cause.slow_link("w3", factor)
+        return seconds_of(stage, lambda client: shapes.shuffles(client, 64, 4))
+
+    assert shuffled(7) < 1.4 * shuffled(1)
+
+
 def test_a_verdict_on_a_link_moves_no_kept_part_over_it():
     def copied(factor):
         stage = warmed(8, cap=GIB)
