@@ -85,13 +85,9 @@ class Calling(Connection):
             raise ValueError(f"map was given {len(keys)} keys for {len(rows)} calls")
         calls = list(zip(keys, rows, itertools.repeat(kwargs)))
         step = whole_number("batch_size", batch_size or len(calls) or 1, 1)
-        futures = []
-        self.session.end_calls(work.name_of_calls(func))
+        parts = ((calls[start : start + step], options) for start in range(0, len(calls), step))
         with collector_paused():
-            for start in range(0, len(calls), step):
-                futures += work.submit_calls(self, func, calls[start : start + step], options)
-        self.session.end_calls(work.name_of_calls(func))
-        return futures
+            return work.submit_map(self, func, parts)
 
     def map_together(
         self,
@@ -113,15 +109,11 @@ class Calling(Connection):
             raise ValueError(f"map_together was given {len(places)} workers for {len(rows)} calls")
         keys = self._call_keys(funcname(func), func, rows, kwargs, pure=False)
         gang, amounts = new_gang(len(rows)), resource_amounts(resources or {})
-        return [
-            work.submit_calls(
-                self,
-                func,
-                [(key, row, kwargs)],
-                Options(workers=place, gang=gang, resources=amounts),
-            )[0]
+        parts = (
+            ([(key, row, kwargs)], Options(workers=place, gang=gang, resources=amounts))
             for key, row, place in zip(keys, rows, places, strict=True)
-        ]
+        )
+        return work.submit_map(self, func, parts)
 
     def get_executor(
         self,

@@ -39,12 +39,14 @@ UPLOAD_WINDOW_BYTES = 64 * MIB
 class Job:
     """Sends a job's batches. On leaving, releases all that it held, except through futures."""
 
-    def __init__(self, session: Session, number: int, name: str = "") -> None:
+    def __init__(
+        self, session: Session, number: int, name: str = "", continues: bool = False
+    ) -> None:
         self.session = session
         self.name, self.steps = name, 0
         self.began = time.monotonic()
         self._number = number
-        self._has_sent = False
+        self._continues = continues
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
@@ -102,9 +104,9 @@ class Job:
             hold,
             batch.release,
             age=time.monotonic() - self.began,
-            continues=self._has_sent,
+            continues=self._continues,
         )
-        self._has_sent = True
+        self._continues = True
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
             self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))
@@ -162,12 +164,40 @@ def name_of_calls(function: Callable[..., Any]) -> str:
 def submit_calls(
     client: Connection, function: Callable[..., Any], calls: Sequence[Call], options: Options | None
 ) -> list[Future[Any]]:
-    """Calls with equal keys, here or among the client's live futures, are run once."""
-    session, options = client.session, _at_depth(client, options)
-    with_key = session.holds.with_key
+    """Shares a job with the recent calls of this function."""
+    session = client.session
     name = SET_UP if options and options.sets_up else name_of_calls(function)
-    naming = session.holds.naming({call[0] for call in calls})
-    with naming, Job(session, session.job_for_calls(name), name) as job:
+    job = Job(session, session.job_for_calls(name), name)
+    return _submit_in(job, client, function, calls, options)
+
+
+def submit_map(
+    client: Connection,
+    function: Callable[..., Any],
+    parts: Iterable[tuple[Sequence[Call], Options | None]],
+) -> list[Future[Any]]:
+    """The parts have one job to themselves, so cancelling it stops all of them and nothing else."""
+    session, name = client.session, name_of_calls(function)
+    session.end_calls(name)
+    futures = []
+    with session.job() as (number, _):
+        for place, (calls, options) in enumerate(parts):
+            job = Job(session, number, name, continues=place > 0)
+            futures += _submit_in(job, client, function, calls, options)
+    return futures
+
+
+def _submit_in(
+    job: Job,
+    client: Connection,
+    function: Callable[..., Any],
+    calls: Sequence[Call],
+    options: Options | None,
+) -> list[Future[Any]]:
+    """Calls with equal keys, here or among the client's live futures, are run once."""
+    session, options = job.session, _at_depth(client, options)
+    with_key = session.holds.with_key
+    with session.holds.naming({call[0] for call in calls}), job:
         leases = [with_key(call[0]) for call in calls]
         new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
         batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
