@@ -15,7 +15,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.bridge import boosting, optuna
+from slackwater.bridge import boosting, netcdf, optuna
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.system.imports import Change, after_import, refuse_unknown_versions
 
@@ -96,6 +96,7 @@ def _divert_xarray(xarray: Any) -> None:
     before_2025_9 = getattr(locks, "_get_scheduler", None)
     divert(before_2025_9 or locks.get_dask_scheduler, _xarray_scheduler)
     divert(locks.get_write_lock, _xarray_lock)
+    netcdf.change_xarray(xarray, _is_dask_scheduler)
 
 
 def _default() -> Any:
@@ -272,8 +273,11 @@ def _is_dask_scheduler() -> bool:
 
 def _xarray_scheduler(original: Original, *args: Any, **kwargs: Any) -> Any:
     """Under this name xarray closes a file after each write, so that processes can take turns."""
+    if netcdf.is_written_here.get():
+        return "threaded"
     return "distributed" if _is_dask_scheduler() else original(*args, **kwargs)
 
 
 def _xarray_lock(original: Original, key: Any) -> Any:
-    return slackwater.Lock(key) if _is_dask_scheduler() else original(key)
+    is_shared = _is_dask_scheduler() and not netcdf.is_written_here.get()
+    return slackwater.Lock(key) if is_shared else original(key)
