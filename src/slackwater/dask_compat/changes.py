@@ -9,6 +9,7 @@ from slackwater.dask_compat import (
     mapped_files,
     names,
     partitions,
+    relative_paths,
     seeds,
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
@@ -24,6 +25,7 @@ def install() -> None:
     after_import("dask.array._reductions_generic", expansion.install_for_reductions)
     after_import("dask.array.core", mapped_files.install)
     after_import("dask.array.core", array_locks.install)
+    after_import("dask.array.core", relative_paths.install_for_arrays)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bag.core", bags.install)
     after_import("dask.bag.core", partitions.install)

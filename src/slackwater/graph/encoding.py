@@ -350,14 +350,14 @@ class Encoder:
 
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         with self._naming:
-            data = serialize(hazards.guarded(value))
+            data = serialize(sent := hazards.guarded(value))
         if data.size > EMBEDDED_ARGUMENT_BYTES or self._futures:
             key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
             if self._futures:
                 self.batch.contents[key], self._futures = list(self._futures), {}
             self._large[id(value)] = key, value
             return scope.take(key)
-        expression = CACHED if _is_function(value) else FRESH, data.tobytes()
+        expression = CACHED if _is_function(sent) else FRESH, data.tobytes()
         hazards.check_pickle(expression[1])
         if len(self._small) >= MEMO_ENTRIES:
             self._small.clear()

@@ -18,6 +18,7 @@ import cloudpickle
 import numpy as np
 from dask.utils import SerializableLock
 
+from slackwater.dask_compat.relative_paths import anchored
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
 
@@ -66,7 +67,8 @@ def guarded(value: Any) -> Any:
             "this 'p2p' graph was built for dask.distributed; make the Client before "
             "the collection, and let it be the default"
         )
-    return _store_chunk if qualified_name(value) == _STORE else value
+    name = qualified_name(value)
+    return _store_chunk if name == _STORE else anchored(value, name)
 
 
 def _store_chunk(

@@ -1,0 +1,89 @@
+"""Has Dask's own readers and writers take a relative path from the client's working folder.
+
+Keys stay as Dask makes them. Stored tasks name the functions here.
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+from urllib.parse import quote
+
+from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.exchanges.switch import is_on
+
+Function = Callable[..., Any]
+
+
+def install_for_arrays(core: Any) -> None:
+    divert(core.to_npy_stack, _to_npy_stack)
+    divert(core.from_npy_stack, _from_npy_stack)
+
+
+def _to_npy_stack(original: Function, dirname: Any, *args: Any, **kwargs: Any) -> Any:
+    return original(_absolute(dirname) if is_on() else dirname, *args, **kwargs)
+
+
+def _from_npy_stack(original: Function, dirname: Any, *args: Any, **kwargs: Any) -> Any:
+    array = original(dirname, *args, **kwargs)
+    if not is_on():
+        return array
+    graph = {key: (load, _absolute(path), mode) for key, (load, path, mode) in array.dask.items()}
+    return type(array)(graph, array.name, array.chunks, array.dtype)
+
+
+def _absolute(path: Any) -> Any:
+    return path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
+
+
+def anchored(function: Function, name: str) -> Function:
+    """What to send in place of the function with this qualified name."""
+    if (caller := _CALLERS.get(name)) is None:
+        return function
+    try:
+        return partial(caller, function, os.getcwd())
+    except FileNotFoundError:  # it has been deleted, so only absolute paths mean anything
+        return function
+
+
+def call_sql(function: Function, folder: str, /, data: Any, uri: str, *args: Any, **kw: Any) -> Any:
+    from sqlalchemy import make_url
+    from sqlalchemy.util import asbool
+
+    url = make_url(uri)
+    if url.get_backend_name() != "sqlite":
+        return function(data, uri, *args, **kw)
+    scheme, path = "", url.database or ""
+    if path.startswith("file:") and asbool(url.query.get("uri")):
+        scheme, path, folder = "file:", path.removeprefix("file:"), quote(folder)
+    if path not in ("", ":memory:"):
+        url = url.set(database=scheme + os.path.join(folder, path))
+    return function(data, url, *args, **kw)
+
+
+def call_to_hdf(
+    function: Function, folder: str, write: Function, lock: Any, args: list[Any], kwargs: Any
+) -> Any:
+    frame, path = args
+    return function(write, lock, [frame, _within(folder, path)], kwargs)
+
+
+def call_read_hdf(function: Function, folder: str, part: tuple[Any, ...], **kwargs: Any) -> Any:
+    return function((_within(folder, part[0]), *part[1:]), **kwargs)
+
+
+def _within(folder: str, path: Any) -> Any:
+    """pandas expands `~`, and also takes an open store."""
+    if not isinstance(path, str | os.PathLike):
+        return path
+    return os.path.join(folder, os.path.expanduser(path))
+
+
+_CALLERS: dict[str, Function] = {
+    "dask.dataframe.io.sql._read_sql_chunk": call_sql,
+    "dask.dataframe.io.sql._to_sql_chunk": call_sql,
+    "dask.dataframe.io.hdf._pd_to_hdf": call_to_hdf,
+    "dask.dataframe.io.hdf._read_hdf": call_read_hdf,
+}
