@@ -1,0 +1,10 @@
+# A plugin that binds a port fails the tasks that take an older result that can't be pickled
+
+Status: open
+
+- **Found by:** an independent test of the third fixes to task processes
+- **Showed as:** A worker holds a result that can't be pickled. A plugin that binds a socket is then registered, without error. Tasks that take that result fail with "Address already in use". They ran in 0.3.
+- **Cause:** The process that keeps the result is older than the plugin, so `Plugins._apply` in task/plugins.py finds nothing in `_repeated`, and counts the failed repeat as a failed set-up, which is an obstacle to its owner's tasks.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_binding_plugin_fails_older_process.py`
