@@ -50,7 +50,7 @@ class WorkerView(Struct):
     spilled: int
     read_back: int
     paused_seconds: float
-    unclaimed: int = 0  # bytes that this state folder does not know, kept for a while
+    unclaimed: int = 0  # bytes that this state folder does not know
     silent: float = 0.0  # seconds since its last heartbeat, if that is overdue
     slow: str = ""  # what is much slower there than on most workers, if anything
     slow_task: float = (
