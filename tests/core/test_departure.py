@@ -95,3 +95,13 @@ def test_a_disk_that_is_still_writing_at_the_deadline_is_waited_for():
         node.tell(events.Written(write.copy, ""))
     assert node.take(effects.Exit)
     assert {each.copy.key for each in node.take(effects.Catalogue)} == keys
+
+
+def test_a_result_that_comes_during_the_last_write_is_written_too():
+    node = Node()
+    node.store.put_on_disk(first := node.acquire(MIB))
+    node.tell(events.Signal.TERMINATED, link.Stop())
+    late = node.acquire(MIB)
+    assert node.finish_writes() == [first] and not node.take(effects.Exit)
+    assert node.finish_writes() == [late]
+    assert node.take(effects.Exit)[0] == effects.Exit(0, "")

@@ -31,13 +31,13 @@ class Departure:
         self._listed_any = False
         self._was_refused = False  # a write, since that list was made
         self._listed_at = -inf
-        self._listed_up_to = -1  # a copy's number
+        self._listed_for = -1, -1  # the last copy's number, and the bytes written by then
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
 
     def begin(self, released: bool) -> None:
         self._released |= released
         self.deadline = min(self.deadline, self._store.now + self._timeout)
-        self._listed_at, self._listed_up_to = -inf, -1
+        self._listed_at = -inf
 
     def advance(self, has_tasks: bool) -> bool:
         """True once the worker may exit."""
@@ -62,13 +62,20 @@ class Departure:
     def _save(self) -> bool:
         """Starts some writes. True once everything that the disk will take is on it."""
         store = self._store
-        has_more = self._released and store.last_number != self._listed_up_to  # from running tasks
-        if not self._unsaved and (
-            has_more or (store.now > self._listed_at + 1 and not store.leaving)
-        ):
-            self._listed_at, self._listed_up_to = store.now, store.last_number
+        self._write_listed()
+        # Tasks may have ended since the list was made, and writes may have made room to pack in.
+        has_more = self._released and self._listed_for != (store.last_number, store.spilled)
+        if not (self._unsaved or store.leaving) and (has_more or store.now > self._listed_at + 1):
+            self._listed_at, self._listed_for = store.now, (store.last_number, store.spilled)
             self._unsaved = [copy for copy in store.copies.values() if self._is_unsaved(copy)]
             self._was_refused, self._listed_any = False, bool(self._unsaved)
+            self._write_listed()
+        self._was_refused |= self._listed_any and store.disk.error not in ("", AT_LIMIT)
+        tries_again = self._was_refused and store.now < self.deadline
+        return not (self._unsaved or store.leaving or tries_again)
+
+    def _write_listed(self) -> None:
+        store = self._store
         while self._unsaved and not store.leaving:
             for copy in self._unsaved[-WRITES_AT_ONCE:]:
                 if copy.busy or not self._is_unsaved(copy):
@@ -77,9 +84,6 @@ class Departure:
                     copy.elsewhere = False  # the other holders may be leaving too
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
-        self._was_refused |= self._listed_any and store.disk.error not in ("", AT_LIMIT)
-        tries_again = self._was_refused and store.now < self.deadline
-        return not (self._unsaved or store.leaving or tries_again)
 
     def count_unsaved(self) -> int:
         return sum(map(self._is_unsaved, self._store.copies.values()))
