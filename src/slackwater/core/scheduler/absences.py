@@ -79,6 +79,11 @@ class Absences:
     def give_up_unreadable(self, worker: Worker) -> bool:
         return self._unreadable.pop(worker.name, None) is not None
 
+    def adopt(self, roster: list[str]) -> None:
+        """Formats before 4 kept only the workers' names, which are their addresses by default."""
+        for name in roster:
+            self._store(name, StoredWorker(name, name, None))
+
     def restarted(self) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
         cluster = self._cluster
