@@ -79,6 +79,7 @@ class File(Message):
     session: int = 0  # the uploader's, or 0 if that is not known
     user: int = 0  # the uploader, as in Run.user, or 0
     is_new: bool = False  # it was uploaded while this worker was connected
+    user_name: str = ""
 
 
 class ForgetFile(Message):

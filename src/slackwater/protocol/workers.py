@@ -60,6 +60,7 @@ class Register(Message):
     identity: Process | None = None  # by which its end can be seen
     set_aside: list[tuple[int, int]] = []  # keys and checksums of copies that can't be read
     held_locks: HeldLocks | None = None
+    plugins: list[tuple[str, str]] = []  # the file's name and the user's, for each that it has
 
 
 class Health(Message):
@@ -148,6 +149,7 @@ class WorkerWelcome(Message):
     instance: int
     certificate: bytes  # PEM, key included, for serving peers on other machines
     strangers: list[int] = []  # those of Register.met whose work this state folder may lack
+    plugins: dict[str, int] = {}  # the newest version of each, by its file's name
 
 
 class Source(Message):

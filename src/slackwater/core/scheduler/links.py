@@ -154,9 +154,10 @@ class Links:
                 return
         del self._newcomers[link]
         if hello.stamps is not None:
-            self._names.compare(hello.stamps)
+            self._names.compare(hello.stamps, hello.plugins)
         identity, strangers = self.identity, self._names.strangers(hello.met)
-        welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers)
+        plugins = self._durable.files.plugins()
+        welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)
         self._greetings.append((link, [welcome]))
         worker = self.workers[link] = self._engine.worker_joined(hello)
         self._link_of[worker] = link

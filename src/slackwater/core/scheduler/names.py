@@ -128,15 +128,16 @@ class Names:
         if self._on_disk.newest:
             self._cluster.tell(worker, self._on_disk)
 
-    def compare(self, remembered: Stamps) -> None:
+    def compare(self, remembered: Stamps, plugins: list[tuple[str, str]]) -> None:
         """Withdraws whatever a worker knows to have changed since this folder last did."""
         ours = self._durable.folder.stamps
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
-                self._withdraw(news)
+                self._withdraw(news, plugins)
 
-    def _withdraw(self, news: Stamps) -> None:
+    def _withdraw(self, news: Stamps, plugins: list[tuple[str, str]]) -> None:
+        """The worker's `plugins` count too: their set-up stays in it, and new workers lack it."""
         durable = self._durable
         too_old_to_tell = news.forgotten > max(self._found, durable.folder.stamps.forgotten)
 
@@ -155,7 +156,7 @@ class Names:
             if row <= self._last_inherited and has_changed(Shelf.ITEM, item.name):
                 durable.commit(Shelf.ITEM, row, replace(item, outdated=True))
         owners = {(file.name, file.user) for file in durable.files.versions.values()}
-        for name, owner in sorted(owners):
+        for name, owner in sorted(owners.difference(plugins)) + plugins:
             if has_changed(Shelf.FILE, name):
                 content = _OUTDATED_MODULE if name.endswith(".py") else b""
                 content = OUTDATED_PLUGIN if name.endswith(PLUGIN_SUFFIX) else content

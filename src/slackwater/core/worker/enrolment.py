@@ -9,6 +9,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Copy, Punch, Uncatalogue
 from slackwater.core.worker.events import Connected, Found
 from slackwater.core.worker.extents import MOST_PACKED, whole_pages
+from slackwater.core.worker.files import Files
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
@@ -30,11 +31,12 @@ def most_listed(ledger: Ledger) -> int:
 class Enrolment:
     """Offers everything that the worker holds on each new link, what it found on disk included."""
 
-    def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks) -> None:
+    def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks, files: Files) -> None:
         self.stamps, self.held_locks = Stamps(), HeldLocks()
         self._settings = settings
         self._store = store
         self._tasks = tasks
+        self._files = files
         self._schedulers: list[int] = []  # the instances that it has worked for, in order
         self._recorders: list[int] = []  # those that recorded what it holds, the latest last
 
@@ -96,11 +98,13 @@ class Enrolment:
             [key for key, task in running.items() if task.has_seceded],
             set_aside=[(copy.key, copy.checksum) for copy in self._store.aside],
             held_locks=self.held_locks,
+            plugins=self._files.registered(),
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
         """From here on, freeing a copy that a stranger recorded only makes it unclaimed."""
         store, strangers = self._store, welcome.strangers
+        self._files.keep_plugins(welcome.plugins)
         if welcome.instance not in self._schedulers:
             self._schedulers.append(welcome.instance)
             store.eviction.forget_owners()  # it numbers its users afresh

@@ -40,6 +40,7 @@ class Files:
         self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
         self._registrar = -1, -1  # the session and user of the latest plugin
         self._owners: dict[str, int] = {}  # of each plugin's path
+        self._sources: dict[str, tuple[str, str]] = {}  # as in Register.plugins, for each name
         self._is_new: dict[str, bool] = {}  # as in File, for each plugin's name
         self._unstored: set[str] = set()  # folders for which tasks wait
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
@@ -60,11 +61,27 @@ class Files:
             self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
             self._owners[f"{folder}/{name}"] = file.user
             self._registrar = file.session, file.user
-            self.plugins = tuple(path for _, path in sorted(self._plugins.values()) if path)
+            self._sources[name] = file.name, file.user_name
+            self._order_plugins()
         if folder not in self._installed:
             self._installed.add(folder)
             self._unstored.add(folder)
             self._emit(Install(folder, name, file.content))
+
+    def registered(self) -> list[tuple[str, str]]:
+        return [self._sources[path.partition("/")[2]] for path in self.plugins]
+
+    def keep_plugins(self, newest: dict[str, int]) -> None:
+        """These are all that the scheduler has. Its state folder may be another, or older."""
+        for name, (version, path) in list(self._plugins.items()):
+            if (known := newest.get(self._sources[name][0])) is None:
+                del self._plugins[name], self._sources[name], self._is_new[name]
+            else:
+                self._plugins[name] = min(version, known), path
+        self._order_plugins()
+
+    def _order_plugins(self) -> None:
+        self.plugins = tuple(path for _, path in sorted(self._plugins.values()) if path)
 
     def installed(self, event: Installed, now: float) -> None:
         """The driver goes on trying after an error."""

@@ -75,7 +75,7 @@ class WorkerMachine:
         self.unbundling = Unbundling(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
-        self._enrolment = Enrolment(settings, store, tasks)
+        self._enrolment = Enrolment(settings, store, tasks, slots.files)
         self._departure = Departure(store, settings.drain_timeout)
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat

@@ -9,6 +9,7 @@ from slackwater.core.state.records import Job
 from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import Submit
+from slackwater.protocol.slots import PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File, ForgetFile
 
 # The newest version that some tasks may see, and their session and user.
@@ -42,7 +43,13 @@ class Files:
 
     def message(self, version: int) -> File:
         file = self.versions[version]
-        return File(file.name, file.content, version, file.session, number_of(file.user))
+        user = number_of(file.user)
+        return File(file.name, file.content, version, file.session, user, user_name=file.user)
+
+    def plugins(self) -> dict[str, int]:
+        """The newest version of each."""
+        names = ((self.versions[version].name, version) for version in sorted(self.versions))
+        return {name: version for name, version in names if name.endswith(PLUGIN_SUFFIX)}
 
     def version_for(self, job: Job | None) -> int:
         """All the batches of one graph see the same files."""
