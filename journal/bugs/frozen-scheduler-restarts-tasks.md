@@ -1,0 +1,14 @@
+# A frozen scheduler makes running tasks start again
+
+Status: open
+
+- **Found by:** an independent test of the fixes to leases
+- **Showed as:** The scheduler alone is frozen for 16 s. Each running task that has a socket is killed
+  and starts again, though no second run exists. An event loop or a client of the cluster is enough.
+  Rows are appended twice. A task that had taken a value from a queue takes another, or waits for
+  ever. Before held runs were killed, these tasks went on.
+- **Cause:** A frozen scheduler neither speaks nor refuses calls, so the worker grants no reprieve,
+  and `may_hold_locks` counts any second socket, even one of a pair within the process.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_frozen_scheduler_restarts_tasks.py`
