@@ -1,0 +1,14 @@
+# A drain leaves behind an original that waits for a second run
+
+Status: open
+
+- **Found by:** an independent test of the fixes to second runs
+- **Showed as:** The holder of an unseeded result is frozen, and returns while the task is being run
+  again. It then gets SIGTERM. It hands nothing over, and exits after `drain_timeout`. Tasks that
+  need the result fail with `ResultDiverged`. `retire` fails after 30 s instead, and says that no
+  other worker has room. Earlier, the result moved at once.
+- **Cause:** `Claims._judge` puts such a copy on record without making it ready, and only ready
+  results are copied.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_held_up_original_is_not_handed_over.py`
