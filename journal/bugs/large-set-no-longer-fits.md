@@ -1,12 +1,15 @@
-# A set of under half the cap can't be stored
+# A large set needs four times its table to be stored
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to stored values
-- **Showed as:** A task that returns `set(range(3_000_000))` raises `TaskMemoryError` on a worker of
-  512 MiB. It ran on 0.3.
-- **Cause:** `set_tables.table_of` holds a copy of the set's table, a fresh set and a copy of that
-  one's table, all at once, even for a set whose table is the usual one.
-- **Fix:** not tried yet
-- **Cost:** none
-- **Test:** `tests/found/test_large_set_no_longer_fits.py::test_a_set_of_under_half_the_cap_is_stored`
+- **Showed as:** A task that returns `set(range(3_000_000))` on a 512 MiB worker raises
+  `TaskMemoryError`. It worked in 0.3.
+- **Cause:** `table_of` compared a copy of the set's table with a copy of a fresh set's. Loading held
+  two tables.
+- **Fix:** A table is read a part at a time, and a large set is always stored with it, so there is
+  nothing to compare. Loading frees the first table before it makes the second, and keeps the first
+  if it is already right.
+- **Cost:** A byte for each slot of every set with more than 65,536 slots, and the time to read them.
+- **Test:** `tests/serialization/test_sets.py::test_a_large_set_needs_no_second_table`,
+  `tests/found/test_large_set_no_longer_fits.py`

@@ -13,7 +13,7 @@ Status: fixed
   releases leave it out. This covers members that are numbers, strings, times, paths, enums, and
   tuples, frozen sets or frozen dataclasses of those. Other objects may hash by address or refer
   back to their set, and an empty set starts afresh, as before.
-- **Cost:** A byte for each slot, and a second table while it is stored or loaded. A million strings
+- **Cost:** A byte for each slot, and a list of the members while it is stored or loaded. A million strings
   took 0.8 s more to store and 2.7 s to load, on a busy machine.
 - **Test:** `tests/serialization/test_views.py::test_a_set_keeps_its_order`,
   `test_a_stored_set_goes_on_as_the_original_would`

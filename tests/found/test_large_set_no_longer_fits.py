@@ -2,10 +2,8 @@
 
 import pytest
 
-COPIED = pytest.mark.xfail(strict=True, reason="three more tables are made to store a set")
 
-
-@pytest.mark.parametrize("count", [1000, pytest.param(3_000_000, marks=COPIED)])
+@pytest.mark.parametrize("count", [1000, 3_000_000])
 def test_a_set_of_under_half_the_cap_is_stored(fleet, count):
     client = fleet.start(1, cap="512MiB")
     members = client.submit(lambda: set(range(count)))

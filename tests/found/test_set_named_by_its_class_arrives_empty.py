@@ -4,10 +4,8 @@ import dataclasses
 
 import pytest
 
-EMPTY = pytest.mark.xfail(strict=True, reason="the set is loaded before its members are")
 
-
-@pytest.mark.parametrize("is_named", [False, pytest.param(True, marks=EMPTY)])
+@pytest.mark.parametrize("is_named", [False, True])
 def test_a_set_that_its_members_method_names_arrives_whole(fleet, is_named):
     walls = set()
     named = walls if is_named else set()

@@ -117,13 +117,16 @@ class _ViewReader(io.RawIOBase):
 class Unpickler(pickle.Unpickler):
     def __init__(self, stream: memoryview, buffers: list[memoryview]) -> None:
         super().__init__(_ViewReader(stream), buffers=buffers)
-        self.sets: dict[int, Any] = {}
+        self.sets: dict[int, tuple[Any, int]] = {}  # with how many members each was given
 
     def persistent_load(self, stand_in: Any) -> Any:
+        """A member's class may name the set, which is then met before its list is complete."""
         number, mutable, members, *table = stand_in
-        if number not in self.sets:
+        earlier, given = self.sets.get(number, (None, -1))
+        if given < len(members):
             kind = set if mutable else frozenset
-            self.sets[number] = (
-                set_tables.with_table(kind, members, *table) if table else kind(members)
-            )
-        return self.sets[number]
+            made = set_tables.with_table(kind, members, *table) if table else kind(members)
+            if earlier is not None:
+                set_tables.swap(earlier, made)
+            self.sets[number] = made if earlier is None else earlier, len(members)
+        return self.sets[number][0]
