@@ -46,7 +46,7 @@ class Candidacy:
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer, self._token, self._workers = peer, token, workers
         self._most_given_up = settings.give_up
-        self._hearsay: list[Peer] | None = None  # what workers said, during this call
+        self._hearsay: asyncio.Task[list[Peer]] | None = None  # from workers, during this call
         self._call = self._former_beats = 0
         self._seen = Seen("", None)
 
@@ -78,13 +78,19 @@ class Candidacy:
         gives_up = mark is None and is_new_name(self.standing, self._name)
         rivals = self.standing.rivals
         answers: list[Answer] = await asyncio.to_thread(etcd.answers)
-        if rivals and any(not each.folder.head.epoch for each in answers):
-            rivals = rivals + await self._named_by_workers()
+        is_asking = False
+        if rivals and (gives_up or any(not each.folder.head.epoch for each in answers)):
+            # In the background, or an empty folder would miss this one's answer and lead.
+            self._hearsay = self._hearsay or asyncio.create_task(self._named_by_workers())
+            is_asking = not self._hearsay.done()
+            rivals = rivals if is_asking else rivals + self._hearsay.result()
         own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
         if own not in answers:
             await asyncio.to_thread(etcd.answer, own)
         if ahead := roll_call.ahead(own, answers, mark):
             return f"no scheduler leads, and {named(ahead)} has work that this lacks. {GIVING_UP}"
+        if is_asking:
+            return "asking workers which schedulers there have been"
         absent = roll_call.absent(own, answers)
         if gives_up and len({each.address for each in absent}) <= self._most_given_up:
             return ""
@@ -103,7 +109,7 @@ class Candidacy:
         return ""
 
     async def _named_by_workers(self) -> list[Peer]:
-        """An empty folder can't name the standbys that had joined it, but a worker was told."""
+        """A lost folder can't name the standbys that had joined it, but a worker was told."""
 
         async def ask(worker: str) -> list[str]:
             with contextlib.suppress(OSError):
@@ -113,13 +119,12 @@ class Candidacy:
                         return await channel.receive(_ADDRESSES)
             return []
 
-        if self._hearsay is None:
-            workers = self._workers()
-            asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
-            said = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
-            known = {each.address for each in (self._peer, *self.standing.rivals)}
-            self._hearsay = [Peer(each, f"a worker names {each}") for each in sorted(said - known)]
-        return self._hearsay
+        workers = self._workers()
+        asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
+        said = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
+        known = {self._peer.address, self.standing.address}
+        known.update(each.address for each in self.standing.rivals)
+        return [Peer(each, f"a worker names {each}") for each in sorted(said - known)]
 
     async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> bool:
         """So that the schedulers that were given up don't lead again, beside this one.

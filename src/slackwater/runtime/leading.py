@@ -204,7 +204,8 @@ class Leading:
     def _note_heirs(self) -> None:
         """In this folder, and in the standbys', since this one's disk may be lost."""
         if (peers := self._heirs.next_note()) is not None:
-            self._journal.write(noting(Standing(self._cluster_name, peers)), self._heirs_noted)
+            standing = Standing(self._cluster_name, peers, self.address)
+            self._journal.write(noting(standing), self._heirs_noted)
             for shipping in self._standbys.values():
                 shipping.tell_rivals()
         self._feed()

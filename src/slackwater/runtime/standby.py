@@ -291,7 +291,7 @@ class Standby:
             self._candidacy.has_watched = is_heir
 
     def _note_rivals(self, rivals: list[Peer]) -> list[Row]:
-        self._candidacy.standing = Standing(self._settings.cluster_name, rivals)
+        self._candidacy.standing = Standing(self._settings.cluster_name, rivals, self._address)
         return noting(self._candidacy.standing)
 
     async def _copy_literal(self, channel: Channel, put: Put) -> None:

@@ -25,6 +25,7 @@ class Standing(Struct, array_like=True):
 
     cluster_name: str = ""  # under which it last led or followed
     rivals: list[Peer] = []
+    address: str = ""  # its own then, by which workers may still know it
 
 
 class Answer(Struct, array_like=True):
