@@ -7,6 +7,8 @@ Status: open
   or a transaction. The second run does not wait for the lock, and fails with its own error.
 - **Cause:** The guard ends such a run, but it is frozen too. From reading the code, the same holds
   behind a firewall that resets the link and refuses new ones, which looks like a stopped scheduler.
+  A cut-off run's transaction on a database server stays open too: ending every run that has a
+  connection [restarted healthy tasks](frozen-scheduler-restarts-tasks.md).
 - **Fix:** Nothing outside the node can free the lock. Waiting for that worker instead would hide
   every real error of a task whose first machine has died, until an operator gives that up.
 - **Cost:** none

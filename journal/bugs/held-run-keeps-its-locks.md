@@ -5,7 +5,7 @@ Status: fixed
 - **Found by:** an independent test of the leases that fence a worker's tasks
 - **Showed as:** A worker is cut off from the scheduler during a task's SQLite transaction of 5 s. The second run, on another worker, fails with "database is locked". Version 0.3 had no such fault.
 - **Cause:** A held run (`await_renewal` in `gate/lease.c`) is neither finished nor killed for as long as the cut lasts, so its file locks and transactions stay open.
-- **Fix:** The guard ends a run that has been held for 10 s and has a file lock or a socket open.
+- **Fix:** The guard ends a run that has been held for 10 s and has a file lock.
   That time starts again whenever the worker hears a scheduler, or all of them refuse its calls, so
   a restart repeats nothing. The scheduler does not blame the next run if it raises, and tries once
   more when the locks must be free.

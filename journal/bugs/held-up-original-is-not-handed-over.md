@@ -1,6 +1,6 @@
 # A drain leaves behind an original that waits for a second run
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to second runs
 - **Showed as:** The holder of an unseeded result is frozen, and returns while the task is being run
@@ -9,6 +9,7 @@ Status: open
   other worker has room. Earlier, the result moved at once.
 - **Cause:** `Claims._judge` puts such a copy on record without making it ready, and only ready
   results are copied.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** An original whose worker retires is made ready at once, and so is handed over.
+- **Cost:** If that worker was also away just before, the result can be delivered while its file is
+  still being rewritten.
 - **Test:** `tests/found/test_held_up_original_is_not_handed_over.py`

@@ -3,14 +3,11 @@
 import asyncio
 import time
 
-import pytest
-
 from slackwater import Queue, wait
 from slackwater.config.limits import HOLD_SECONDS
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a held run with any socket is killed after 10 s")
 def test_a_task_with_an_event_loop_or_a_client_outlasts_a_frozen_scheduler(fleet):
     client = fleet.start(1, slots=2, cap="512MiB")
     rows, gate = fleet.folder / "rows", fleet.folder / "gate"

@@ -3,13 +3,10 @@
 import os
 import time
 
-import pytest
-
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a drain moves no original that waits for a second run")
 def test_an_original_that_waits_for_a_second_run_outlives_a_sigterm(fleet):
     client = fleet.start(3, flags=["--drain-timeout=10"])
     runs, gate = fleet.folder / "runs", fleet.folder / "gate"

@@ -7,7 +7,6 @@ from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="nothing ends the second run of a task that was once made")
 @pytest.mark.parametrize("ending", ["close", "restart"])
 def test_a_clients_end_frees_the_slot_of_a_second_run(fleet, ending):
     client = fleet.start(2)

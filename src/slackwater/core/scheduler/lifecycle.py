@@ -65,7 +65,7 @@ class Lifecycle:
         self._failures = failures
         self._forgetting = forgetting
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
-        self._running_on: dict[Task, None] = {}  # started, and then no longer needed
+        self._running_on: dict[Task, float] = {}  # started, and no longer needed: since when
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self.chores = states.chores
 
@@ -116,9 +116,9 @@ class Lifecycle:
         for task in self._states.reruns.overdue():
             self._states.finish(task)
         running_on, self._running_on = self._running_on, {}
-        for task in running_on:
+        for task, since in running_on.items():
             if task.state == RUNNING and not task.result.refs:
-                self._release_running(task, asked=True)
+                self._release_running(task, since)
 
     def hold(self, result: Result) -> None:
         """Keeps a result's record and, unless it was cancelled, needs it. Call `activate` next."""
@@ -357,18 +357,19 @@ class Lifecycle:
         if result.literal:
             self._states.gone(result)
         elif task.state == RUNNING and task.worker is not None:
-            self._release_running(task, asked=task in self._running_on)
+            self._release_running(task, self._running_on.get(task))
             return
         elif IDLE < task.state <= DONE:
             self._states.idle(task)
         if not result.children:
             self._forgetting.candidates.append(task)
 
-    def _release_running(self, task: Task, asked: bool) -> None:
-        if task.result.cancelled is not None or self._states.strays.is_deserted(task):
+    def _release_running(self, task: Task, asked_at: float | None) -> None:
+        since = self._cluster.now if asked_at is None else asked_at
+        if task.result.cancelled is not None or self._states.strays.is_deserted(task, since):
             self._states.recall(task, stop=True)
             self.requeue(task)
         else:
-            self._running_on[task] = None
-            if not asked:
+            self._running_on[task] = since
+            if asked_at is None:
                 self._states.recall(task, stop=False)

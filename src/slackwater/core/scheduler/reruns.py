@@ -7,8 +7,13 @@ from collections import Counter
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FAILED, MISSING, Task, Worker
 
-# An original waits for this long, and so many times what its task usually takes.
-RERUN_SECONDS, RERUN_TIMES = 60.0, 10
+RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
+RERUN_TIMES = 10
+
+
+def allowance(task: Task) -> float:
+    """Seconds past which a second run is taken to be one that may never end."""
+    return RERUN_TIMES * max(task.group.longest, task.group.seconds)
 
 
 class Reruns:
@@ -49,17 +54,20 @@ class Reruns:
         is_later = task in self._sent and task.sent_to != worker.process
         if not is_later or task.state in (MISSING, FAILED):
             return False
-        usual = max(task.group.longest, task.group.seconds)
-        self._originals.setdefault(task, self._cluster.now + RERUN_SECONDS + RERUN_TIMES * usual)
+        self._originals.setdefault(task, self._cluster.now + RERUN_SECONDS + allowance(task))
         return True
 
     def has_original(self, task: Task) -> bool:
         return task in self._originals and bool(task.result.holders)
 
     def overdue(self) -> list[Task]:
-        """The tasks whose originals are to be used now."""
+        """The tasks whose originals are to be used now. Only a ready one can leave its worker."""
         now = self._cluster.now
-        due = [task for task, until in self._originals.items() if until < now]
+        due = [
+            task
+            for task, until in self._originals.items()
+            if until < now or any(each.retiring for each in task.result.holders or ())
+        ]
         for task in due:
             del self._originals[task]
         return [task for task in due if task.active and task.result.holders]

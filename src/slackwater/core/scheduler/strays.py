@@ -6,6 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 
+from slackwater.core.scheduler.reruns import allowance
 from slackwater.core.scheduler.tuning import (
     LEASE_SHARE,
     LINGERING_SECONDS,
@@ -19,6 +20,8 @@ from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Lease, Recall, Renew
+
+DESERTED_SECONDS = 10.0  # beside `allowance`
 
 
 class Strays:
@@ -117,12 +120,13 @@ class Strays:
         """Its task starts nowhere until `uncount`."""
         self._cluster.strays[key] += 1
 
-    def is_deserted(self, task: Task) -> bool:
+    def is_deserted(self, task: Task, unneeded_since: float) -> bool:
         """A run may be writing a file, so only a cancellation or its client's end stops it. The
-        second does not stop one that rewrites what the client has been given whole."""
+        second leaves time to one that rewrites what the client has been given whole."""
         session = task.group.session
         has_left = task.key <= session.reset_at or session.number not in self._cluster.sessions
-        return has_left and not task.made
+        until = unneeded_since + DESERTED_SECONDS + allowance(task)
+        return has_left and not (task.made and self._cluster.now < until)
 
     def cancel(self, job: Job) -> None:
         for worker in self._workers:
@@ -198,7 +202,7 @@ class Strays:
             return True
         # A graph's cancellation reaches its inner tasks, but leaves no mark on them.
         is_called_off = job.declared and job.outcome == "cancelled" and not task.made
-        return bool(is_called_off or self.is_deserted(task)) and not result.refs
+        return bool(is_called_off or self.is_deserted(task, stray.since)) and not result.refs
 
     def _stop(self, worker: Worker, key: int) -> None:
         worker.strays[key].stopped = True

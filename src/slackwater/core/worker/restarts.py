@@ -17,7 +17,7 @@ class Reason(Enum):
     MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
     INTERRUPTED = 100, Cause.CANCELLED, "the signal that cancelled another task reached it"
     HELD = 10, Cause.RAISED, "it raised after being held still while the scheduler was away"
-    OVERHELD = 10, Cause.CRASHED, "it had locks or connections open while its worker was cut off"
+    OVERHELD = 10, Cause.CRASHED, "it had a file lock while its worker was cut off"
     HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"

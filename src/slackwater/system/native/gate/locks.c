@@ -1,5 +1,4 @@
-/* Tells whether a held tree may be keeping others out: by a file lock, or by a connection, at whose
- * other end a transaction may be open. Ending it would free nothing else. See guard.c. */
+/* Tells whether a held tree may be keeping others out by a file lock. See guard.c. */
 #include "gate.h"
 
 #include <dirent.h>
@@ -16,21 +15,15 @@ static int is_locked(int pid, const char *descriptor) {
     return is_read && strstr(text, "\nlock:");
 }
 
-/* Every tree has one socket, which is its link to the worker. */
 int may_hold_locks(struct family *family) {
-    char path[32], first_socket[48] = "";
+    char path[32];
     int found = 0;
     for (int i = 0; i < family->living.count && !found; i++) {
         int pid = family->living.all[i].pid;
         sprintf(path, "/proc/%d/fd", pid);
         DIR *files = opendir(path);
-        for (struct dirent *entry; !found && files && (entry = readdir(files));) {
-            char name[sizeof first_socket] = "";
-            if (readlinkat(dirfd(files), entry->d_name, name, sizeof name - 1) < 0) continue;
-            if (strncmp(name, "socket:", 7)) found = is_locked(pid, entry->d_name);
-            else if (*first_socket) found = strcmp(name, first_socket) != 0;
-            else strcpy(first_socket, name);
-        }
+        for (struct dirent *entry; !found && files && (entry = readdir(files));)
+            found = is_locked(pid, entry->d_name);
         if (files) closedir(files);
     }
     return found;
