@@ -1,13 +1,12 @@
-# A child that outlives its parent's run loses its own children, and hangs
+# A child that outlived its parent's lost run had its own children stopped
 
-Status: open
+Status: fixed
 
-- **Found by:** an independent test of the fixes to second runs
-- **Showed as:** A task submits a child, and fires and forgets it or hands its future to another
-  client. The child waits for a task of its own. The parent's worker is killed. The child is spared,
-  but its task is stopped and forgotten, so it waits for ever. Earlier, it finished.
-- **Cause:** `Offspring.stop` descends into every unfinished child before it knows which are spared,
-  and releases their holds without telling their clients.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Found by:** an independent test of the fixes to the core
+- **Showed as:** A task's worker is killed. A child that it had fired or handed over goes on, but
+  the tasks that the child had submitted are released and stopped, so it waits for ever.
+- **Cause:** [The fix for superseded runs](superseded-parents-child-spoils-file.md) stopped every
+  descendant at once, before it was known which children something else needs.
+- **Fix:** A child's children are called off only once nothing needs that child.
+- **Cost:** The parent's next run starts a tick later.
 - **Test:** `tests/found/test_spared_child_loses_its_children.py`

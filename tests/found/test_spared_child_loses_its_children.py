@@ -2,13 +2,10 @@
 
 import time
 
-import pytest
-
 from slackwater import Queue, get_client, worker_client
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a spared child's own children are stopped, and it hangs")
 def test_a_child_that_another_client_holds_finishes_after_its_parent_is_lost(fleet):
     client = fleet.start(4)
     begun, again, gate = (fleet.folder / name for name in ["begun", "again", "gate"])
@@ -38,3 +35,31 @@ def test_a_child_that_another_client_holds_finishes_after_its_parent_is_lost(fle
     assert again.exists()
     gate.touch()
     assert handed_over.result(15) == 5
+
+
+def test_the_children_of_a_stopped_child_end_before_the_parent_runs_again(fleet):
+    client = fleet.start(4)
+    begun, ended = fleet.folder / "begun", fleet.folder / "ended"
+
+    def grandchild():
+        try:
+            begun.touch()
+            while True:
+                time.sleep(0.02)
+        finally:
+            ended.touch()
+
+    def child():
+        with worker_client() as inner:
+            return inner.submit(grandchild, workers=["w2"]).result()
+
+    def parent():
+        if begun.exists():
+            return ended.exists()
+        inner = get_client()
+        return inner.submit(str, inner.submit(child, workers=["w1"])).result()
+
+    top = client.submit(parent, workers=["w0"], allow_other_workers=True)
+    eventually(begun.exists)
+    fleet.kill("w0")
+    assert top.result(60) is True

@@ -30,30 +30,31 @@ class Offspring:
 
     def stop(self, parent: Task) -> None:
         """It is about to run. If it had children, it counts as having a stray until they end."""
-        cluster, family = self._cluster, list[Task]()
-        stack = [parent]
-        while stack:
-            task = stack.pop()
-            children = cluster.offspring.pop(task.key, ())
-            if not task.made or self._states.reruns.is_unfinished(task):
-                stack += children
-                family += children
-        if not family:
+        if not (family := self._call_off_children(parent)):
             return
-        family.sort(key=lambda each: -each.key)  # each before its inputs
-        for task in family:
-            session = task.group.session
-            for result in task.results:
-                if result.key in session.held:
-                    self.release(session, result)
-            self._lifecycle.call_off(task.result)
         parent.sent_to = NOBODY  # so that the earlier run never goes on without them
         if parent.key not in self._stopping:
             self._states.strays.hold_up(parent.key)
         self._stopping.setdefault(parent.key, []).extend(family)
 
+    def _call_off_children(self, parent: Task) -> list[Task]:
+        children = self._cluster.offspring.pop(parent.key, ())
+        if parent.made and not self._states.reruns.is_unfinished(parent):
+            return []
+        ordered = sorted(children, key=lambda each: -each.key)  # each before its inputs
+        for task in ordered:
+            session = task.group.session
+            for result in task.results:
+                if result.key in session.held:
+                    self.release(session, result)
+            self._lifecycle.call_off(task.result)
+        return ordered
+
     def tick(self) -> None:
         for key, family in list(self._stopping.items()):
+            for task in family:  # which grows. One that is spared keeps its own children
+                if not task.needed:
+                    family += self._call_off_children(task)
             family[:] = [task for task in family if self._runs_unwanted(task)]
             for task in family:
                 if task.state == RUNNING:
