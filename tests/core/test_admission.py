@@ -414,3 +414,13 @@ def test_many_threads_start_only_once_results_are_out_of_their_reach():
     assert node.grows(1, 500)  # other tasks may still have that room
     node.finishes(0)
     assert not node.machine.slots.exposed
+
+
+def test_room_that_is_kept_clear_for_threads_counts_as_free():
+    node = Busy(slots=2)
+    node.run(11)
+    node.says(0, NeedMemory(20 * MIB, 20 * MIB, exposed=4000 * MIB))
+    assert node.machine.slots.exposed == 4000 * MIB
+    copy = node.acquire(100 * MIB)
+    assert node.store.has(copy) and node.store.leaving
+    assert node.machine._measure().room > 500 * MIB

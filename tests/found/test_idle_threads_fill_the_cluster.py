@@ -10,10 +10,8 @@ from slackwater import wait
 from tests.cluster.rig import MIB
 from tests.deploy.processes import eventually
 
-FULL = pytest.mark.xfail(strict=False, reason="the room kept clear for threads counts as taken")
 
-
-@pytest.mark.parametrize("threads", [1, pytest.param(32, marks=FULL)])
+@pytest.mark.parametrize("threads", [1, 32])
 def test_small_tasks_run_beside_a_task_with_many_threads(fleet, threads):
     client = fleet.start(1, cap="512MiB", slots=2, flags=["--spill-limit=8MiB"])
     begun, over = fleet.folder / "begun", fleet.folder / "over"

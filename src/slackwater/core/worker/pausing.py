@@ -69,10 +69,11 @@ class Pausing:
         if store.now < self._hung_until:
             return
         past = False
-        if self.excess_to_spill > 0:
+        # Results leave the reach of threads if they can. That room still counts as free.
+        if self.excess_to_spill + self._slots.exposed > 0:
             if health.paused or self._is_past_pause_at():
                 store.evict(self._excess(self._resume_at))
-            store.evict(self.excess_to_spill, idly=True)
+            store.evict(self.excess_to_spill + self._slots.exposed, idly=True)
             past = self._is_past_pause_at()
         if past and store.disk.error and not store.leaving and not health.out_of_room:
             self.out_of_room(f"memory is full, and {store.disk.error}")

@@ -57,7 +57,7 @@ class Slots(Pool):
         """What running tasks, and those about to start, are expected to take on top of that."""
         growths = [max(slot.expected - slot.held, 0) for slot in self.all if slot.task]
         free = max(self.count - len(growths), 0)
-        return sum(growths) + sum([task.scratch for task in self.queue[:free]]) + self.exposed
+        return sum(growths) + sum([task.scratch for task in self.queue[:free]])
 
     @property
     def exposed(self) -> int:
