@@ -1,0 +1,13 @@
+# An idle connection to SQLite makes other tasks start again when the scheduler stalls
+
+Status: open
+
+- **Found by:** an independent test of the fixes to leases
+- **Showed as:** A task reads a database in WAL mode and keeps the connection. The scheduler is
+  frozen for 18 s during a later task in that process, which takes no lock. That task is killed and
+  repeats its side effects. Before held runs were killed, it went on.
+- **Cause:** `may_hold_locks` counts any lock of the process: also a shared one, and one that was
+  there before the task began.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_idle_lock_restarts_other_tasks.py`

@@ -1,0 +1,13 @@
+# An original that waits for a second run is taken for a delivered result
+
+Status: open
+
+- **Found by:** an independent test of the fixes to second runs
+- **Showed as:** A result's holder is frozen, and returns while the task is being run again. The
+  holder of an unseeded ancestor is then killed. The ancestor fails with `ResultDiverged`, though no
+  user has seen any of this. Earlier, all of it was redone.
+- **Cause:** `_is_too_late` takes a held result that has a copy, but is not ready, for one that is
+  out of reach. An original that waits is in the same state.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_waiting_original_forbids_a_redo.py`
