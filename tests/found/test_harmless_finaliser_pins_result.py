@@ -6,8 +6,7 @@ import tempfile
 
 import pytest
 
-PINNED = pytest.mark.xfail(strict=True, reason="a finaliser that only reaches outside pins it")
-WAYS = ["nothing", *(pytest.param(way, marks=PINNED) for way in ("makedirs", "scratch", "metric"))]
+WAYS = ["nothing", "makedirs", "scratch", "metric"]
 
 
 def model_class(way, folder):

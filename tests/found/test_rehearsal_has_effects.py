@@ -4,11 +4,8 @@ import pytest
 
 from slackwater import wait
 
-COPIED = pytest.mark.xfail(strict=True, reason="the rehearsal copies the pages that it frees")
-TWICE = pytest.mark.xfail(strict=True, reason="native code writes for real in the rehearsal")
 
-
-@pytest.mark.parametrize("frees", [False, pytest.param(True, marks=COPIED)])
+@pytest.mark.parametrize("frees", [False, True])
 def test_a_result_that_frees_its_parts_needs_room_only_once(fleet, frees):
     class Index:
         def __init__(self):
@@ -25,7 +22,7 @@ def test_a_result_that_frees_its_parts_needs_room_only_once(fleet, frees):
     assert client.submit(lambda it: it.count, client.submit(Index)).result(60) == 150_000
 
 
-@pytest.mark.parametrize("writer", ["python", pytest.param("arrow", marks=TWICE)])
+@pytest.mark.parametrize("writer", ["python", "arrow"])
 def test_a_finaliser_writes_its_row_once(fleet, writer):
     client, path = fleet.start(1, cap="512MiB"), fleet.folder / "rows"
 

@@ -5,12 +5,8 @@ import shutil
 
 import pytest
 
-TRIPS = pytest.mark.xfail(strict=True, reason="it raises only in rehearsal, and passes as harmless")
 
-
-@pytest.mark.parametrize(
-    "first", ["nothing", pytest.param("updates", marks=TRIPS), pytest.param("sizes", marks=TRIPS)]
-)
+@pytest.mark.parametrize("first", ["nothing", "updates", "sizes"])
 def test_a_result_keeps_a_folder_that_its_finaliser_removes_last(fleet, first):
     client, folder, record = fleet.start(1), fleet.folder / "scratch", fleet.folder / "record"
 

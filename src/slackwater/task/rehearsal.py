@@ -2,25 +2,16 @@
 
 from __future__ import annotations
 
-import builtins
 import contextlib
-import errno
-import io
 import os
 import signal
 import sys
 import warnings
 from collections.abc import Callable, Iterable
 from types import FrameType
-from typing import Any
-
-from slackwater.task import removals
 
 REHEARSAL_SECONDS = 10
-_OUTWARD = ("os.", "shutil.", "socket.", "subprocess.", "sqlite3.")  # audit events
-_LOOKING = ("os.listdir", "os.scandir", "os.walk", "os.fwalk", "os.chdir", "socket.gethostname")
-_INWARD = (*_LOOKING, "os.putenv", "os.unsetenv", "socket.__new__")
-_WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT
+_OUTWARD = ("open", "os.", "shutil.", "socket.", "subprocess.", "sqlite3.")  # audit events
 
 
 def in_fork(action: Callable[[], object]) -> bool:
@@ -45,18 +36,13 @@ def in_fork(action: Callable[[], object]) -> bool:
 
 
 def are_harmless(finalisers: Iterable[Callable[[], object]]) -> bool:
-    """Whether they end without changing anything outside the process. None is let do so.
-
-    They may read, and what they write to files, such as a log, goes nowhere.
-    """
+    """Whether they run to their ends without reaching outside the process. None is let do so."""
     descriptors = list(map(int, os.listdir("/proc/self/fd")))
     descriptors = [each for each in descriptors if os.path.exists(f"/proc/self/fd/{each}")]
     process = os.getpid()
 
-    def stop(event: str, details: tuple[Any, ...]) -> None:
-        if event == "open" and details[2] & _WRITING and details[0] != os.devnull:
-            os._exit(0)
-        if event.startswith(_OUTWARD) and event not in _INWARD:
+    def stop(event: str, _: object) -> None:
+        if event.startswith(_OUTWARD):
             os._exit(0)
 
     def rehearse() -> None:
@@ -66,32 +52,14 @@ def are_harmless(finalisers: Iterable[Callable[[], object]]) -> bool:
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
         signal.alarm(REHEARSAL_SECONDS)
         _pose_as(process)
-        _write_nowhere()
-        removals.watch(removals.Mode.FATAL)  # for native code
         sys.addaudithook(stop)
         for finaliser in finalisers:
-            try:
-                finaliser()
-            except Exception as error:  # which the collector would only print
-                if getattr(error, "errno", 0) in (errno.ENOTSOCK, errno.EINVAL):
-                    raise  # as it has lost its descriptors, so the rest of it is unknown
+            finaliser()
 
     try:
         return in_fork(rehearse)
     except OSError:
         return False
-
-
-def _write_nowhere() -> None:
-    real = io.open
-
-    def open_nowhere(file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if set(mode) <= set("rbt"):
-            return real(file, mode, *args, **options)
-        return real(os.devnull, mode.replace("x", "w"), *args, **options)
-
-    sys.dont_write_bytecode = True
-    vars(builtins)["open"] = vars(io)["open"] = open_nowhere
 
 
 def _pose_as(process: int) -> None:
