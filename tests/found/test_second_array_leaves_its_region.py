@@ -37,11 +37,7 @@ def interleave(fleet, open_file, begin, end):
         each.result(60)
 
 
-MOVED = pytest.mark.xfail(strict=True, reason="an array that ends the file makes it follow others")
-STALE = pytest.mark.xfail(strict=True, reason="a program writes where the file's end once was")
-
-
-@pytest.mark.parametrize("way", ["write", pytest.param("tofile", marks=MOVED)])
+@pytest.mark.parametrize("way", ["write", "tofile"])
 def test_two_arrays_stay_in_the_region_that_their_task_sought(fleet, way):
     path = fleet.folder / "regions"
 
@@ -58,7 +54,7 @@ def test_two_arrays_stay_in_the_region_that_their_task_sought(fleet, way):
     assert list(path.read_bytes()) == [0, 1, 1, 1, 1, 2, 2, 2, 2]
 
 
-@pytest.mark.parametrize("way", ["write", pytest.param("program", marks=STALE)])
+@pytest.mark.parametrize("way", ["write", "program"])
 def test_rows_added_at_the_end_of_a_bare_descriptor_follow_each_other(fleet, way):
     path = fleet.folder / "rows"
 

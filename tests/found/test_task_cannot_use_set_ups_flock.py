@@ -6,10 +6,8 @@ import pytest
 
 from slackwater import get_worker
 
-APART = pytest.mark.xfail(strict=True, reason="a task's flock goes to a descriptor of its own")
 
-
-@pytest.mark.parametrize("mode", ["w", pytest.param("w+", marks=APART)])
+@pytest.mark.parametrize("mode", ["w", "w+"])
 def test_a_task_renews_and_releases_it(fleet, mode):
     client, path = fleet.start(1), fleet.folder / "lock"
 

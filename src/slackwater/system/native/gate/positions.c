@@ -62,19 +62,19 @@ static int is_past_end(int file, off_t place) {
     return !fstat(file, &status) && place >= status.st_size;
 }
 
-static int holds_lock(int file) {
+static int holds_lock(int file, const char *kind) {
     char path[48], text[1024];
     sprintf(path, "/proc/self/fdinfo/%d", file);
     int info = open(path, O_RDONLY | O_CLOEXEC);
     long size = syscall(SYS_read, info, text, sizeof text);
     syscall(SYS_close, info);
-    return size > 0 && memmem(text, size, " POSIX ", 7);
+    return size > 0 && memmem(text, size, kind, strlen(kind));
 }
 
 /* Replacing a descriptor would release the locks of lockf and fcntl, so that waits for their end. */
 static void copy_to_descriptor(struct position *at) {
     if (at->copied == in_use(at)) return;
-    if (holds_lock(at->file)) seek(at->file, seek(in_use(at), 0, SEEK_CUR), SEEK_SET);
+    if (holds_lock(at->file, " POSIX ")) seek(at->file, seek(in_use(at), 0, SEEK_CUR), SEEK_SET);
     else dup3(at->copied = in_use(at), at->file, fcntl(at->file, F_GETFD) ? O_CLOEXEC : 0);
 }
 
@@ -157,14 +157,17 @@ EXPORT off_t lseek(int file, off_t to, int whence) {
     if (!to && whence == SEEK_CUR) return seek(in_use(at), 0, SEEK_CUR);
     if (whence == SEEK_SET && to >= 0 && to == at->stream_end)
         return at->stream_end = -1, follow(at, !at->has_followed), to;
-    return part(at) ? -1 : moved(at, seek(at->own, to, whence), !to && whence == SEEK_END);
+    int is_to_end = !to && whence == SEEK_END;
+    if (is_to_end && is_past_end(file, seek(at->shared, 0, SEEK_CUR))) /* at once, for another program */
+        return follow(at, 0), seek(at->shared, 0, SEEK_END);
+    return part(at) ? -1 : moved(at, seek(at->own, to, whence), is_to_end);
 }
 EXPORT extern __typeof__(lseek) lseek64 __attribute__((alias("lseek")));
 
-/* Such a lock goes with a position, and is to keep other processes out. */
+/* Such a lock goes with a position, and is to keep other processes out. Set-up's is on the shared one. */
 EXPORT int flock(int file, int how) {
     struct position *at = find(file);
-    if (at && (file = open_own(at)) < 0) return -1;
+    if (at && (file = holds_lock(at->shared, " FLOCK ") ? at->shared : open_own(at)) < 0) return -1;
     return NEXT(flock)(file, how);
 }
 
@@ -227,7 +230,9 @@ void close_stream_position(FILE *stream) {
         if (!at || !is_on(at, file)) continue;
         off_t end = ftello(stream);
         at->has_followed = at->place == FOLLOWING && seek(at->shared, 0, SEEK_CUR) + (off_t)__fpending(stream) >= end;
-        at->stream_end = at->has_followed || is_past_end(file, end) ? end : -1;
+        int is_adding = at->place == FOLLOWING || at->place == AT_END, is_last = is_past_end(file, end);
+        at->stream_end = at->has_followed || (is_adding && is_last) ? end : -1;
+        if (is_last && !is_adding) fflush(stream), seek(at->shared, 0, SEEK_END); /* as in `written` */
     }
 }
 
