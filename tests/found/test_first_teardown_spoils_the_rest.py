@@ -40,3 +40,27 @@ def test_all_rows_pass_through_a_folder_that_teardown_removes(fleet, cleans_up, 
         eventually(lambda: path.exists() and len(path.read_text()) >= 4)
     assert sorted(path.read_text()) == ["a", "b", "c", "d"]
     eventually(lambda: bool(list(fleet.folder.glob("staging*"))) != cleans_up)
+
+
+@pytest.mark.xfail(strict=True, reason="later teardowns are lent folders, but not files")
+def test_every_teardown_finds_the_file_that_set_up_made(fleet):
+    client, path, marker = fleet.start(1), fleet.folder / "rows", fleet.folder / "running"
+
+    class Rows(WorkerPlugin):
+        name = "rows"
+
+        def setup(self, worker):
+            self.rows = []
+            marker.touch()
+
+        def teardown(self, worker):
+            marker.unlink()
+            with path.open("a") as file:
+                file.write("".join(self.rows))
+
+    client.register_plugin(Rows())
+    for row in "ab":
+        client.submit(lambda row: get_worker().plugins["rows"].rows.append(row), row).result(60)
+        client.run(int)  # which replaces the task process
+    fleet.stop("w0")
+    assert sorted(path.read_text()) == ["a", "b"]

@@ -8,10 +8,8 @@ import pytest
 from slackwater import WorkerPlugin, get_worker
 from tests.deploy.processes import eventually
 
-LATE = pytest.mark.xfail(strict=False, reason="a task process's teardown outlasts the next set-up")
 
-
-@pytest.mark.parametrize("has_rows", [False, pytest.param(True, marks=LATE)])
+@pytest.mark.parametrize("has_rows", [False, True])
 def test_a_slow_teardown_spares_the_next_plugins_folder(fleet, has_rows):
     client, folder, done = fleet.start(1), fleet.folder / "scratch", fleet.folder / "done"
 

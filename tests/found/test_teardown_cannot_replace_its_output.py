@@ -11,15 +11,17 @@ import pytest
 from slackwater import WorkerPlugin, get_worker
 from tests.deploy.processes import eventually
 
-WITHHELD = pytest.mark.xfail(strict=True, reason="a task process's removals only seem to be done")
+ENDS = pytest.mark.parametrize("end", ["stop", "unregister", "early"])
 
 
-def run_with_rows(fleet, save):
+def run_with_rows(fleet, save, end):
     class Rows(WorkerPlugin):
         name = "rows"
 
         def setup(self, worker):
             self.rows = []
+            if end == "early":  # so that it is torn down with each task process
+                threading.Thread(target=threading.Event().wait, daemon=True).start()
 
         def teardown(self, worker):
             if self.rows:
@@ -29,11 +31,16 @@ def run_with_rows(fleet, save):
     client.register_plugin(Rows())
     for row in "abc":
         client.submit(lambda row: get_worker().plugins["rows"].rows.append(row), row).result(60)
+    if end != "stop":
+        pid = client.submit(os.getpid).result(60)
+        client.run(int) if end == "early" else client.unregister_worker_plugin("rows")
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
     fleet.stop("w0")
 
 
-@pytest.mark.parametrize("has_run_before", [False, pytest.param(True, marks=WITHHELD)])
-def test_it_replaces_the_folder_of_an_earlier_run(fleet, has_run_before):
+@ENDS
+@pytest.mark.parametrize("has_run_before", [False, True])
+def test_it_replaces_the_folder_of_an_earlier_run(fleet, has_run_before, end):
     folder = fleet.folder / "out"
     if has_run_before:
         folder.mkdir()
@@ -44,12 +51,13 @@ def test_it_replaces_the_folder_of_an_earlier_run(fleet, has_run_before):
         folder.mkdir()
         (folder / "rows").write_text(rows)
 
-    run_with_rows(fleet, save)
+    run_with_rows(fleet, save, end)
     assert [each.read_text() for each in folder.glob("*")] == ["abc"]
 
 
-@pytest.mark.parametrize("has_run_before", [False, pytest.param(True, marks=WITHHELD)])
-def test_it_replaces_the_file_of_an_earlier_run(fleet, has_run_before):
+@ENDS
+@pytest.mark.parametrize("has_run_before", [False, True])
+def test_it_replaces_the_file_of_an_earlier_run(fleet, has_run_before, end):
     path = fleet.folder / "out"
     if has_run_before:
         path.write_text("old")
@@ -59,11 +67,31 @@ def test_it_replaces_the_file_of_an_earlier_run(fleet, has_run_before):
         with path.open("a") as file:
             file.write(rows)
 
-    run_with_rows(fleet, save)
+    run_with_rows(fleet, save, end)
     assert path.read_text() == "abc"
 
 
-@WITHHELD
+SEEMS = pytest.mark.xfail(strict=True, reason="an early teardown's removals only seem to be done")
+
+
+@pytest.mark.parametrize("end", ["stop", "unregister", pytest.param("early", marks=SEEMS)])
+def test_it_moves_a_new_folder_into_the_place_of_the_old(fleet, end):
+    folder, new = fleet.folder / "out", fleet.folder / "new"
+    folder.mkdir()
+    (folder / "rows").write_text("old")
+
+    def save(rows):
+        new.mkdir()
+        (new / "rows").write_text(rows)
+        shutil.rmtree(folder)
+        shutil.move(new, folder)
+
+    run_with_rows(fleet, save, end)
+    assert [each.name for each in folder.iterdir()] == ["rows"]
+    assert (folder / "rows").read_text() == "abc"
+
+
+@SEEMS
 def test_it_gives_up_a_lock_file_that_its_own_set_up_made(fleet):
     client, folder = fleet.start(1), fleet.folder
 

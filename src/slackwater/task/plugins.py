@@ -116,7 +116,7 @@ class Plugins:
         """Unless the worker is ending, other processes go on using what this one inherited."""
         for applied in reversed(self._applied.values()):
             if is_final or applied.is_own or not self._bequeath(applied):
-                self._tear_down(applied)
+                self._tear_down(applied, is_early=not is_final and self.serves_tasks)
             self._flush(applied)
 
     def after_fork(self) -> None:
@@ -153,7 +153,8 @@ class Plugins:
             applied.teardown = prefix + "teardown"
 
         errors.pop(name, None)
-        error = attempt(name, set_up)
+        with contextlib.nullcontext() if self.serves_tasks else applied.removals.in_set_up():
+            error = attempt(name, set_up)
         self.opened |= (opened := descriptors.connections() - connections)
         applied.inheritable = not (opened or set(threading.enumerate()) - threads)
         if error and (whole := self._repeated.get(source)):  # it can run only once, as to bind
@@ -176,12 +177,12 @@ class Plugins:
             return True
         return bool(applied.bequests and applied.bequests.leave(self._attributes(applied), changed))
 
-    def _tear_down(self, applied: _Applied) -> None:
+    def _tear_down(self, applied: _Applied, is_early: bool = False) -> None:
         """For the processes that have gone too, unless this one's tasks have added to it."""
 
         def tear_down(is_last: bool = False) -> None:
             removals = applied.removals
-            turn = removals.in_base() if is_last else removals.in_task_process()
+            turn = removals.in_base() if is_last else removals.in_task_process(is_early)
             with turn, _time_limit(TEARDOWN_SECONDS):
                 self._hook(applied.plugin, applied.teardown)
 

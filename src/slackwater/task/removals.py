@@ -1,8 +1,10 @@
 """Keeps one of a plugin's teardowns from removing the files that other processes still need.
 
 Dask tears a plugin down once. Here every task process does, for what its own tasks have added, and
-some long before the rest. So only the base's teardown removes what it has neither made nor opened.
-A file that another has opened does go, or its rows would be sent on again by the next.
+some long before the rest. While tasks still use the plugin, or one that has replaced it, a teardown
+removes only what it has made, opened or makes again. A file that it has opened must go, or its rows
+would be sent on again by the next. At the end all removals are real, and each teardown is lent the
+folders that earlier ones have removed.
 """
 
 from __future__ import annotations
@@ -18,6 +20,8 @@ from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
 
+from slackwater.protocol.slots import TEARDOWN_SECONDS
+
 TURN_SECONDS = 1.0  # for which a teardown waits for others, which may use the same scratch files
 
 _gate = ctypes.PyDLL(None)
@@ -29,7 +33,6 @@ class Mode(IntEnum):
     ALLOWED = 0
     NOTED = 1
     WITHHELD = 2  # and noted
-    FATAL = 3
 
 
 def watch(mode: Mode, notes: int = -1) -> None:
@@ -42,59 +45,80 @@ class Removals:
     def __init__(self, parent: str, source: str) -> None:
         name = f"removals-{xxh3_64_hexdigest(os.fsencode(source))}"
         self._withheld = Path(parent, f"{name}-withheld")  # is there until the base's teardown
-        self._gone = Path(parent, f"{name}-gone")  # what that has removed
+        self._gone = Path(parent, f"{name}-gone")  # what the teardowns at the end have removed
+        self._all = Path(parent, "removals")  # locked by every plugin's set-up and teardowns
 
     def expect_base(self) -> None:
         with contextlib.suppress(OSError):
+            self._all.touch()
             self._withheld.touch()
             self._gone.write_bytes(b"")
 
     def do_without_base(self) -> None:
         self._withheld.unlink(missing_ok=True)
 
+    def in_set_up(self) -> contextlib.AbstractContextManager[bool]:
+        """The base waits for teardowns that have begun, as it may use the same folders."""
+        return _lock(self._all, fcntl.LOCK_EX, TEARDOWN_SECONDS)
+
     @contextlib.contextmanager
-    def in_task_process(self) -> Iterator[None]:
-        with _turn(self._gone), contextlib.ExitStack() as stack:
-            if self._withheld.exists():
+    def in_task_process(self, is_early: bool) -> Iterator[None]:
+        with _lock(self._gone), contextlib.ExitStack() as stack:
+            has_no_rival = stack.enter_context(_lock(self._all, fcntl.LOCK_SH))
+            is_late = not self._withheld.exists()
+            if is_early and not is_late:
                 stack.enter_context(_watching(Mode.WITHHELD, self._withheld))
+            elif is_late and (not has_no_rival or self._is_back()):
+                self._lend(stack)  # and what is there again is a newer plugin's
+                stack.enter_context(_watching(Mode.WITHHELD, Path(os.devnull)))
             else:
-                self._come_late(stack)
+                self._let_remove(stack)
             yield
 
-    def _come_late(self, stack: contextlib.ExitStack) -> None:
-        """Is lent the folders that have gone. What is there again is a newer plugin's."""
-        gone = _read(self._gone)
-        if any(os.path.lexists(path) for _, path in gone):
-            stack.enter_context(_watching(Mode.WITHHELD, Path(os.devnull)))
-        for path in [path for changed, path in reversed(gone) if not changed]:
+    @contextlib.contextmanager
+    def in_base(self) -> Iterator[None]:
+        with _lock(self._gone), contextlib.ExitStack() as stack:
+            stack.callback(self.do_without_base)
+            stack.callback(lambda: _remove(_read(self._withheld)))
+            self._let_remove(stack)
+            yield
+
+    def _is_back(self) -> bool:
+        return any(os.path.lexists(path) for _, path in _read(self._gone))
+
+    def _let_remove(self, stack: contextlib.ExitStack) -> None:
+        stack.callback(self._forget_what_was_made_again)
+        self._lend(stack)
+        stack.enter_context(_watching(Mode.NOTED, self._gone))
+
+    def _lend(self, stack: contextlib.ExitStack) -> None:
+        for path in [path for changed, path in reversed(_read(self._gone)) if not changed]:
             with contextlib.suppress(OSError):
                 os.mkdir(path, 0o700)
                 stack.callback(_remove, [(0, path)])
 
-    @contextlib.contextmanager
-    def in_base(self) -> Iterator[None]:
-        with _turn(self._gone):
-            try:
-                with _watching(Mode.NOTED, self._gone):
-                    yield
-            finally:
-                withheld = _read(self._withheld)
-                self.do_without_base()
-                _remove(withheld)
+    def _forget_what_was_made_again(self) -> None:
+        notes = _read(self._gone)
+        gone = [each for each in notes if not os.path.lexists(each[1])]
+        with contextlib.suppress(OSError):
+            if gone != notes:
+                self._gone.write_bytes(b"".join(b"%d %s\0" % each for each in gone))
 
 
 @contextlib.contextmanager
-def _turn(path: Path) -> Iterator[None]:
-    """A worker that is ending has only so long for them all, so slow ones do overlap."""
+def _lock(path: Path, how: int = fcntl.LOCK_EX, seconds: float = TURN_SECONDS) -> Iterator[bool]:
+    """False if another still has it. An ending worker has only so long, so slow ones do overlap."""
+    is_free, deadline = True, time.monotonic() + seconds
     with contextlib.ExitStack() as stack:
         with contextlib.suppress(OSError):
-            file, deadline = stack.enter_context(path.open("r+b")), time.monotonic() + TURN_SECONDS
-            while time.monotonic() < deadline:
+            file = stack.enter_context(path.open("r+b"))
+            while is_free := time.monotonic() < deadline:
                 with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    fcntl.flock(file, how | fcntl.LOCK_NB)
+                    stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # even if it has forked
                     break
                 time.sleep(0.005)
-        yield
+        yield is_free
 
 
 @contextlib.contextmanager

@@ -55,6 +55,7 @@ static void note_opening(int folder, const char *path, int is_for_writing) {
     va_start(rest, flags); \
     mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0; \
     va_end(rest); \
+    if (flags & O_CREAT) free_name(folder, path); \
     note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
     return call
 
@@ -63,6 +64,7 @@ EXPORT int openat(int folder, const char *path, int flags, ...) {
     OPEN(folder, NEXT(openat)(folder, path, flags, mode));
 }
 EXPORT FILE *fopen(const char *path, const char *mode) {
+    if (*mode != 'r') free_name(AT_FDCWD, path);
     return note_opening(AT_FDCWD, path, strpbrk(mode, "wa+") != NULL), NEXT(fopen)(path, mode);
 }
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
@@ -140,7 +142,7 @@ EXPORT int unlinkat(int folder, const char *path, int flags) {
 }
 
 EXPORT int rename(const char *from, const char *to) {
-    return note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
+    return free_name(AT_FDCWD, to), note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
 }
 
 /* The nearest folder of its path that is still there stands for the file system. */

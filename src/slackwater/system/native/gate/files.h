@@ -1,7 +1,7 @@
 /* What the wrappers of calls on files ask of the two parts that keep task processes apart:
  *
  *   positions.c  gives each its own position in a file that set-up left open
- *   removals.c   keeps a finaliser or a teardown from removing what others still use
+ *   removals.c   keeps a teardown from removing what others still use
  */
 #include <stdio.h>
 
@@ -13,4 +13,5 @@ void begin_task_positions(void);
 
 enum removal { OF_FILE, OF_FOLDER, OF_EITHER };
 int is_withheld(int folder, const char *path, enum removal kind);
+void free_name(int folder, const char *path);
 void note_use(int file);
