@@ -31,7 +31,8 @@ struct position {
     enum place place;
     struct file which;
     off_t stream_end; /* where a stream on another descriptor has just stopped adding, or -1, */
-    int has_followed; /* and whether it did so at the shared position */
+    int has_followed; /* whether it did so at the shared position, */
+    int was_adding;   /* and whether this process had sought no place of its own for it */
 };
 
 static struct position **positions; /* by descriptor; it grows only in a new fork */
@@ -155,8 +156,11 @@ EXPORT off_t lseek(int file, off_t to, int whence) {
     struct position *at = find(file);
     if (!at) return seek(file, to, whence);
     if (!to && whence == SEEK_CUR) return seek(in_use(at), 0, SEEK_CUR);
-    if (whence == SEEK_SET && to >= 0 && to == at->stream_end)
-        return at->stream_end = -1, follow(at, !at->has_followed), to;
+    if (whence == SEEK_SET && to >= 0 && to == at->stream_end) {
+        at->stream_end = -1;
+        if (at->was_adding) return follow(at, !at->has_followed), to;
+        seek(at->shared, 0, SEEK_END); /* as in `written` */
+    }
     int is_to_end = !to && whence == SEEK_END;
     if (is_to_end && is_past_end(file, seek(at->shared, 0, SEEK_CUR))) /* at once, for another program */
         return follow(at, 0), seek(at->shared, 0, SEEK_END);
@@ -230,9 +234,8 @@ void close_stream_position(FILE *stream) {
         if (!at || !is_on(at, file)) continue;
         off_t end = ftello(stream);
         at->has_followed = at->place == FOLLOWING && seek(at->shared, 0, SEEK_CUR) + (off_t)__fpending(stream) >= end;
-        int is_adding = at->place == FOLLOWING || at->place == AT_END, is_last = is_past_end(file, end);
-        at->stream_end = at->has_followed || (is_adding && is_last) ? end : -1;
-        if (is_last && !is_adding) fflush(stream), seek(at->shared, 0, SEEK_END); /* as in `written` */
+        at->was_adding = at->place == FOLLOWING || at->place == AT_END;
+        at->stream_end = at->has_followed || is_past_end(file, end) ? end : -1;
     }
 }
 
@@ -263,7 +266,7 @@ EXPORT int slackwater_share_position(int file) {
     }
     int shared = fcntl(file, F_DUPFD_CLOEXEC, 3);
     if (shared < 0 || !(at = positions[file] ?: malloc(sizeof *at))) return -1;
-    *at = (struct position){file, shared, -1, shared, 0, FOLLOWING, identity(file), -1, 0};
+    *at = (struct position){file, shared, -1, shared, 0, FOLLOWING, identity(file), -1, 0, 0};
     positions[file] = at;
     return 0;
 }
