@@ -1,6 +1,6 @@
 # An idle connection to SQLite makes other tasks start again when the scheduler stalls
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to leases
 - **Showed as:** A task reads a database in WAL mode and keeps the connection. The scheduler is
@@ -8,6 +8,6 @@ Status: open
   repeats its side effects. Before held runs were killed, it went on.
 - **Cause:** `may_hold_locks` counts any lock of the process: also a shared one, and one that was
   there before the task began.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Only an exclusive lock ends a held run.
+- **Cost:** A cut-off run's shared lock stays, and can keep a writer out.
 - **Test:** `tests/found/test_idle_lock_restarts_other_tasks.py`

@@ -1,6 +1,6 @@
 # An original that waits for a second run is taken for a delivered result
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to second runs
 - **Showed as:** A result's holder is frozen, and returns while the task is being run again. The
@@ -8,6 +8,7 @@ Status: open
   user has seen any of this. Earlier, all of it was redone.
 - **Cause:** `_is_too_late` takes a held result that has a copy, but is not ready, for one that is
   out of reach. An original that waits is in the same state.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** An original that waits for a second run counts as any finished result does: it is redone
+  if no user has it, once its other inputs have passed their trial.
+- **Cost:** None.
 - **Test:** `tests/found/test_waiting_original_forbids_a_redo.py`

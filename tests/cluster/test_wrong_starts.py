@@ -115,7 +115,7 @@ def test_an_empty_folder_closes_no_users_client_and_frees_no_lock(fleet):
 
 def test_a_worker_that_is_turned_away_for_good_first_writes_its_results_out(fleet):
     client = fleet.start(workers=1)
-    parts = make_parts(fleet, client)
+    client.publish_dataset(parts=make_parts(fleet, client))  # its session may not outlast this
     fleet.kill("scheduler")
     site = with_site(fleet, "import platform\nplatform.python_version = lambda: '3.99.0'\n")
     flags = f"--port={fleet.port}", "--state-dir=elsewhere"
@@ -125,7 +125,7 @@ def test_a_worker_that_is_turned_away_for_good_first_writes_its_results_out(flee
     fleet.restart("w0"), fleet.restart("scheduler")
     with fleet.client() as later:
         eventually(lambda: any(each["on_disk"] >= 4 << 20 for each in later.ask("workers")))
-    del parts
+        check_parts(fleet, later, later.get_dataset("parts"))
 
 
 FLAKY_NAMES = """

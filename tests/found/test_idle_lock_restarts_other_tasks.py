@@ -5,13 +5,10 @@ import sys
 import time
 from contextlib import closing
 
-import pytest
-
 from slackwater.config.limits import HOLD_SECONDS
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="an earlier task's idle connection has it killed")
 def test_a_connection_that_an_earlier_task_left_open_restarts_nothing(fleet):
     client = fleet.start(1)
     rows, gate, database = (fleet.folder / name for name in ["rows", "gate", "database"])

@@ -5,10 +5,8 @@ import signal
 
 import pytest
 
-BUG = pytest.mark.xfail(strict=True, reason="nothing ends the wait for a worker that does nothing")
 
-
-@pytest.mark.parametrize("is_frozen", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_frozen", [False, True])
 def test_nodes_exits_after_sigterm(fleet, is_frozen):
     fleet.scheduler()
     flags = "--nodes=1", "--memory-limit=256MiB", "--drain-timeout=0"
@@ -18,4 +16,4 @@ def test_nodes_exits_after_sigterm(fleet, is_frozen):
         fleet.freeze("nodes")
         os.kill(nodes.pid, signal.SIGCONT)
     nodes.terminate()
-    nodes.wait(30 if is_frozen else 120)
+    nodes.wait(120)

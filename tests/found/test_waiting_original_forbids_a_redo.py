@@ -3,14 +3,11 @@
 import os
 import time
 
-import pytest
-
 from slackwater import wait
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="an original that waits is taken for a delivered result")
 def test_an_original_that_waits_for_a_second_run_is_redone_with_its_input(fleet):
     client = fleet.start(3)
     runs, gate, draws = (fleet.folder / name for name in ["runs", "gate", "draws"])

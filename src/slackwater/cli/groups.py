@@ -27,6 +27,8 @@ from slackwater.runtime.owners import owner_of
 
 log = logging.getLogger(__name__)
 
+FROZEN_SECONDS = 10.0
+
 
 def up(options: argparse.Namespace) -> None:
     from slackwater.client import LocalCluster  # it imports Dask, which `nodes` does not need
@@ -99,8 +101,27 @@ def nodes(options: argparse.Namespace) -> None:
             supervisor.check()
             supervisor.reap_orphans()
         supervisor.drain(supervisor.names())
-        while supervisor.names():  # each gives up by itself, on a disk that makes no progress
-            time.sleep(POLL_SECONDS)
+        _await_exits(supervisor, time.monotonic() + settings.drain_timeout)
+
+
+def _await_exits(supervisor: Supervisor, deadline: float) -> None:
+    """Each worker gives up by itself on a disk that makes no progress, unless it is frozen."""
+    seen, seen_at = list[str](), deadline
+    while supervisor.names():
+        time.sleep(POLL_SECONDS)
+        if (now := time.monotonic()) < deadline:
+            continue
+        if seen != (seen := [_switches(each.pid) for each in supervisor.processes().values()]):
+            seen_at = now
+        elif now > seen_at + FROZEN_SECONDS:
+            return log.warning("%s did not drain: frozen", ", ".join(supervisor.names()))
+
+
+def _switches(pid: int) -> str:
+    """Changes whenever the process has run."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/status").read_text().partition("voluntary_ctxt_switches")[2]
+    return ""
 
 
 def _lasting_folder(settings: WorkerSettings, index: int) -> Path | None:

@@ -48,12 +48,6 @@ def _has_older_layout(task: Task) -> bool:
     return False
 
 
-def _is_too_late(result: Result, derived: dict[Task, None]) -> bool:
-    """A copy that a user holds, and that is only out of reach, is never given up for another."""
-    affected = [result, *(each for task in derived for each in task.results)]
-    return any(r.delivered or (r.holds and r.holders and not r.ready) for r in affected)
-
-
 def derived_from(result: Result) -> dict[Task, None]:
     """Every task that has made something, or is making something, from this generation."""
     derived: dict[Task, None] = {}
@@ -196,14 +190,23 @@ class Generations:
 
         What was made from it is redone, unless a user may have the only copy of some of that.
         """
-        if _is_too_late(result, derived_from(result)):
+        if self._is_too_late(result):
             self._facts.record(result, Fact.MEANING, meaning)
             self._take_as_equal(result)
         else:
             self._replace(result)
 
+    def _is_too_late(self, result: Result) -> bool:
+        """A user's copy that is only out of reach is never given up for another."""
+        affected = [result, *(each for task in derived_from(result) for each in task.results)]
+        is_back = self._states.reruns.has_original
+        return any(
+            r.delivered or (r.holds and r.holders and not (r.ready or is_back(r.task)))
+            for r in affected
+        )
+
     def _may_replace(self, result: Result) -> bool:
-        if _is_too_late(result, derived_from(result)):
+        if self._is_too_late(result):
             self._trials.end(result)
             self._failures.fail(result.task, _diverged())
             return False

@@ -42,7 +42,8 @@ class _Survey:
 
 
 def _is_at_stake(task: Task) -> bool:
-    return task.exchange is None and task.result.ready and task.result.refs > 0
+    result = task.result
+    return task.exchange is None and bool(result.refs and (result.ready or result.holders))
 
 
 class Trials:

@@ -1,4 +1,5 @@
-/* Tells whether a held tree may be keeping others out by a file lock. See guard.c. */
+/* Tells whether a held tree may be keeping others out by an exclusive file lock. Idle connections
+ * to a database keep shared ones, so those tell nothing. See guard.c. */
 #include "gate.h"
 
 #include <dirent.h>
@@ -7,12 +8,13 @@
 #include <string.h>
 
 static int is_locked(int pid, const char *descriptor) {
-    char path[320], text[512] = "";
+    char path[320], text[4096] = "";
     sprintf(path, "/proc/%d/fdinfo/%s", pid, descriptor);
     int file = open(path, O_RDONLY);
     int is_read = read(file, text, sizeof text - 1) > 0;
     close(file);
-    return is_read && strstr(text, "\nlock:");
+    const char *locks = is_read ? strstr(text, "\nlock:") : NULL;
+    return locks && strstr(locks, " WRITE ");
 }
 
 int may_hold_locks(struct family *family) {
