@@ -12,15 +12,11 @@ import pytest
 from tests.deploy.processes import eventually
 
 
-def failing(reason):
-    return pytest.param(True, marks=pytest.mark.xfail(strict=True, reason=reason))
-
-
 def table(first):
     return pd.DataFrame({"k": np.arange(400) * 7 % 50, "row": first + np.arange(400)})
 
 
-@pytest.mark.parametrize("is_twice", [False, failing("the seed's tasks still want the first")])
+@pytest.mark.parametrize("is_twice", [False, True])
 def test_cancelling_a_frame_stops_what_only_it_needs(fleet, is_twice):
     client, folder = fleet.start(1, cap="1GiB"), fleet.folder
 
@@ -43,7 +39,7 @@ def test_cancelling_a_frame_stops_what_only_it_needs(fleet, is_twice):
     assert len(list(folder.glob("began *"))) < 10
 
 
-@pytest.mark.parametrize("is_sorted", [False, failing("Dask hands out the stand-in of that name")])
+@pytest.mark.parametrize("is_sorted", [False, True])
 def test_a_frame_that_the_cluster_sorted_can_be_made_here_too(fleet, is_sorted):
     client, rows = fleet.start(1, cap="1GiB"), table(1000 * is_sorted)
 

@@ -3,9 +3,12 @@
 from __future__ import annotations
 
 import weakref
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Any
+
+from slackwater.client.holds import Hold
 
 
 class Awaited:
@@ -17,6 +20,13 @@ class Awaited:
         fetch = partial(future.client.call_back, _fetch, weakref.ref(self))
         future.session.holds.watch(future.lease.hold, None, fetch)
 
+    def follow(self, futures: Iterable[Any]) -> None:
+        """It counts as failed, and its task is let go, if one of these is cancelled first."""
+        reference = weakref.ref(self)
+        for future in futures:
+            hold = future.lease.hold
+            future.session.holds.watch(hold, None, partial(_drop_if_cancelled, reference, hold))
+
     def __reduce__(self) -> Any:
         held = self.held
         return (str if type(held) is str else Awaited), (held,)
@@ -24,7 +34,7 @@ class Awaited:
     def __bool__(self) -> bool:
         """Whether it has not failed."""
         held = self.held
-        return type(held) is str or held.status in ("pending", "finished")
+        return bool(held) if type(held) is str else held.status in ("pending", "finished")
 
     def __str__(self) -> str:
         """Waits for it. It is empty if it has failed."""
@@ -32,6 +42,12 @@ class Awaited:
             with suppress(Exception):
                 self.held = held._result()
         return self.held if type(self.held) is str else ""
+
+
+def _drop_if_cancelled(reference: weakref.ref[Awaited], hold: Hold) -> None:
+    awaited = reference()
+    if hold.status == "cancelled" and awaited and type(awaited.held) is not str:
+        awaited.held = ""
 
 
 def _fetch(reference: weakref.ref[Awaited]) -> None:

@@ -61,7 +61,14 @@ class _Outputs:
         except TypeError:  # a home-made collection, which can't be renamed
             renamed = keys
         self.sources.update(zip(renamed, keys, strict=True))
-        return lambda futures: rebuild({key: futures[key] for key in renamed}, *arguments)
+
+        def build(futures: Any) -> Any:
+            own = {key: futures[key] for key in renamed}
+            if isinstance(label, seeds.Label):
+                label.follow(own.values())
+            return rebuild(own, *arguments)
+
+        return build
 
     def plan(self, parts: list[Any], builders: list[Builder]) -> Plan:
         graph = _Union(*parts)  # type: ignore[no-untyped-call]

@@ -11,7 +11,7 @@ passed on. So one machine's name is worked out there, while the futures are stil
 from __future__ import annotations
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from copy import copy
 from functools import partial
@@ -67,6 +67,11 @@ class Label(str):
     """A persisted frame's, which goes wherever its operands go."""
 
     origin: Any = ""  # its `str` is one machine's name for the frame's keys, if they differ
+
+    def follow(self, futures: Iterable[Any]) -> None:
+        """Takes the frame's futures. Working out the name must not outlast their cancellation."""
+        if not isinstance(self.origin, str | _Origin):
+            self.origin.follow(futures)
 
 
 def label_for(expr: Any, prefix: str) -> Label:
@@ -216,7 +221,8 @@ def _on_one_machine(top: Any, texts: Texts) -> Any:
         else:
             new = _replaced(_replaced(expr.operands, Expr, rebuilt), Delayed, rekeyed)
         is_same = all(a is b for a, b in zip(new, expr.operands, strict=True))
-        made[expr._name] = expr if is_same else type(expr)(*new)
+        # Dask would hand out an expression that was made as usual to whoever asks for its name.
+        made[expr._name] = expr if is_same else Expr.__new__(type(expr), *new)
     return rebuilt(top)
 
 
