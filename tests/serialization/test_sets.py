@@ -45,7 +45,6 @@ def test_a_set_that_its_members_class_names_is_whole(kind, member, size):
     assert frozenset(members) in {frozenset(list(members))}
 
 
-@pytest.mark.xfail(strict=True, reason="members are hashed before their class is whole")
 def test_such_a_frozen_set_finds_its_members_when_it_is_left_to_pickle():
     test_a_set_that_its_members_class_names_is_whole(frozenset, "Cell(n)", 3)
 

@@ -18,7 +18,7 @@ from slackwater.client.holds import Lease
 from slackwater.client.session import UNNUMBERED
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
-from slackwater.serialization import bytecode
+from slackwater.serialization import bytecode, classes
 
 _NO_DEFAULT: Any = object()
 
@@ -143,7 +143,8 @@ def _revive(description: bytes, client: Connection) -> tuple[Any, list[Future[An
     ]
     for future, (_, _, *is_alias) in zip(futures, listed, strict=True):
         future.is_alias = any(is_alias)
-    return _Unpickler(file, futures).load(), futures
+    rest = file.read()
+    return classes.loaded(lambda: _Unpickler(io.BytesIO(rest), futures).load()), futures
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -167,7 +168,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return type(value), tuple(value.operands)
         if type(value) is CodeType:
             return bytecode.reduce(value)
-        return super().reducer_override(value)
+        return classes.reduce(super().reducer_override, value)
 
     def persistent_id(self, value: Any) -> int | None:
         if not isinstance(value, Future):

@@ -3,16 +3,13 @@
 from __future__ import annotations
 
 import inspect
-import pickle
 from collections.abc import Callable
 from typing import Any, TypeVar
-
-import cloudpickle
 
 from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded
 from slackwater.config.limits import MAX_SIDECAR_BYTES
-from slackwater.serialization import unpack_exception
+from slackwater.serialization import classes, unpack_exception
 
 T = TypeVar("T")
 
@@ -37,11 +34,11 @@ class RunningOnScheduler(Connection):
     def _run_in_sidecar(
         self, shared: bool, function: Callable[..., T], args: Any, kwargs: dict[str, Any]
     ) -> T:
-        call = cloudpickle.dumps((function, args, kwargs))
+        call = classes.dumps((function, args, kwargs))
         if len(call) > MAX_SIDECAR_BYTES:
             raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
         self.ask("datasets")  # which waits for a scheduler, if there is none just now
-        result, raised = pickle.loads(self.link.run(self.link.call_sidecar(call, shared), None))
+        result, raised = classes.loads(self.link.run(self.link.call_sidecar(call, shared), None))
         if raised:
             raise unpack_exception(*raised)
         return result  # type: ignore[no-any-return]

@@ -23,7 +23,16 @@ from xxhash import xxh3_64
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import bytecode, canonical, masks, set_tables, sets, tables, views
+from slackwater.serialization import (
+    bytecode,
+    canonical,
+    classes,
+    masks,
+    set_tables,
+    sets,
+    tables,
+    views,
+)
 
 VERSION = 1
 ALIGNMENT = 64
@@ -165,8 +174,8 @@ def deserialize(
         return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
     try:
         if unpickler or flags & _SORTED_SETS:
-            return (unpickler or sets.Unpickler)(stream, buffers).load()
-        return pickle.loads(stream, buffers=buffers)
+            return classes.loaded(lambda: (unpickler or sets.Unpickler)(stream, buffers).load())
+        return classes.loaded(functools.partial(pickle.loads, stream, buffers=buffers))
     finally:
         buffers.clear()  # a module that was imported meanwhile may hold on to this frame
 
@@ -399,9 +408,12 @@ def _cloud_pickler() -> Any:
         output: Output
 
         def reducer_override(self, value: Any) -> Any:
+            usual = super().reducer_override
             if type(value) is CodeType and not in_former_way.get():
                 return bytecode.reduce(value)
-            return self.output.reduce(value, super().reducer_override)
+            if isinstance(value, type) and not in_former_way.get():
+                usual = functools.partial(classes.reduce, usual)
+            return self.output.reduce(value, usual)
 
     return CloudPickler
 

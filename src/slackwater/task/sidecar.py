@@ -6,11 +6,10 @@ import pickle
 import socket
 import sys
 
-import cloudpickle
 from msgspec import msgpack
 
 from slackwater.config.limits import MAX_SIDECAR_BYTES
-from slackwater.serialization import pack_exception
+from slackwater.serialization import classes, pack_exception
 from slackwater.system.kinship import die_with_parent
 from slackwater.task.setup import call
 
@@ -18,8 +17,8 @@ from slackwater.task.setup import call
 def _call(pickled: bytes) -> bytes:
     """Answers with a pickle of (the result, or None; the packed exception, or None)."""
     try:
-        function, args, kwargs = pickle.loads(pickled)
-        answer: bytes = cloudpickle.dumps((call(function, False, *args, **kwargs), None))
+        function, args, kwargs = classes.loads(pickled)
+        answer: bytes = classes.dumps((call(function, False, *args, **kwargs), None))
         if len(answer) > MAX_SIDECAR_BYTES:
             raise ValueError(f"its result takes {len(answer):,} bytes, past {MAX_SIDECAR_BYTES:,}")
     except Exception as error:
