@@ -6,36 +6,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
-- [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
+- [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
-- [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
-- [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
-- [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
-- [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
-- [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
-- [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
-- [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
-- [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
-- [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
-- [A worker's death fails a training](lost-rank-fails-training.md)
-- [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
+- [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
+- [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
+- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
+- [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
-- [A skewed merge that can't be sliced exactly must fit whole](skewed-merge-of-indexes-does-not-fit.md)
-- [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
-- [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
-- [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
-- [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
-- [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
-- [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
-- [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
-- [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
-- [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
-- [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
-- [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
-- [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
+- [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
+- [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
+- [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
+- [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
+- [A worker's pause kills a running task whose future was dropped](pause-kills-released-task.md)
+- [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
+- [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 
 ## Fixed
 
@@ -48,10 +35,13 @@ Worst first.
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
+- [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
+- [A delayed iterator that a bag's function took as an argument was listed](bag-drains-its-arguments.md)
 - [A `StringIO` came back empty from any graph that had a bag](bag-graph-empties-buffers.md)
 - [A bag's items were copied at the moment when they were yielded](bag-items-are-deep-copied.md)
 - [A bag's reduction whose last step yields can't be fetched](bag-reduction-cannot-be-an-iterator.md)
 - [Partitions from `Bag.to_delayed()` could not leave their process](bag-to-delayed-is-not-listed.md)
+- [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
@@ -59,14 +49,18 @@ Worst first.
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
+- [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
+- [Cancelling a `map` with a `batch_size` misses the batches that have not arrived](cancel-misses-later-batches-of-map.md)
 - [`slackwater cancel` misses the part of a graph that has not arrived](cancel-misses-rest-of-graph.md)
 - [Cancelling a `map` that is still being sent misses the rest of it](cancel-misses-rest-of-map.md)
 - [A run on a returned worker could not be cancelled](cancel-misses-returned-workers-run.md)
+- [After a restart or a pause, a cancellation leaves some tasks running](cancel-misses-stray-runs.md)
 - [Cancelling did not stop the inner tasks of a job that had failed](cancel-of-failed-job-stops-nothing.md)
 - [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
+- [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
@@ -77,11 +71,13 @@ Worst first.
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
+- [A scheduler that was cut off calls a healthy lock holder silent](cut-off-scheduler-blames-lock-holder.md)
 - [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
 - [A cut-off worker's stale task truncated a finished file](cut-off-writer-truncates-csv.md)
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
+- [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
@@ -89,47 +85,67 @@ Worst first.
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
+- [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
 - [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
+- [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
+- [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
+- [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
+- [A task that fits is refused now and then, for heap that it had freed](free-heap-refuses-a-task.md)
+- [A frozen scheduler makes running tasks start again](frozen-scheduler-restarts-tasks.md)
 - [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
+- [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
+- [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
+- [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
+- [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
+- [A task with a large input stays on a worker whose disk has hung](hung-read-keeps-its-task.md)
+- [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
+- [An idle connection to SQLite makes other tasks start again when the scheduler stalls](idle-lock-restarts-other-tasks.md)
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
+- [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
+- [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
+- [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
+- [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
+- [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
+- [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
@@ -137,6 +153,7 @@ Worst first.
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
+- [A worker's death fails a training](lost-rank-fails-training.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
@@ -144,19 +161,27 @@ Worst first.
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
+- [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
+- [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
 - [An object deep within a result deletes its files too early](nested-object-deletes-its-folder.md)
+- [`to_netcdf` can't give bytes while a client is the default](netcdf-to-bytes-fails.md)
 - [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
+- [Under a new name, a stale standby leads past one that joined after it stopped](new-name-drops-a-standby-it-never-met.md)
+- [Giving up one scheduler of three lets a stale one lead past the other](new-name-drops-the-later-survivor.md)
 - [A new token stranded the old one's locks](new-token-strands-a-lock.md)
 - [`nodes` as a container's first process collects zombies](nodes-as-init-keeps-zombies.md)
+- [`nodes` kills workers that are still writing their results](nodes-cuts-the-last-writes-short.md)
 - [`nodes` lost its spill folders when the host's name changed](nodes-in-new-container-strands-spill.md)
 - [Killing `nodes`, or Ctrl-C, deleted all that its workers had spilled](nodes-kill-wipes-spill.md)
 - [A refused start of `nodes` deleted its other workers' spill files](nodes-mistake-wipes-spill.md)
+- [`nodes` never exits after SIGTERM if a worker is frozen](nodes-waits-for-a-frozen-worker.md)
 - [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
 - [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
 - [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
+- [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
@@ -167,6 +192,7 @@ Worst first.
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
+- [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
@@ -174,6 +200,8 @@ Worst first.
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
+- [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
+- [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
 - [One malformed upload could replace anyone's literal, or stop the scheduler](put-replaces-anyones-literal.md)
 - [After a change of Python, stored functions crashed the processes that ran them](python-upgrade-runs-old-bytecode.md)
 - [Tasks began after their input had been cancelled](queued-tile-ignores-cancel.md)
@@ -184,6 +212,10 @@ Worst first.
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
+- [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
+- [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
+- [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
 - [`to_zarr` with a relative path leaves an array of zeros](relative-zarr-path-reads-zeros.md)
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
 - [Waits for a released future never ended](released-while-awaited.md)
@@ -192,6 +224,7 @@ Worst first.
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
+- [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
@@ -200,6 +233,7 @@ Worst first.
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
+- [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
 - [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
@@ -211,49 +245,75 @@ Worst first.
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
+- [A worker can't reconnect while the disk with its scheduler file hangs](scheduler-file-blocks-reconnection.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
+- [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
+- [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
+- [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
+- [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
+- [A set that its members' class names may not find its members](set-is-hashed-before-its-class.md)
+- [A set that its members' class names arrives empty](set-named-by-its-class-arrives-empty.md)
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
+- [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
 - [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
+- [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
+- [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
+- [A skewed merge of two indexes had to fit whole](skewed-merge-of-indexes-does-not-fit.md)
+- [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
+- [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
+- [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
+- [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
+- [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
+- [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
 - [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
+- [A stored frame whose floats have gaps came back column by column](stored-frame-loses-its-gaps.md)
 - [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
+- [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
 - [In a spill storm a hot result was dropped to one machine](storm-drops-hot-result-to-one-machine.md)
+- [After a restart, two tasks use a resource that there is one of](stray-run-holds-no-resources.md)
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
+- [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
+- [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
 - [A task's `sys.exit` ended the user's program](task-exits.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
+- [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
+- [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
 - [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
 - [A timed wait began again after a restart](timed-wait-raises-after-restart.md)
@@ -265,15 +325,20 @@ Worst first.
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
+- [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
+- [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
+- [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
+- [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
+- [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)

@@ -1,6 +1,6 @@
 # `scatter` waits for ever for a larger worker that was killed
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to waits for absent workers
 - **Showed as:** The largest worker is killed while idle. `scatter` of a value that fits no other
@@ -8,6 +8,6 @@ Status: open
   does if the worker was retired. Earlier, it failed at once.
 - **Cause:** `Failures.suspects` lists only the absent workers that tasks wait for. One that an
   order waits for is never looked for, so it is never seen to have ended.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** The process of a worker that a value waits for is looked for too.
+- **Cost:** None.
 - **Test:** `tests/found/test_scatter_awaits_a_dead_worker.py`

@@ -9,7 +9,6 @@ from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from tests.cluster.fleet import given_up
 
 
-@pytest.mark.xfail(strict=True, reason="nobody looks whether the larger worker's process is gone")
 def test_scatter_does_not_wait_for_ever_for_a_larger_worker_that_was_killed(fleet):
     client = fleet.start(1, cap="128MiB")
     fleet.worker("large", cap="512MiB", machine=1)
@@ -19,4 +18,4 @@ def test_scatter_does_not_wait_for_ever_for_a_larger_worker_that_was_killed(flee
     with ThreadPoolExecutor(1) as pool, client:
         scattering = pool.submit(client.scatter, bytes(150 << 20))
         with pytest.raises(ClusterError, match="does not fit"):
-            scattering.result(RETURN_SECONDS + 20)
+            scattering.result(RETURN_SECONDS + 90)

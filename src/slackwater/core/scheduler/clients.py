@@ -18,7 +18,7 @@ from slackwater.core.scheduler.questions import Questions
 from slackwater.core.scheduler.tuning import PATIENCE_SECONDS
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Session
-from slackwater.core.state.stored import Shelf, StoredSession
+from slackwater.core.state.stored import Shelf, StoredSession, StoredWorker
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure, Ping
 from slackwater.protocol.coordination import Coordinate, Process
@@ -149,7 +149,10 @@ class Clients:
         """Processes that may have ended, if that would free a lock or a task, or end a wait."""
         absent = (process for each, process in self._in_tasks.items() if not each.connected)
         fenced = filter(None, (each.identity for each in self._engine.states.strays.lost()))
-        return [*self._coordination.suspects(), *self._engine.failures.suspects(), *absent, *fenced]
+        awaited = self._engine.orders.too_large.values()
+        larger = [each.process for each in awaited if isinstance(each, StoredWorker)]
+        suspects = [*self._coordination.suspects(), *self._engine.failures.suspects()]
+        return [*suspects, *absent, *fenced, *filter(None, larger)]
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)
