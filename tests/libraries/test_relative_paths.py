@@ -6,8 +6,10 @@ from contextlib import closing
 
 import dask.array as da
 import dask.dataframe as dd
+import numpy as np
 import pandas as pd
 import pytest
+from dask.array import image
 
 from slackwater import Client, LocalCluster
 
@@ -67,3 +69,24 @@ def test_hdf(client, path):
     names = frame().to_hdf(path, "/k")
     assert set(names) == set(os.listdir())
     assert list(dd.read_hdf(path, "/k").b.compute()) == [4, 5, 6, 7]
+
+
+def test_images(client, monkeypatch):
+    monkeypatch.setattr(image, "sk_imread", np.load, raising=False)  # the default reader
+    os.mkdir("[1]")
+    os.chdir("[1]")
+    for n in range(2):
+        np.save(f"{n}.npy", np.full((2, 2), n))
+    assert image.imread("*.npy").sum(axis=(1, 2)).compute().tolist() == [0, 4]
+
+
+def test_arrays_are_written_to_hdf5(client):
+    h5py = pytest.importorskip("h5py")
+    values = np.arange(35.0).reshape(5, 7)
+    array = da.from_array(values, chunks=(2, 3))
+    (array + 1).to_hdf5("a.h5", "/x", compression="gzip")
+    da.to_hdf5("a.h5", {"/t": array.T, "/same": array.T, "/sum": array.sum()}, chunks=None)
+    with h5py.File("a.h5") as file:
+        assert np.array_equal(file["x"], values + 1) and file["x"].chunks == (2, 3)
+        assert np.array_equal(file["t"], values.T) and np.array_equal(file["same"], values.T)
+        assert file["sum"][()] == values.sum()

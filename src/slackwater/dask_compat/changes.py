@@ -6,6 +6,7 @@ from slackwater.dask_compat import (
     array_locks,
     delayeds,
     expansion,
+    hdf5,
     mapped_files,
     names,
     partitions,
@@ -26,6 +27,8 @@ def install() -> None:
     after_import("dask.array.core", mapped_files.install)
     after_import("dask.array.core", array_locks.install)
     after_import("dask.array.core", relative_paths.install_for_arrays)
+    after_import("dask.array.core", hdf5.install)
+    after_import("dask.array.image", relative_paths.install_for_images)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bag.core", bags.install)
     after_import("dask.bag.core", partitions.install)

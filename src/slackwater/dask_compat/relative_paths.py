@@ -5,6 +5,7 @@ Keys stay as Dask makes them. Stored tasks name the functions here.
 
 from __future__ import annotations
 
+import glob
 import os
 from collections.abc import Callable
 from functools import partial
@@ -20,6 +21,17 @@ Function = Callable[..., Any]
 def install_for_arrays(core: Any) -> None:
     divert(core.to_npy_stack, _to_npy_stack)
     divert(core.from_npy_stack, _from_npy_stack)
+
+
+def install_for_images(module: Any) -> None:
+    divert(module.imread, _imread)
+
+
+def _imread(original: Function, filename: Any, imread: Any = None, *args: Any, **kw: Any) -> Any:
+    """A user's own reader may take more from a name than where the file is, so it gets Dask's."""
+    if imread is None and is_on() and not os.path.isabs(filename):
+        filename = os.path.join(glob.escape(os.getcwd()), filename)
+    return original(filename, imread, *args, **kw)
 
 
 def _to_npy_stack(original: Function, dirname: Any, *args: Any, **kwargs: Any) -> Any:
