@@ -1,0 +1,12 @@
+# A generator of an XML document's elements takes minutes
+
+Status: open
+
+- **Found by:** an independent test of the fixes to stored values
+- **Showed as:** A bag's partition yields 1,000 `minidom` elements to another task. That took 11 s
+  before objects with slots were looked into, and now takes over 100 s. 0.3 raised `RecursionError`.
+- **Cause:** `partitions._look` walks all that an item refers to, and keeps a list of it, for each
+  item. Here that is the whole document.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_linked_slots_are_walked_for_each_item.py::test_a_documents_elements_pass_to_the_next_task`
