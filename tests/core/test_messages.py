@@ -73,6 +73,7 @@ def test_a_jobs_last_result_waits_for_the_disk_but_not_for_one_that_is_stuck():
     (later := desk.restarted()).worker("b")
     later.wait(70)  # until its client is given up, the lost result is being made again
     (run,) = later.heard("b", workers.Run)
+    assert [each.keys for each in later.heard("b", workers.Recall)][:1] == [[run.key]]
     later.handle(events.WorkerSpoke("b", [workers.Returned([run.key])]))  # it had not begun
     found = later.client(2).ask("history").value["jobs"]
     assert [job["state"] for job in found] == ["finished"]

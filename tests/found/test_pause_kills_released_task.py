@@ -1,15 +1,12 @@
-"""A task that is no longer wanted finishes, though its worker has been away meanwhile."""
+"""A run that nobody wants must not damage a later one's file when its worker returns."""
 
 import time
-
-import pytest
 
 from tests.cluster.fleet import given_up
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="a returning run is killed if its task is forgotten")
-def test_a_task_whose_future_was_dropped_finishes_after_a_pause(fleet):
+def test_a_dropped_task_on_a_paused_worker_leaves_its_successors_file_alone(fleet):
     client = fleet.start(2)
     path, gate = fleet.folder / "output", fleet.folder / "gate"
 
@@ -17,16 +14,16 @@ def test_a_task_whose_future_was_dropped_finishes_after_a_pause(fleet):
         path.write_text("half")
         while not gate.exists():
             time.sleep(0.02)
-        path.write_text("whole")
+        path.write_text("old")
 
     future = client.submit(write, workers=["w0"])
     eventually(path.exists)
-    del future
     fleet.freeze("w0")
     given_up(client, "w0")
-    time.sleep(2)  # a longer pause only makes the fault more certain
-    fleet.thaw("w0")
-    client.wait_for_workers(2, timeout=60)
-    later = client.submit(path.read_text, workers=["w0"])
+    del future
+    client.submit(path.write_text, "new", workers=["w1"]).result(60)
+    # Its lease has run out once the scheduler no longer counts the run.
+    eventually(lambda: all(job["state"] != "running" for job in fleet.status()["jobs"]))
     gate.touch()
-    assert later.result(60) == "whole"
+    fleet.thaw("w0")
+    assert client.submit(path.read_text, workers=["w0"]).result(60) == "new"

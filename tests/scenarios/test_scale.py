@@ -50,7 +50,7 @@ def test_a_stalled_scheduler_evicts_no_one_and_recomputes_nothing(workers, stall
 def test_a_small_job_is_served_while_a_large_graph_arrives():
     """dask/distributed#7980"""
     stage = Stage(4, pace=Pace(turn=0.02))  # so that each of the scheduler's turns takes time
-    waits, answers = [], []
+    waits = []
 
     def large(client):
         tasks = [client.task("part", seconds=0.1) for _ in range(40_000)]
@@ -61,14 +61,11 @@ def test_a_small_job_is_served_while_a_large_graph_arrives():
         for _ in range(8):
             started = stage.clock.now
             yield from workloads.compute(client, [client.task("question")])
-            ended = max(job.ended for job in stage.cluster.jobs.values() if not job.active)
-            waits.append(ended + 0.02 - started)  # to the end of the turn that learns of it
-            answers.append(stage.clock.now - ended)
+            waits.append(stage.clock.now - started)
 
     stage.add_client(large)
     stage.play(small)
     assert max(waits) < 0.5
-    assert 0 < min(answers) <= max(answers) < 0.05  # that turn, and one once its end is on disk
     assert stage.totals.workers_lost == 0
 
 

@@ -62,6 +62,7 @@ ALLOWED: dict[int, set[int]] = {
 _TO = [{old: new for old in ALLOWED if new in ALLOWED[old]} for new in sorted(ALLOWED)]
 
 CROWD = 4_000  # tasks to check, past which new ones queue behind what follows from running work
+SMALL_JOB = 100  # active tasks. Its own never queue so, or it would wait for all of a large graph
 
 
 class Exchanges(Protocol):
@@ -124,7 +125,8 @@ class Transitions:
         if doomed:
             self.doomed.append(task)
         elif awaited is None or awaited.task.state == FAILED:
-            (self.crowd if len(self.unchecked) > CROWD else self.unchecked).append(task)
+            is_crowd = len(self.unchecked) > CROWD and task.group.job.active > SMALL_JOB
+            (self.crowd if is_crowd else self.unchecked).append(task)
         else:
             self.wait_for(task, awaited)
 
