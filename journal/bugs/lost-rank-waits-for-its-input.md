@@ -1,6 +1,6 @@
 # A gang does not end if a rank's input is lost with it
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to trainings
 - **Showed as:** A worker dies while `map_together` or XGBoost has every slot. The other ranks wait
@@ -8,6 +8,6 @@ Status: open
   worker, which holds its rank's socket.
 - **Cause:** `Gangs._fault` notices a lost rank only once it is ready to run again. This one waits
   for its input, which needs a slot that the other ranks hold, or can't be made again.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A rank of a started gang that is waiting again counts as lost, whatever it waits for.
+- **Cost:** None.
 - **Test:** `tests/found/test_lost_rank_waits_for_its_input.py::test_a_gang_ends_when_a_rank_is_lost`

@@ -7,10 +7,8 @@ import pytest
 from slackwater import ClusterError, get_worker
 from tests.deploy.processes import eventually
 
-WAITS = pytest.mark.xfail(strict=True, reason="the rank waits for its input, which has no slot")
 
-
-@pytest.mark.parametrize("has_input", [False, pytest.param(True, marks=WAITS)])
+@pytest.mark.parametrize("has_input", [False, True])
 def test_a_gang_ends_when_a_rank_is_lost(fleet, has_input):
     client, folder, names = fleet.start(2), fleet.folder, ["w0", "w1"]
 
@@ -27,4 +25,4 @@ def test_a_gang_ends_when_a_rank_is_lost(fleet, has_input):
     eventually(lambda: len(list(folder.glob("began *"))) == 2, 120)
     fleet.kill("w0")
     with pytest.raises(ClusterError):
-        ranks[1].result(20 if has_input else 120)
+        ranks[1].result(120)

@@ -97,7 +97,8 @@ class Gangs:
             unwanted = task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed)
             if unwanted and not self._lifecycle.activating:
                 return f"the rank {task.name} was released"
-            if task.state != RESERVING:
+            has_left = gang.started and not task.made and IDLE < task.state < RESERVING
+            if task.state != RESERVING and not has_left:
                 continue
             if gang.started:
                 worker = gang.returned.get(task)
