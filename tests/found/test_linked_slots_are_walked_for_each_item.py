@@ -9,7 +9,7 @@ from dask import delayed
 SLOW = pytest.mark.xfail(strict=True, reason="the whole document is walked for each element")
 
 
-@pytest.mark.parametrize("count", [10, pytest.param(1500, marks=SLOW)])
+@pytest.mark.parametrize("count", [10, pytest.param(3000, marks=SLOW)])
 def test_a_documents_elements_pass_to_the_next_task(fleet, count):
     def elements(_):
         text = "".join(f'<b i="{at}">t</b>' for at in range(count))

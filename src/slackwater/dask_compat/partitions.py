@@ -164,7 +164,8 @@ def _look(item: Any, latest: dict[int, _State], kept: Kept) -> list[_State]:
     states, stack, visited = [], [item], set()
     while stack:
         each = stack.pop()
-        if isinstance(each, _FIXED) or id(each) in visited:
+        kind: type = type(each)
+        if id(each) in visited or _is_fixed(kind):
             continue
         visited.add(id(each))
         if isinstance(each, tuple | frozenset):
@@ -184,17 +185,24 @@ def _look(item: Any, latest: dict[int, _State], kept: Kept) -> list[_State]:
     return states
 
 
+@lru_cache(maxsize=1024)
+def _is_fixed(kind: Any) -> bool:
+    return issubclass(kind, _FIXED)
+
+
 def _members(value: Any) -> tuple[Any, ...] | None:
     """Of a container or a plain instance. Keys, or slots, and their values alternate."""
     if not isinstance(value, _CONTAINERS):
         kind: type = type(value)
         if (slots := _slots_of(kind)) is None or not (slots or hasattr(value, "__dict__")):
             return None
-        filled = {}
+        members = [*chain.from_iterable(getattr(value, "__dict__", {}).items())]
         for slot in slots:
-            with suppress(AttributeError):
-                filled[slot] = slot.__get__(value)
-        value = getattr(value, "__dict__", {}) | filled
+            try:  # noqa: SIM105 (`suppress` is too slow for this loop)
+                members += slot, slot.__get__(value)
+            except AttributeError:
+                pass
+        return tuple(members)
     return tuple(chain.from_iterable(value.items()) if isinstance(value, dict) else value)
 
 
