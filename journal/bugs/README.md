@@ -20,15 +20,16 @@ Worst first.
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
-- [A worker's pause kills a running task whose future was dropped](pause-kills-released-task.md)
+- [Cancelling a loop of `submit` or `scatter` calls misses those that have not arrived](cancel-misses-calls-on-their-way.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
-- [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
+- [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 
 ## Fixed
 
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
+- [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
@@ -132,6 +133,7 @@ Worst first.
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
 - [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
+- [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
@@ -154,6 +156,7 @@ Worst first.
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
+- [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
@@ -279,6 +282,7 @@ Worst first.
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
@@ -319,6 +323,7 @@ Worst first.
 - [A timed wait began again after a restart](timed-wait-raises-after-restart.md)
 - [`Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it](to-delayed-drains-streams.md)
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
+- [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
@@ -346,3 +351,7 @@ Worst first.
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
 - [XGBoost trained on only one of each repeated partition](xgboost-drops-repeated-partitions.md)
 - [A thousand zombies hid a program from the guard](zombies-blind-the-guard.md)
+
+## No bug after all
+
+- [A worker's pause kills a running task whose future was dropped](pause-kills-released-task.md)

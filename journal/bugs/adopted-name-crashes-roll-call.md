@@ -1,6 +1,6 @@
 # After an upgrade, a scheduler that asks workers crashes on an absent worker's name
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to state folders and upgrades
 - **Showed as:** a folder from 0.3 lists a named worker that has not come back under that name.
@@ -8,6 +8,6 @@ Status: open
   giving up is possible. A roll call that an empty folder answers takes the same path.
 - **Cause:** `Absences.adopt` stores the name as the address, and `Candidacy._named_by_workers`
   expects only `OSError` from `connect`.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A worker whose address is not known counts as one that does not answer.
+- **Cost:** None.
 - **Test:** `tests/found/test_adopted_name_crashes_roll_call.py`

@@ -9,10 +9,9 @@ from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins
 
 ARCHIVE = Path(__file__).parents[1] / "upgrade" / "absent-3.tar.xz"
-BUG = pytest.mark.xfail(strict=True, reason="it tries to connect to the absent worker's name")
 
 
-@pytest.mark.parametrize("is_back", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_back", [True, False])
 def test_a_standby_is_given_up_after_an_upgrade(fleet, is_back):
     with tarfile.open(ARCHIVE) as files:
         files.extractall(fleet.folder, filter="data")

@@ -112,7 +112,7 @@ class Candidacy:
         """A lost folder can't name the standbys that had joined it, but a worker was told."""
 
         async def ask(worker: str) -> list[str]:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, ValueError):  # formats before 4 have only its name
                 async with asyncio.timeout(ASKING_SECONDS):
                     channel = await connect(worker, self._token, Purpose.SCHEDULERS)
                     with contextlib.closing(channel):
