@@ -303,6 +303,49 @@ def test_a_merge_of_two_indexes_is_sliced(monkeypatch):
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
 
 
+def zeros(n):
+    return np.where(n == 1, -0.0, n)
+
+
+def keyed(labels, name, on_index):
+    """Dask can't describe intervals, so it is told that the keys are floats."""
+    frame = pd.DataFrame({name: range(len(labels))}, labels.rename("k"))
+    meta = frame[:0].set_axis(pd.Index([], float, name="k"))
+    frame, meta = (each if on_index else each.reset_index() for each in (frame, meta))
+    step = -(-len(frame) // 20)
+    return dd.from_map(lambda at: frame.iloc[at : at + step], range(0, len(frame), step), meta=meta)
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("on_index", [True, False])
+@pytest.mark.parametrize(
+    "index",
+    [
+        lambda n: pd.Index(zeros(n)),
+        lambda n: pd.Index(zeros(n), dtype="double[pyarrow]"),
+        lambda n: pd.IntervalIndex.from_arrays(n, n + 1),
+    ],
+    ids=["zeros", "Arrow's zeros", "intervals"],
+)
+def test_keys_that_a_slice_would_treat_otherwise_give_what_dask_gives(
+    monkeypatch, index, on_index, how
+):
+    left = keyed(index(np.repeat([1, 0, 5], [900, 900, 1])), "u", on_index)
+    right = keyed(index(np.array([0, 1, 0, *range(6, 90)])), "v", on_index)
+    on = {"left_index": True, "right_index": True} if on_index else {"on": "k"}
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    monkeypatch.setattr(sliced, "_plan", plan := Mock(wraps=sliced._plan))
+    check(lambda: left.merge(right, how, **on, broadcast=False), describe, all_hops=[1])
+    assert plan.called
+
+
+@pytest.mark.xfail(strict=True, reason="a merge on a MultiIndex is not sliced, and must fit whole")
+def test_a_merge_on_a_level_is_sliced(monkeypatch):
+    large = heavy(40_000, "u").assign(j=0).map_partitions(pd.DataFrame.set_index, ["k", "j"])
+    merged = large.clear_divisions().merge(heavy(1, "v"), on="k", broadcast=False)
+    assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
 def test_a_step_that_nothing_follows_keeps_its_key():
     both = heavy(5, "u").merge(heavy(1, "v"), "left", on="k", broadcast=False)
     centred = both.assign(u=both.u - both.v.mean())
@@ -401,6 +444,13 @@ def test_a_skewed_merge_is_written_as_json(client, tmp_path):
     merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
     with client.as_current():  # it makes its graph at once
         files = merged.to_json(tmp_path)
+    assert len(files) == merged.npartitions
+
+
+def test_a_skewed_merge_is_written_as_json_by_a_scheduler_that_is_passed(client, tmp_path):
+    left, right = dd.from_map(orders, range(60)), dd.from_map(customers, range(10))
+    merged = left.merge(right, "left", on="k", broadcast=False, shuffle_method="tasks")
+    files = merged.to_json(tmp_path, compute_kwargs={"scheduler": client.get})
     assert len(files) == merged.npartitions
 
 

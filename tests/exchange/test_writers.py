@@ -31,11 +31,13 @@ def files_in(folder):
     return {f.relative_to(folder): f.read_bytes() for f in folder.rglob("*") if f.is_file()}
 
 
+@pytest.mark.parametrize("indent", [None, 2])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
 @pytest.mark.parametrize("frame", [table(), table()[:0], table().text])
-def test_json_in_slices(monkeypatch, tmp_path, frame, encoding):
+def test_json_in_slices(monkeypatch, tmp_path, frame, encoding, indent):
     monkeypatch.setattr(writers, "JSON_CELLS", 50)
     options = {"orient": "records", "lines": True, "date_format": "iso", "force_ascii": False}
+    options["indent"] = indent
     for name, write in ("ours", writers.write_json_partition), ("dask's", write_json_partition):
         write(frame, fsspec.open(tmp_path / name, "wt", encoding=encoding), options)
     assert (tmp_path / "ours").read_bytes() == (tmp_path / "dask's").read_bytes()

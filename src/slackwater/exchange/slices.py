@@ -8,7 +8,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import Any
 
 import numpy as np
@@ -117,6 +117,27 @@ class Slicing:
         return all(
             same_dtype(e.dtype, other.dtype) and not (is_outer and e.hasnans) for e in indexes
         )
+
+    def has_unsteady_keys(self) -> bool:
+        """Whether pandas may treat a slice's keys otherwise than the whole's.
+
+        If rows are sorted, Arrow's -0.0 matches 0.0, and two indexes may keep either's zero.
+        Intervals get their type, and in two indexes their order, from which rows there are.
+        """
+
+        def keys(frame: Any, side: int) -> list[Any]:
+            return [each.array for _, each in self._keys(frame, side).items()]
+
+        others = keys(self.other, 1 - self.large)
+        types = [each.dtype for each in others + keys(next(self.slices()), self.large)]
+        has_intervals = any(isinstance(each, pd.IntervalDtype) for each in types)
+        if has_intervals and (self.has_two_indexes or self.how in ("right", "outer")):
+            return True
+        floats = (each for each in types if each.kind in "fc")
+        if not any(self.has_two_indexes or isinstance(each, pd.ArrowDtype) for each in floats):
+            return False
+        larges = (key for each in self.slices() for key in keys(each, self.large))
+        return any(_has_negative_zero(e) for e in chain(others, larges) if e.dtype.kind in "fc")
 
     def pairs(self) -> Iterator[Pair]:
         """pandas gives rows in the order of one side's, or for an outer merge of the keys."""
@@ -284,6 +305,11 @@ class Slicing:
                 yield from (self._pair(each, other) for each in parts if len(each))
             else:
                 yield self._pair(pd.concat(picked), other)
+
+
+def _has_negative_zero(floats: Any) -> bool:
+    parts = np.asarray(floats.dropna(), complex).view(float)
+    return bool(np.signbit(parts[parts == 0]).any())
 
 
 def _can_be_cast(one: Any, other: Any, is_blended: bool) -> bool:

@@ -98,7 +98,7 @@ def _plan(recipe: Recipe, left: Side, right: Side) -> tuple[Slicing, int] | None
         return None
     step = max(int(large.rows * SLICE * cap / need(large.rows)), small.rows, 1)
     slicing = Slicing(recipe.how, recipe.on, at, slices, projected(1 - at, small.whole()), step)
-    if is_better_whole(large.rows * slicing.most_matches()):
+    if slicing.has_unsteady_keys() or is_better_whole(large.rows * slicing.most_matches()):
         return None
     count = slicing.merged_rows() if slicing.most_matches() > 1 else large.rows
     if is_better_whole(count) or count < LEAST_SLICES * step:

@@ -19,7 +19,12 @@ def is_on() -> bool:
         get = get_scheduler()
     except RuntimeError:  # a cluster is asked for, and there is no client yet
         return False
-    return getattr(getattr(get, "__self__", None), "runs_exchanges", False) is True
+    return runs_exchanges(get)
+
+
+def runs_exchanges(scheduler: object) -> bool:
+    """Of a client, or its `get`."""
+    return getattr(getattr(scheduler, "__self__", scheduler), "runs_exchanges", False) is True
 
 
 @contextmanager

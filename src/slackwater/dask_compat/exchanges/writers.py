@@ -8,8 +8,8 @@ from typing import Any
 
 from dask.task_spec import Task
 
-from slackwater.dask_compat.diverting import divert
-from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.switch import declaring, is_on, runs_exchanges
 from slackwater.task.worker import memory_limit
 
 JSON_CELLS = 100_000  # in a slice
@@ -25,17 +25,21 @@ def install_for_parquet(module: Any) -> None:
 
 
 def _to_json(original: Any, *args: Any, **kwargs: Any) -> Any:
-    if not is_on():
+    """It makes its graph at once, before it names the scheduler to Dask."""
+    options = by_name(original, args, kwargs)
+    given = options.get("compute_kwargs") if options.get("compute", True) else None
+    if not (is_on() or runs_exchanges((given or {}).get("scheduler"))):
         return original(*args, **kwargs)
     names = original.__globals__ | {"write_json_partition": write_json_partition}
-    return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
+    with declaring():
+        return FunctionType(original.__code__, names, None, original.__defaults__)(*args, **kwargs)
 
 
 def write_json_partition(frame: Any, openfile: Any, options: dict[str, Any]) -> Any:
-    """A frame's lines of records are written a slice at a time."""
+    """A frame's lines of records are written a slice at a time. Indented ones can't be cut."""
     step = max(JSON_CELLS * len(frame) // max(frame.size, 1), 1)
     with openfile as file:
-        if not options["lines"] or frame.ndim == 1 or len(frame) <= step:
+        if not options["lines"] or options.get("indent") or frame.ndim == 1 or len(frame) <= step:
             frame.to_json(file, **options)
         else:
             for start in range(0, len(frame), step):

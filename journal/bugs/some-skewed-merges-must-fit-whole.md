@@ -1,0 +1,13 @@
+# A skewed merge that can't be sliced exactly must fit whole
+
+Status: open
+
+- **Found by:** an independent review of 0.3's promises
+- **Showed as:** `TaskMemoryError`, where one machine with more memory answers, if a skewed merge's
+  keys are of the kinds that docs/exchanges.md lists: a level of a `MultiIndex`, for example, or two
+  indexes of objects. It is so too if the partition is written as JSON that is indented or not in lines.
+- **Cause:** For these keys pandas' order, labels or types depend on the whole of each side.
+- **Fix:** Slices were tried for intervals, for -0.0 and for indented JSON, and did not give Dask's
+  result. Not tried yet for a `MultiIndex`.
+- **Cost:** None.
+- **Test:** `tests/exchange/test_skew.py::test_a_merge_on_a_level_is_sliced`
