@@ -1,0 +1,13 @@
+# A held run's shared lock fails its second run
+
+Status: open
+
+- **Found by:** an independent test of the fixes to held runs' locks
+- **Showed as:** A task begins a SQLite transaction, reads, and means to write. Its worker is cut off
+  in between. The second run fails with "database is locked", also when it is tried once more. With
+  `begin immediate` it succeeds. So it did in 0.3, which let the first run go on beside it.
+- **Cause:** `is_locked` in gate/locks.c passes over shared locks, so as to spare idle connections in
+  WAL mode. In SQLite's default mode an open read has one too, and it keeps every writer out.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_held_reader_fails_second_run.py`
