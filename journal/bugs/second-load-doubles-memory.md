@@ -1,0 +1,13 @@
+# A value that is loaded again needs twice its memory
+
+Status: open
+
+- **Found by:** an independent test of the fixes to stored values
+- **Showed as:** a script's class has a `__setstate__`, and a method that names a global instance
+  with a dict of 3 million entries. A task that used the class failed with `TaskMemoryError` on a
+  worker of 512 MiB. In version 0.3, 3.6 million fit.
+- **Cause:** `classes.loaded` loads the value a second time. The first load's methods, with their
+  globals, stay on the class until the second ends.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_second_load_doubles_memory.py::test_a_large_global_that_fits_once_is_loaded`

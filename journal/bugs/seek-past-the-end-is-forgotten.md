@@ -1,0 +1,13 @@
+# A seek past the end of a set-up's file is forgotten when the next task starts
+
+Status: open
+
+- **Found by:** an independent test of the fixes to file positions
+- **Showed as:** a plugin opens a file with `w+b`, and each task writes a record and seeks on to the
+  next slot. The records silently came to lie side by side, even with one task process. Version 0.3
+  keeps the gaps.
+- **Cause:** `moved` in `gate/positions.c` counts a position beyond the end as having come to the
+  end. `begin_task_positions` then has the next write follow the shared position, at the real end.
+- **Fix:** not tried yet
+- **Cost:** none
+- **Test:** `tests/found/test_seek_past_the_end_is_forgotten.py::test_records_that_are_padded_by_a_seek_keep_their_slots`
