@@ -1,6 +1,6 @@
 # A dict silently misses a frozenset key, if the class of the key's members names the dict
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to stored values
 - **Showed as:** a script's `Enum` has a method that looks in a dict, or a set, of frozensets of its
@@ -9,6 +9,7 @@ Status: open
 - **Cause:** a frozenset whose table is stored is met again, through its members' class, while its
   list of members is still empty. `sets.Unpickler.persistent_load` makes it empty, the dict files it
   under that hash, and it is filled afterwards.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Only sets whose members can't refer back to them are stored with their tables. Others are
+  left to pickle.
+- **Cost:** Those [may change their order](set-of-instances-changes-order.md).
 - **Test:** `tests/found/test_frozenset_key_is_not_found.py::test_a_method_finds_the_key_that_its_task_was_given`

@@ -8,6 +8,7 @@ Status: open
   `begin immediate` it succeeds. So it did in 0.3, which let the first run go on beside it.
 - **Cause:** `is_locked` in gate/locks.c passes over shared locks, so as to spare idle connections in
   WAL mode. In SQLite's default mode an open read has one too, and it keeps every writer out.
-- **Fix:** not tried yet
+- **Fix:** Counting shared locks too was built, and undone: it [restarted tasks that had taken no lock](idle-lock-restarts-other-tasks.md)
+  whenever the scheduler stalled. Nothing shows whether a shared lock is in use.
 - **Cost:** none
 - **Test:** `tests/found/test_held_reader_fails_second_run.py`

@@ -1,6 +1,6 @@
 # After a scheduler's restart, a second run is stopped half way through a finished file
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to second runs
 - **Showed as:** A task writes a file in 16 s, and its result is delivered. The scheduler restarts.
@@ -8,6 +8,7 @@ Status: open
   and the file stays half written. Without the restart it is finished. 0.3 stopped it in either case.
 - **Cause:** `reruns.allowance` goes by `group.longest` and `group.seconds`, which a restart forgets.
   It is then 1 s for any task. The wait of an original that has returned uses the same figure.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A task that this scheduler has not timed is taken to need 60 s.
+- **Cost:** After a restart, a second run that never ends keeps its slot, or holds up its original,
+  for 10 minutes.
 - **Test:** `tests/found/test_restart_forgets_how_long_a_rewrite_takes.py`

@@ -1,6 +1,6 @@
 # A lock that set-up took makes a worker's tasks run twice
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to held runs' locks
 - **Showed as:** `client.run` takes an exclusive `flock` and keeps it. The scheduler then stalls for
@@ -8,6 +8,6 @@ Status: open
   went on in 0.3.
 - **Cause:** `is_locked` in gate/locks.c reads each descriptor's `fdinfo`, which also shows a `flock`
   that was inherited. The lock is set-up's, so ending the task does not even free it.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** A lock counts only if a process of the held run took it.
+- **Cost:** None.
 - **Test:** `tests/found/test_set_ups_lock_restarts_tasks.py`

@@ -10,8 +10,8 @@ Status: fixed
   loading writes that table through `ctypes` (`serialization/set_tables.py`). So later additions and
   `pop` also act as on one machine. Each member must then be found, or the set is built as usual, as
   where strings hash otherwise. The table is no part of a result's meaning, and tasks of earlier
-  releases leave it out. This covers members that are numbers, strings, times, paths, enums, and
-  tuples, frozen sets or frozen dataclasses of those. Other objects may hash by address or refer
+  releases leave it out. This covers members that are numbers, strings, times, paths, and
+  tuples or frozen sets of those. [Other objects](set-of-instances-changes-order.md) may hash by address or refer
   back to their set, and an empty set starts afresh, as before.
 - **Cost:** A byte for each slot, and a list of the members while it is stored or loaded. A million strings
   took 0.8 s more to store and 2.7 s to load, on a busy machine.

@@ -5,10 +5,8 @@ import itertools
 
 import pytest
 
-EMPTY = pytest.mark.xfail(strict=True, reason="the key is hashed while it is still empty")
 
-
-@pytest.mark.parametrize("is_the_key_itself", [False, pytest.param(True, marks=EMPTY)])
+@pytest.mark.parametrize("is_the_key_itself", [False, True])
 def test_a_method_finds_the_key_that_its_task_was_given(fleet, is_the_key_itself):
     scores = {}
 

@@ -16,7 +16,6 @@ def through_variable(client, value):
     return variable.get(60)
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="each mention becomes a future of its own")
 @pytest.mark.parametrize("share", [through_dataset, through_variable])
 def test_futures_are_found_in_the_dict_that_came_with_them(fleet, share):
     client = fleet.start(1)

@@ -7,10 +7,8 @@ import pytest
 from slackwater import get_worker, wait
 from tests.deploy.processes import eventually
 
-OPEN = pytest.mark.xfail(strict=False, reason="a rank counts as lost before it can reconnect")
 
-
-@pytest.mark.parametrize("is_reset", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("is_reset", [False, True])
 def test_a_gang_outlives_a_reconnection(fleet, is_reset):
     folder, names = fleet.folder, ["w0", "w1"]
     fleet.scheduler()

@@ -7,10 +7,8 @@ import pytest
 from slackwater.core.scheduler.strays import DESERTED_SECONDS
 from tests.deploy.processes import eventually
 
-OPEN = pytest.mark.xfail(strict=False, reason="a restart forgets how long the first run took")
 
-
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=OPEN)])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
     client, path = fleet.start(1), fleet.folder / "output"
 

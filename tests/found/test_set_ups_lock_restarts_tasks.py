@@ -4,13 +4,10 @@ import fcntl
 import sys
 import time
 
-import pytest
-
 from slackwater.config.limits import HOLD_SECONDS
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=False, reason="a lock that a task inherits from set-up counts as its own")
 def test_a_lock_that_set_up_took_restarts_nothing(fleet):
     client = fleet.start(1)
     rows, gate, lock = (fleet.folder / name for name in ["rows", "gate", "lock"])

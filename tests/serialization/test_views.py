@@ -6,6 +6,7 @@ import pickle
 import random
 import subprocess
 import sys
+from fractions import Fraction
 
 import numpy as np
 import pandas as pd
@@ -129,7 +130,23 @@ class Point:
     x: int
 
 
-MEMBERS = [int, str, float, Point, np.int64, lambda n: ("banana", n), lambda n: frozenset({n, -n})]
+@pytest.mark.xfail(strict=True, reason="a set of a user's own objects is built afresh")
+def test_a_set_of_instances_keeps_its_order():
+    points = set(map(Point, range(1000)))
+    for each in range(20, 1000):
+        points.remove(Point(each))
+    assert list(round_trip(points)) == list(points)
+
+
+MEMBERS = [
+    int,
+    str,
+    float,
+    Fraction,
+    np.int64,
+    lambda n: ("banana", n),
+    lambda n: frozenset({n, -n}),
+]
 
 
 @pytest.mark.parametrize("seed", range(60))

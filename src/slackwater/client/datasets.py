@@ -153,6 +153,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self) -> None:
         self._file = io.BytesIO()
         self.futures: list[Future[Any]] = []
+        self._numbers: dict[Future[Any], int] = {}  # their places in that list
         super().__init__(self._file)
 
     def describe(self, value: Any) -> bytes:
@@ -173,8 +174,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def persistent_id(self, value: Any) -> int | None:
         if not isinstance(value, Future):
             return None
-        self.futures.append(value)
-        return len(self.futures) - 1
+        if self._numbers.setdefault(value, len(self.futures)) == len(self.futures):
+            self.futures.append(value)
+        return self._numbers[value]
 
 
 class _Unpickler(pickle.Unpickler):

@@ -7,7 +7,6 @@ import functools
 import io
 import pickle
 import sys
-from enum import Enum
 from operator import itemgetter
 from types import NoneType
 from typing import Any
@@ -67,19 +66,17 @@ def have_own_hashes(members: Any) -> bool:
 
 
 def _has_own_hash(member: Any) -> bool:
-    """Other objects may refer back to their set, which only pickle itself can load."""
+    """Other objects, or their classes, may refer back to their set. Only pickle can load that."""
     kind: Any = type(member)
     if member is None:
         return _NONE_HASHES_ALIKE
     if kind.__hash__ is object.__hash__ or isinstance(member, type):
         return False
-    if isinstance(member, tuple | frozenset):
-        return not getattr(member, "__dict__", None) and all(map(_has_own_hash, member))
+    if kind is tuple or kind is frozenset:
+        return all(map(_has_own_hash, member))
     if kind in _SCALARS or str(kind.__module__).partition(".")[0] in _OF_VALUES:
         return kind.__name__ == "NAType" or bool(member == member)  # NaN hashes by address
-    if getattr(vars(kind).get("__dataclass_params__"), "frozen", False):
-        return all(_has_own_hash(getattr(member, name, None)) for name in kind.__dataclass_fields__)
-    return isinstance(member, Enum)
+    return False
 
 
 @functools.cache

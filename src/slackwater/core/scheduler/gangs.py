@@ -13,7 +13,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement.constraints import candidates, keepers, preferred, tied_to
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.transitions import Transitions
-from slackwater.core.scheduler.tuning import GANG_SECONDS
+from slackwater.core.scheduler.tuning import GANG_SECONDS, RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FAILED, FORGOTTEN, IDLE, RESERVING, RUNNING, Task, Worker
 from slackwater.protocol.base import Cause, Failure
@@ -26,6 +26,7 @@ class _Gang:
     ranks: list[Task] = field(default_factory=list)
     started: bool = False
     returned: dict[Task, Worker] = field(default_factory=dict)  # by that worker, unstarted
+    away: dict[Task, float] = field(default_factory=dict)  # since when each has been waiting again
     broken: str = ""  # why, if it is
 
 
@@ -90,6 +91,7 @@ class Gangs:
         return booked
 
     def _fault(self, gang: _Gang) -> str:
+        now = self._cluster.now
         for task in gang.ranks:
             if task.failure is not None:
                 ended = "was cancelled" if task.failure.cause is Cause.CANCELLED else "failed"
@@ -97,8 +99,12 @@ class Gangs:
             unwanted = task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed)
             if unwanted and not self._lifecycle.activating:
                 return f"the rank {task.name} was released"
-            has_left = gang.started and not task.made and IDLE < task.state < RESERVING
-            if task.state != RESERVING and not has_left:
+            if gang.started and not task.made and IDLE < task.state < RESERVING:
+                # Its input may have left with it, and there may be no slot to make that again.
+                if now < gang.away.setdefault(task, now) + RETURN_SECONDS:
+                    continue
+            elif task.state != RESERVING:
+                gang.away.pop(task, None)
                 continue
             if gang.started:
                 worker = gang.returned.get(task)

@@ -9,11 +9,12 @@ from slackwater.core.state.records import FAILED, MISSING, Task, Worker
 
 RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
 RERUN_TIMES = 10
+UNTIMED_SECONDS = 60.0  # taken as the usual time of tasks that last finished before a restart
 
 
 def allowance(task: Task) -> float:
     """Seconds past which a second run is taken to be one that may never end."""
-    return RERUN_TIMES * max(task.group.longest, task.group.seconds)
+    return RERUN_TIMES * (task.group.longest or UNTIMED_SECONDS)
 
 
 class Reruns:

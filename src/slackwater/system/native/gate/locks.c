@@ -7,14 +7,23 @@
 #include <stdio.h>
 #include <string.h>
 
-static int is_locked(int pid, const char *descriptor) {
+/* One that was inherited from set-up is not freed by ending the tree. An OFD lock has no owner. */
+static int is_own(struct family *family, int owner) {
+    for (int i = 0; i < family->living.count; i++)
+        if (family->living.all[i].pid == owner) return 1;
+    return owner == -1;
+}
+
+static int is_locked(struct family *family, int pid, const char *descriptor) {
     char path[320], text[4096] = "";
     sprintf(path, "/proc/%d/fdinfo/%s", pid, descriptor);
     int file = open(path, O_RDONLY);
     int is_read = read(file, text, sizeof text - 1) > 0;
     close(file);
     const char *locks = is_read ? strstr(text, "\nlock:") : NULL;
-    return locks && strstr(locks, " WRITE ");
+    for (int owner; locks && (locks = strstr(locks, " WRITE ")); locks++)
+        if (sscanf(locks, " WRITE %d", &owner) == 1 && is_own(family, owner)) return 1;
+    return 0;
 }
 
 int may_hold_locks(struct family *family) {
@@ -25,7 +34,7 @@ int may_hold_locks(struct family *family) {
         sprintf(path, "/proc/%d/fd", pid);
         DIR *files = opendir(path);
         for (struct dirent *entry; !found && files && (entry = readdir(files));)
-            found = is_locked(pid, entry->d_name);
+            found = is_locked(family, pid, entry->d_name);
         if (files) closedir(files);
     }
     return found;
