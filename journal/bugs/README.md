@@ -14,10 +14,14 @@ Worst first.
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
+- [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
+- [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
+- [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
+- [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
 - [Cancelling a loop of `submit` or `scatter` calls misses those that have not arrived](cancel-misses-calls-on-their-way.md)
@@ -112,6 +116,7 @@ Worst first.
 - [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
+- [A dict silently misses a frozenset key, if the class of the key's members names the dict](frozenset-key-is-not-found.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
@@ -134,6 +139,7 @@ Worst first.
 - [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
+- [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
@@ -203,6 +209,7 @@ Worst first.
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
+- [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
 - [One malformed upload could replace anyone's literal, or stop the scheduler](put-replaces-anyones-literal.md)
@@ -224,7 +231,9 @@ Worst first.
 - [Waits for a released future never ended](released-while-awaited.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
+- [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
@@ -259,11 +268,13 @@ Worst first.
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
+- [A seek past the end of a set-up's file is forgotten when the next task starts](seek-past-the-end-is-forgotten.md)
 - [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
 - [A set that its members' class names may not find its members](set-is-hashed-before-its-class.md)
 - [A set that its members' class names arrives empty](set-named-by-its-class-arrives-empty.md)
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
+- [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
@@ -277,6 +288,7 @@ Worst first.
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A skewed merge of two indexes had to fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A sliced merge differed from Dask's if a key was -0.0](sliced-merge-differs-on-negative-zero.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)

@@ -8,6 +8,7 @@ Status: open
   worker of 512 MiB. In version 0.3, 3.6 million fit.
 - **Cause:** `classes.loaded` loads the value a second time. The first load's methods, with their
   globals, stay on the class until the second ends.
-- **Fix:** not tried yet
+- **Fix:** Not tried. The second load needs the first one's methods, which may need their globals. The
+  second load was kept, as without it such values [are silently wrong](set-is-hashed-before-its-class.md).
 - **Cost:** none
 - **Test:** `tests/found/test_second_load_doubles_memory.py::test_a_large_global_that_fits_once_is_loaded`

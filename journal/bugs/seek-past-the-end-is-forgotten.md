@@ -1,6 +1,6 @@
 # A seek past the end of a set-up's file is forgotten when the next task starts
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to file positions
 - **Showed as:** a plugin opens a file with `w+b`, and each task writes a record and seeks on to the
@@ -8,6 +8,6 @@ Status: open
   keeps the gaps.
 - **Cause:** `moved` in `gate/positions.c` counts a position beyond the end as having come to the
   end. `begin_task_positions` then has the next write follow the shared position, at the real end.
-- **Fix:** not tried yet
-- **Cost:** none
+- **Fix:** Only a position exactly at the end follows what others add.
+- **Cost:** None.
 - **Test:** `tests/found/test_seek_past_the_end_is_forgotten.py::test_records_that_are_padded_by_a_seek_keep_their_slots`

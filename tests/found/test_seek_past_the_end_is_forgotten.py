@@ -6,10 +6,8 @@ import pytest
 
 from slackwater import WorkerPlugin, get_worker
 
-FORGOTTEN = pytest.mark.xfail(strict=True, reason="the next task writes at the end instead")
 
-
-@pytest.mark.parametrize("seeks", [False, pytest.param(True, marks=FORGOTTEN)])
+@pytest.mark.parametrize("seeks", [False, True])
 def test_records_that_are_padded_by_a_seek_keep_their_slots(fleet, seeks):
     path = fleet.folder / "records"
 

@@ -109,8 +109,10 @@ static void follow(struct position *at, int from_end) {
 
 static ssize_t moved(struct position *at, ssize_t outcome, int is_at_end) {
     int saved = errno;
+    off_t place = seek(at->own, 0, SEEK_CUR);
     if (is_at_end) at->place = AT_END;
-    else at->place = is_past_end(at->own, seek(at->own, 0, SEEK_CUR)) ? CAME_TO_END : WITHIN;
+    else if (is_past_end(at->own, place - 1)) at->place = WITHIN; /* it has left a gap on purpose */
+    else at->place = is_past_end(at->own, place) ? CAME_TO_END : WITHIN;
     copy_to_descriptor(at);
     errno = saved;
     return outcome;
