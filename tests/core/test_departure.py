@@ -20,6 +20,15 @@ def test_told_to_stop_while_the_scheduler_is_away_it_waits_and_then_hands_over()
     assert node.take(effects.Exit)
 
 
+def test_it_writes_its_results_out_while_nobody_takes_them_and_goes_on_waiting():
+    node = Node()
+    copy = node.acquire(MIB)
+    node.tell(events.Signal.TERMINATED)
+    node.wait(6)
+    node.finish_writes()
+    assert copy.disk >= 0 and not node.take(effects.Exit)
+
+
 def test_with_nothing_to_hand_over_it_does_not_wait():
     node = Node()
     node.tell(events.Signal.DISCONNECTED, events.Signal.TERMINATED)

@@ -1,8 +1,9 @@
 """`retire` succeeds only for a worker that can be switched off."""
 
+import pytest
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.events import Closed, Tick, WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import Options
@@ -58,3 +59,49 @@ def test_a_retirement_is_given_up_if_a_waiting_tasks_child_can_run_nowhere_else(
     desk.wait(40)
     assert ann.answer(request).error
     assert desk.heard("a", workers.Run)[-1].key == child
+
+
+def _stopping_beside_a_silent_peer(restarts):
+    desk = Desk()
+    desk.worker("a", process=1)
+    key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
+    desk.worker("b", process=2)
+    for _ in range(20):
+        desk.now += 0.5
+        desk.handle(Tick(["a"]))
+    assert list(desk.cluster.workers) == ["a"]
+    if restarts:
+        desk = desk.restarted()
+        desk.worker(
+            "a", process=1, inventory=[workers.Held(key, 1, 10_000, 7, basis_of([]), False)]
+        )
+        desk.client(1)
+    desk.handle(WorkerSpoke("a", [workers.Health(draining=True)]))
+    return desk
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_the_last_worker_to_be_stopped_waits_for_a_silent_peer(restarts):
+    desk = _stopping_beside_a_silent_peer(restarts)
+    for _ in range(40):
+        desk.now += 0.5
+        desk.handle(Tick(["a"]))
+    assert not desk.heard("a", workers.Stop)
+    assert not desk.client(1).ask("give_up", workers=["b"]).error
+    desk.wait(1)
+    assert desk.heard("a", workers.Stop)
+
+
+def test_workers_that_are_stopped_together_do_not_wait_for_each_other():
+    desk = Desk()
+    ann = desk.client(1)
+    for number, name in enumerate("ab"):
+        desk.worker(name, process=number)
+        key = ann.submit(options=Options(workers=[name]))
+        desk.handle(WorkerSpoke(name, [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
+    for name in "ab":
+        desk.handle(WorkerSpoke(name, [workers.Health(draining=True)]))
+    desk.handle(Closed("a"))
+    desk.wait(10)
+    assert list(desk.cluster.workers) == ["b"] and desk.heard("b", workers.Stop)

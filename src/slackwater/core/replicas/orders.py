@@ -33,6 +33,8 @@ class Membership(Protocol):
 
     def is_asked_for(self, worker: Worker) -> bool: ...
 
+    def may_be_joined(self) -> bool: ...
+
 
 class OrderFailed(Exception):
     pass
@@ -291,6 +293,7 @@ class Orders:
                 self._arbiter.drop(result, worker, reason)
         all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
         hopeless = worker.health.draining and not cluster.staying and all_back
+        hopeless = hopeless and not self._membership.may_be_joined()
         drained = not (worker.held or worker.sending)
         if (drained or hopeless) and not worker.has_tasks and worker not in self._stopped:
             self._stopped.add(worker)

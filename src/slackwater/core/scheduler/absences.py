@@ -21,6 +21,12 @@ class Absence:
     copies: dict[int, int]  # checksums by key
     since: float  # on the clock of time spent listening
     has_ended: bool = False  # its process has, though another may be started in its place
+    was_leaving: bool = False
+    awaited_until: float = 0.0  # even with no copies, as a place for others' results
+
+    @property
+    def is_peer(self) -> bool:
+        return not (self.has_ended or self.was_leaving)
 
 
 def _stored(worker: Worker) -> StoredWorker:
@@ -53,13 +59,15 @@ class Absences:
         self._unreadable.pop(worker.name, None)
         self._store(worker.name, _stored(worker))
 
-    def left(self, worker: Worker, results: list[Result]) -> None:
+    def left(self, worker: Worker, results: list[Result], patience: float) -> None:
         """It had these. Copies that others have count too, since those may be lost next."""
         copies = {each.key: each.checksum for each in results if not each.literal}
         if unreadable := self._unreadable.pop(worker.name, None):
             copies |= unreadable.copies
-        has_ended = worker.name in self._cluster.drained
-        self._absent[worker.name] = Absence(_stored(worker), copies, self._listened, has_ended)
+        has_ended, now = worker.name in self._cluster.drained, self._listened
+        self._absent[worker.name] = Absence(
+            _stored(worker), copies, now, has_ended, worker.retiring, now + patience
+        )
 
     def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
         """Its disk may give this back. A bad sector never will, so an operator can end the wait."""
@@ -109,6 +117,10 @@ class Absences:
     def larger_worker(self, cap: int, names: list[str]) -> StoredWorker | None:
         return absence.worker if (absence := self.larger(cap, names)) else None
 
+    def peers(self) -> list[StoredWorker]:
+        """Those that may be back to take the results of a worker that is stopping."""
+        return [each.worker for each in self._absent.values() if each.is_peer]
+
     def process_ended(self, process: Process) -> None:
         for absence in self._absent.values():
             if absence.worker.process == process:
@@ -147,7 +159,8 @@ class Absences:
                     break
                 left -= 1
             is_missed = absence.worker.memory_limit > least and ended_for < RETURN_SECONDS
-            if not (copies or is_missed):
+            is_awaited = absence.is_peer and self._listened < absence.awaited_until
+            if not (copies or is_missed or is_awaited):
                 self._end(absence)
 
     def _end(self, absence: Absence) -> None:

@@ -150,9 +150,11 @@ class Clients:
         absent = (process for each, process in self._in_tasks.items() if not each.connected)
         fenced = filter(None, (each.identity for each in self._engine.states.strays.lost()))
         awaited = self._engine.orders.too_large.values()
-        larger = [each.process for each in awaited if isinstance(each, StoredWorker)]
+        workers = [each.process for each in awaited if isinstance(each, StoredWorker)]
+        if self._cluster.retiring and not self._cluster.staying:
+            workers += [each.process for each in self._engine.failures.absences.peers()]
         suspects = [*self._coordination.suspects(), *self._engine.failures.suspects()]
-        return [*suspects, *absent, *fenced, *filter(None, larger)]
+        return [*suspects, *absent, *fenced, *filter(None, workers)]
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)

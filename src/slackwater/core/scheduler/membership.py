@@ -16,6 +16,7 @@ from slackwater.core.scheduler.tuning import (
     MOST_DOUBLINGS,
     REMEMBERED_PROCESSES,
     SHUN_SECONDS,
+    SILENT_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
@@ -250,7 +251,11 @@ class Membership:
             self._patient_until = now + timeout
         self._in_touch_at = now
 
-    def leave(self, worker: Worker, reason: str) -> None:
+    def may_be_joined(self) -> bool:
+        """Whether a worker that is away may be back with room for results."""
+        return self._cluster.recovering or bool(self._failures.absences.peers())
+
+    def leave(self, worker: Worker, reason: str, is_silent: bool = False) -> None:
         if worker.alive:
             self._end_incarnation(worker)
             if worker.held or worker.has_tasks or not worker.retiring:
@@ -260,7 +265,8 @@ class Membership:
                     worker.name, worker.address, worker.host, self._cluster.now, reason
                 )
             if not self._cluster.recovering:  # or else what it has is not known
-                self._failures.absences.left(worker, list(worker.held.values()))
+                patience = SILENT_SECONDS if is_silent else self._cluster.settings.worker_timeout
+                self._failures.absences.left(worker, list(worker.held.values()), patience)
             self._write_off(worker, f"its last holder is gone: {reason}")
             self._strays.left(worker)
 
@@ -279,7 +285,7 @@ class Membership:
         if self.hears_workers and not self.is_deaf:
             self.listening += elapsed
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
-            self.leave(worker, f"silent for {timeout:g} s")
+            self.leave(worker, f"silent for {timeout:g} s", is_silent=True)
         if cluster.recovering:
             return
         self._strays.tick()

@@ -5,6 +5,7 @@ from slackwater.config.limits import HOLD_SECONDS, MIB, STALL_SECONDS
 # --- Workers that fail
 
 RETURN_SECONDS = 30.0  # for a worker to be started again, after a restart or if it was the largest
+SILENT_SECONDS = 600.0  # for which a silent worker with no results may be back to take some
 LEASE_SHARE = 7 / 8  # of the time for which a lease is honoured, that its worker may use
 LONGEST_LEASE_SECONDS = 20.0  # for a slow link; as long as its silence may be excused
 LONGEST_PARTING_SECONDS = 600.0  # of a drain, for which a scheduler that stops grants a lease

@@ -10,6 +10,7 @@ from slackwater.core.worker.effects import Busy, Copy
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
+STALLED_SECONDS = 5.0  # in which no result has been handed over, after which they are written out
 # Past its deadline, a worker gives up on a disk that finishes no write for this long, and for as
 # long again as those that are under way could take.
 HUNG_SECONDS, LEAST_RATE, LARGEST_WRITE = 5.0, 10 * MIB, 2 * GIB
@@ -33,6 +34,7 @@ class Departure:
         self._listed_at = -inf
         self._listed_for = -1, -1  # the last copy's number, and the bytes written by then
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
+        self._copies, self._stalled_since = -1, 0.0
 
     def begin(self, released: bool) -> None:
         self._released |= released
@@ -46,7 +48,10 @@ class Departure:
             self.begin(released=True)
         if not (self._released or store.connected or store.copies or has_tasks):
             return True  # with anything to hand over, it waits for the scheduler to come back
-        in_doubt = not store.connected or store.now > self.deadline - self._timeout / 2
+        if has_tasks or len(store.copies) != self._copies:
+            self._copies, self._stalled_since = len(store.copies), store.now
+        doubt_begins = min(self.deadline - self._timeout / 2, self._stalled_since + STALLED_SECONDS)
+        in_doubt = not store.connected or store.now > doubt_begins
         is_saved = (self._released or in_doubt) and self._save()
         is_hung = self._is_disk_hung()
         return self._released and (is_saved or (is_hung and store.now >= self.deadline))
