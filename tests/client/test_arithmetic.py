@@ -1,5 +1,7 @@
 """pandas uses numexpr in a task if, and only if, it would in the task's client."""
 
+from types import ModuleType
+
 import pandas as pd
 import pytest
 
@@ -20,3 +22,10 @@ def test_tasks_follow_their_client_whatever_their_process_has_run(fleet, monkeyp
             assert client.submit(option, pure=False).result(60) == (wanted and installed)
             client.submit(lambda: __import__("dask.dataframe") and None, pure=False).result(60)
             assert client.get({"a": (option,)}, "a") == (wanted and installed)
+
+
+def test_a_module_that_does_not_fit_is_not_remembered(monkeypatch):
+    monkeypatch.setattr(arithmetic, "_pandas", pd)
+    with pytest.raises(AttributeError):
+        arithmetic._apply(ModuleType("pandas"))
+    assert arithmetic._pandas is pd

@@ -40,6 +40,6 @@ def use_numexpr(wanted: bool) -> None:
 
 def _apply(pandas: Any) -> None:
     global _pandas
-    _pandas = pandas
     if pandas.get_option(_OPTION) != _wanted:
         pandas.set_option(_OPTION, _wanted)
+    _pandas = pandas

@@ -1,0 +1,10 @@
+# A lost result of over 16 MiB that holds futures can't be made again
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task returns futures that it submitted, with a large value. After its worker has died, the next task that takes it gives `ResultDiverged`, if something made from it has been delivered.
+- **Cause:** A second run makes other futures. Only a result of up to 16 MiB that holds any is saved in the state folder.
+- **Fix:** Not tried. Comparing futures by name would be wrong for unseeded calls, whose names are equal and whose values are not.
+- **Cost:** none
+- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_large_value_with_futures_that_it_submitted`

@@ -1,0 +1,10 @@
+# A lost result that is a lazy collection of delayed calls can't be made again
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task returns `dd.from_delayed([...])`. After its worker has died, the next task that takes it gives `ResultDiverged`, if something made from it has been delivered.
+- **Cause:** Dask gives each delayed call a random name, which is part of the value.
+- **Fix:** Not tried.
+- **Cost:** none
+- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_lazy_frame`

@@ -1,0 +1,10 @@
+# A lost result that can't be pickled fails its tasks, once something made from it has been delivered
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task returns a database connection, and the user gets a value that was read through it. Its worker dies. The next task that takes the connection gives `ResultDiverged`, where Dask opens another.
+- **Cause:** Only a stub is stored, and no two stubs are equal, as nothing can show that such a value was made again the same.
+- **Fix:** Two were built and undone. Taking the second for the first gave wrong answers with streams. Running the delivered tasks again, to compare their results, repeated their side effects and also gave wrong answers. The error is the lesser harm.
+- **Cost:** none
+- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_connection`
