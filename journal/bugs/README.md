@@ -15,6 +15,9 @@ Worst first.
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
 - [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
+- [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
+- [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
+- [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
@@ -302,10 +305,12 @@ Worst first.
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
+- [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
 - [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
+- [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
