@@ -1,0 +1,14 @@
+# After a pause, a job returns one unseeded model while its file holds another
+
+Status: open
+
+- **Found by:** the record checker, in an independent test of the core
+- **Showed as:** `delayed(save)(delayed(train)())` has finished, and its worker is frozen or cut off
+  for over 4 s. Both steps run again elsewhere, and write the file from a new model. The worker
+  returns, and the future gives the first model. Nothing warns of it.
+- **Cause:** The steps are fused, so the new model is judged only after it has been saved.
+  `Outcomes.done` then discards it for an original that is back, or the task waits for the original
+  if a user has that. One task that both draws and saves does the same.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_original_outlives_its_file.py::test_a_saved_model_is_the_one_that_is_returned`
