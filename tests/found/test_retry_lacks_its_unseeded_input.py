@@ -1,0 +1,32 @@
+"""`retry` must be able to finish a job of which one output failed, though no worker was lost."""
+
+import os
+
+import dask
+import pytest
+
+from slackwater import ResultDiverged, wait
+
+BUG = pytest.mark.xfail(
+    strict=True, raises=ResultDiverged, reason="a failed task lets its inputs go"
+)
+
+
+@pytest.mark.parametrize("is_seeded", [True, pytest.param(False, marks=BUG)])
+def test_a_retry_takes_the_input_that_its_sibling_took(fleet, is_seeded):
+    client = fleet.start(1)
+    is_up = fleet.folder / "the server is up"
+
+    def upload(model):
+        if not is_up.exists():
+            raise ConnectionError
+        return model[:8]
+
+    model = dask.delayed(bytes if is_seeded else os.urandom, pure=False)(5_000)
+    score, uploaded = client.compute([model[:8], dask.delayed(upload)(model)])
+    wait([score, uploaded], timeout=60)
+    assert uploaded.status == "error"
+    seen = score.result(60)
+    is_up.touch()
+    uploaded.retry()
+    assert uploaded.result(60) == seen
