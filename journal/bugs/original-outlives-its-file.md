@@ -9,6 +9,10 @@ Status: open
 - **Cause:** The steps are fused, so the new model is judged only after it has been saved.
   `Outcomes.done` then discards it for an original that is back, or the task waits for the original
   if a user has that. One task that both draws and saves does the same.
-- **Fix:** not tried
+- **Fix:** Built, and not kept: the second run's result counted if nothing had come of the first.
+  That cured the case in which the worker returns during the run. But it gives up a confirmed result
+  that is at hand, so a task that had taken rows from a queue would return none, and it failed
+  `test_an_original_is_ready_once_the_second_run_has_finished`. The scheduler can't tell the two
+  kinds of task apart. Once a user has the first result, no choice makes it agree with the file.
 - **Cost:** none
 - **Test:** `tests/found/test_original_outlives_its_file.py::test_a_saved_model_is_the_one_that_is_returned`
