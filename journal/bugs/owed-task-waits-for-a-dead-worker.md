@@ -1,0 +1,12 @@
+# A result that was made again is withheld for a task that is tied to a dead worker
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** An unseeded result has been taken by a task with `workers=`. That worker is killed.
+  The result is made again elsewhere, but is never delivered, even once the task has been released.
+- **Cause:** `Debts` withholds a new generation until the finished tasks that took the old one have
+  run again. Nothing ends that wait for a task that no worker may run.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_owed_task_waits_for_a_dead_worker.py::test_a_result_is_delivered_though_an_earlier_user_cannot_run`
