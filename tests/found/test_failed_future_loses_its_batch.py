@@ -1,0 +1,32 @@
+"""One of the futures that are ready together has failed."""
+
+import contextlib
+
+import pytest
+
+from slackwater import as_completed, wait
+
+
+def unless_three(number):
+    if number == 3:
+        raise ValueError("three")
+    return number
+
+
+@pytest.mark.xfail(strict=True, reason="the batch is taken whole, and dropped when one raises")
+def test_the_other_results_of_a_batch_are_still_given(client):
+    assert results_of(client, lambda ended: ended.next_batch()) == {0, 1, 2, 4, 5}
+
+
+def test_one_at_a_time_they_are_given(client):
+    assert results_of(client, lambda ended: [next(ended)]) == {0, 1, 2, 4, 5}
+
+
+def results_of(client, take):
+    futures = client.map(unless_three, range(6), pure=False)
+    wait(futures)
+    ended, results = as_completed(futures, with_results=True), set()
+    while not ended.is_empty():
+        with contextlib.suppress(ValueError):
+            results |= {result for future, result in take(ended) if future.status == "finished"}
+    return results

@@ -1,0 +1,39 @@
+"""The client's working folder is not the workers', and both have a folder of the same name."""
+
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+from pyarrow.fs import LocalFileSystem
+
+pytestmark = pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        pytest.param(
+            {"filesystem": LocalFileSystem()},
+            marks=pytest.mark.xfail(
+                strict=True, reason="the path stays relative", raises=AssertionError
+            ),
+        ),
+    ],
+)
+
+
+@pytest.fixture
+def folders(fleet, tmp_path, monkeypatch):
+    fleet.start(workers=1, cap="512MiB")
+    for folder, owner in ((tmp_path / "client", "client"), (tmp_path, "worker")):
+        (folder / "data").mkdir(parents=True)
+        pd.DataFrame({"owner": [owner]}).to_parquet(folder / "data" / "part.0.parquet")
+    monkeypatch.chdir(tmp_path / "client")
+    with fleet.client(set_as_default=True):
+        yield
+
+
+def test_read_parquet_reads_where_the_client_means(folders, options):
+    assert dd.read_parquet("data", **options).compute().owner.tolist() == ["client"]
+
+
+def test_to_parquet_writes_where_the_client_means(folders, options):
+    dd.from_pandas(pd.DataFrame({"owner": ["new"]})).to_parquet("data", **options)
+    assert pd.read_parquet("data").owner.tolist() == ["new"]

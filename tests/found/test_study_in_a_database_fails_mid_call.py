@@ -1,0 +1,49 @@
+"""A fault comes while a call of Optuna's storage waits for its database."""
+
+import contextlib
+import sqlite3
+import threading
+
+import pytest
+
+from slackwater import ClusterError
+
+optuna = pytest.importorskip("optuna")
+storages = pytest.importorskip("optuna_integration.dask")
+
+FAULTS = {
+    "none": lambda fleet: None,
+    "reset": lambda fleet: fleet.wires["client"].reset(),
+    "restart": lambda fleet: fleet.restart("scheduler"),
+}
+FAILS = pytest.mark.xfail(strict=False, reason="the call is not sent again", raises=ClusterError)
+
+
+@pytest.mark.parametrize(
+    "fault", ["none", pytest.param("reset", marks=FAILS), pytest.param("restart", marks=FAILS)]
+)
+def test_a_study_goes_on(fleet, fault):
+    fleet.start(workers=0)
+    path = fleet.folder / "studies.db"
+    with (
+        fleet.client(wired_as="client", set_as_default=True),
+        contextlib.closing(sqlite3.connect(path, check_same_thread=False)) as database,
+    ):
+        study = optuna.create_study(storage=storages.DaskStorage(f"sqlite:///{path}?timeout=120"))
+
+        def interrupt():
+            FAULTS[fault](fleet)
+            database.rollback()
+
+        timer = threading.Timer(2, interrupt)  # by when the next call is usually under way
+
+        def objective(trial):
+            database.execute("BEGIN EXCLUSIVE")
+            timer.start()
+            try:
+                return trial.suggest_float("x", 1, 2)
+            finally:
+                timer.join()
+
+        study.optimize(objective, n_trials=1)
+        assert study.best_value >= 1
