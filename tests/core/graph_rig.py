@@ -12,6 +12,12 @@ from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.coordination import Process
 
 
+class _StoredBatch(Batch):
+    """The rig has no disk, so each checksum counts as being on it at once."""
+
+    made_in = property(lambda _: 0, lambda *_: None)
+
+
 class Rig:
     """After each call the engine has settled, and its invariants have been checked."""
 
@@ -48,7 +54,7 @@ class Rig:
             self.engine.delivery.report_end(session, result)
 
         submit = clients.Submit(0, 0, "job", 0, [group], [spec], keys)
-        self.engine.batches.add(session, submit, Batch(key), hold)
+        self.engine.batches.add(session, submit, _StoredBatch(key), hold)
         session.jobs[0].finished_on_disk = 1 << 60  # it has no disk, and keeps no history of jobs
         self.settle()
         return self.cluster.result(key)

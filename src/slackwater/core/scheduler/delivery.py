@@ -138,7 +138,7 @@ class Delivery:
         elif result in self._unsettled:
             self._postponed.append(partial(self._report_if_wanted, session, result))
         elif not has_waited and self._good_news.postpones(
-            [job], partial(self._tell_stored, session, result)
+            [result], partial(self._tell_stored, session, result)
         ):
             return
         elif isinstance(latest, link.Finished):
@@ -199,8 +199,7 @@ class Delivery:
         elif unsaved := next(filter(self._saving.is_due, results), None):
             self._unsaved.append((unsaved, collection))
         elif not collection.has_waited and self._good_news.postpones(
-            dict.fromkeys(result.group.job for result in results),
-            partial(self._due.append, collection),
+            results, partial(self._due.append, collection)
         ):
             collection.has_waited = True
         else:
@@ -216,7 +215,10 @@ class Delivery:
         # After a crash a client can say what it saw, but not what that was made from. That
         # matters only if it holds other keys, which may share those ancestors.
         holds_others = len(session.held) > len(results)
-        needs_durable_reply = final and holds_others and any(map(self._may_change, results))
+        may_change = holds_others and any(map(self._may_change, results))
+        # Even if the disk is failing, as a restart deletes the results of tasks that it lacks.
+        is_unknown = any(result.batch.stored_in > cluster.history.written for result in results)
+        needs_durable_reply = final and (may_change or is_unknown)
         reply = cluster.history.reply_when_durable if needs_durable_reply else cluster.reply
         for start in range(0, len(results), VALUES_AT_ONCE):
             values = [_value(result) for result in results[start : start + VALUES_AT_ONCE]]

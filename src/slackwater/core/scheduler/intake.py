@@ -103,6 +103,7 @@ class Intake:
                 for result in self._cluster.results(change.keys):
                     if result.group.session is session:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
+                        self._lifecycle.linger(result)
                         self._lifecycle.cancel(result, failure)
             case link.Abandon():
                 self._release(session, change.keys)

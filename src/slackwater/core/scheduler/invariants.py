@@ -30,7 +30,7 @@ def validate(cluster: Cluster) -> None:
     users = Counter(dep for task in tasks if task.keeps_inputs for dep in task.deps)
     listed = {task for result in results if not result.ready for task in result.waiters or ()}
     for task in tasks:
-        _check_task(task)
+        _check_task(cluster, task)
         waits = task in listed or task.key in cluster.strays
         assert task.state != WAITING or waits, f"{task} waits for nothing"
     for result in results:
@@ -47,14 +47,14 @@ def validate(cluster: Cluster) -> None:
     _check_workers(cluster)
 
 
-def _check_task(task: Task) -> None:
+def _check_task(cluster: Cluster, task: Task) -> None:
     state = task.state
     assert state != FORGOTTEN, f"{task} is still listed"
     assert task.referenced or state == RUNNING, f"{task} should have been forgotten"
     assert (state == FAILED) == (task.failure is not None), f"{task} has failure {task.failure}"
     if task.needed:
         assert state != IDLE, f"{task} is needed"
-    else:
+    elif state != DONE or cluster.lingering.keys().isdisjoint(task.results):
         assert state in (IDLE, RUNNING, FAILED) or task.result.literal, f"{task} is not needed"
     if state == RUNNING and task.exchange is None:
         worker = task.worker

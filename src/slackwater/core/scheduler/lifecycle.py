@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.chores import some_of
+from slackwater.core.scheduler.chores import Chore, consume, some_of
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.placement.constraints import keepers, tied_to
@@ -53,8 +53,8 @@ class Lifecycle:
     """Keeps this true, once it is no longer `busy`: a task is active or finished if and only if
     one of its results is needed, by a hold or by an active task.
 
-    There are three exceptions: a task that failed, a literal, which stays finished, and a task
-    that had started when it stopped being needed, which runs to its end.
+    There are four exceptions: a task that failed, a literal, which stays finished, a result that
+    lingers, and a task that had started when it stopped being needed, which runs to its end.
     """
 
     def __init__(
@@ -67,6 +67,7 @@ class Lifecycle:
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
         self._running_on: dict[Task, float] = {}  # started, and no longer needed: since when
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
+        self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
         self.chores = states.chores
 
     @property
@@ -132,6 +133,33 @@ class Lifecycle:
             result.refs -= 1
         if not result.refs and not self._cluster.recovering:
             self._states.unneeded.append(result)
+
+    def linger(self, result: Result) -> None:
+        """A user gives this up. Its copies stay until the next write, which says so, is on disk.
+
+        A restart before that finds it held, and knows nothing of the last tasks that took it.
+        """
+        if not result.checksum or result.literal:
+            return
+        history, lingering = self._cluster.history, self._cluster.lingering
+        result.mentions += result not in lingering
+        write = lingering[result] = history.taken + 1
+        if write not in self._lingering:
+            self._lingering[write] = []
+            history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
+        self._lingering[write].append(result)
+
+    def _end_lingering(self, write: int) -> Chore:
+        cluster = self._cluster
+        for results in consume(self._lingering.pop(write)):
+            for result in results:
+                if cluster.lingering.get(result) == write:
+                    del cluster.lingering[result]
+                    result.mentions -= 1
+                    if not (result.refs or cluster.recovering):
+                        self._states.unneeded.append(result)
+            if not cluster.recovering:  # when no chore would go on
+                yield
 
     def contain(self, container: Result, result: Result) -> None:
         """A value has a future in it. That result is needed for as long as the value is, and after
@@ -324,12 +352,12 @@ class Lifecycle:
 
     def _release_some(self) -> None:
         states, strike, inputs = self._states, self._cluster.strike, 0
-        unneeded = states.unneeded
+        unneeded, lingering = states.unneeded, self._cluster.lingering
         for _ in range(chores.TASKS_AT_ONCE):
             if not unneeded or inputs >= chores.INPUTS_AT_ONCE:
                 return
             result = unneeded.popleft()
-            if result.refs:
+            if result.refs or (result.ready and result in lingering):
                 continue
             task = result.task
             for each in self._holding.pop(result, ()) if self._holding else ():

@@ -49,6 +49,7 @@ class Cluster:
         self.steered: dict[int, list[str]] = {}  # to these workers, as others had no room
         self.retries_used: dict[int, int] = {}
         self.crashes: dict[int, int] = {}  # of tasks that were given back afterwards
+        self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()

@@ -65,6 +65,8 @@ class History:
         if not batch.facts:
             self._changed.append(batch)
         batch.facts.append((fact, result.key, value))
+        if not fact:  # a checksum
+            batch.made_in = self.taken + 1
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)

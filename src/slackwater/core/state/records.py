@@ -62,7 +62,7 @@ class Result(Struct, gc=False, eq=False):
     refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int = 0  # by sessions and names
     children: int = 0  # dependents that still take it
-    mentions: int = 0  # results whose values have a future for it
+    mentions: int = 0  # results whose values have a future for it, and one more if it lingers
     reads: int = 0  # users' tasks that ever have
     dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
@@ -216,6 +216,8 @@ class Batch:
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
     format: int = 4  # as in Submit
+    stored_in: int = 0  # the number of the write that has it,
+    made_in: int = 0  # and of the one that has its latest checksum
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     facts: list[tuple[int, int, int | Failure | bytes]] = field(
         default_factory=list

@@ -62,6 +62,7 @@ class Durable:
         key = submit.tasks[0].key
         self._cluster.history.submitted(key, blob)
         self.apply(Record(Shelf.BATCH, key, submit, len(blob)))
+        self.batches[key].stored_in = self._cluster.history.taken + 1
         return self.batches[key]
 
     def replay(self, rows: Iterable[Row]) -> None:

@@ -118,6 +118,7 @@ class Holds:
             self._lifecycle.hold(result)
             self._lifecycle.activate(result)
         for result in former:
+            self._lifecycle.linger(result)
             self._lifecycle.let_go(result)
 
     def end_guest_copies(self) -> None:
@@ -154,4 +155,5 @@ class Holds:
             self._wants.remove(session.number, result)
             if self._cluster.guest_copies:
                 self._cluster.end_guest_copies(result.key, session.number)
+            self._lifecycle.linger(result)
             self._lifecycle.let_go(result)
