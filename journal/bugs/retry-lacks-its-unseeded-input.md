@@ -7,6 +7,9 @@ Status: open
   other. `retry` of the first then fails with `ResultDiverged`, which says that the step was lost.
 - **Cause:** A task that fails lets its inputs go, though its future is held. The retry makes them
   again, and they come out differently.
-- **Fix:** not tried
+- **Fix:** Built, and not kept: a failed task held its inputs, up to a 32nd of the cluster's room. The
+  test passed, but a retry after the user had mended a file then took the stale input and failed again,
+  which is the commoner use. `test_a_retry_reads_an_input_afresh_once_its_file_has_been_mended` guards that.
+  Giving up the held inputs at the retry, unless something made from them has been delivered, is untried.
 - **Cost:** none
 - **Test:** `tests/found/test_retry_lacks_its_unseeded_input.py::test_a_retry_takes_the_input_that_its_sibling_took`

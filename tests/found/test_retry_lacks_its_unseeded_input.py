@@ -30,3 +30,16 @@ def test_a_retry_takes_the_input_that_its_sibling_took(fleet, is_seeded):
     is_up.touch()
     uploaded.retry()
     assert uploaded.result(60) == seen
+
+
+def test_a_retry_reads_an_input_afresh_once_its_file_has_been_mended(fleet):
+    client = fleet.start(1)
+    path = fleet.folder / "number"
+    path.write_text("one")
+    text = dask.delayed(path.read_text)()
+    size, number = client.compute([dask.delayed(len)(text), dask.delayed(int)(text)])
+    wait([size, number], timeout=60)
+    assert number.status == "error"
+    path.write_text("1")
+    number.retry()
+    assert number.result(60) == 1
