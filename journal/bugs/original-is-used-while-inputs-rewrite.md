@@ -1,0 +1,13 @@
+# A result that returns is used while its inputs' tasks are rewriting their files
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A job's inner tasks write files, and its last one returns a list of them. That
+  result's worker is frozen for over 4 s, and returns. A task that takes the list reads half of the
+  rows, with no error.
+- **Cause:** The writers are run again to remake the list. `Reruns.holds_up` keeps an original back
+  only for its own task's second run, so the list is ready while theirs are under way.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_original_is_used_while_inputs_rewrite.py::test_a_reader_of_a_jobs_files_finds_every_row`
