@@ -1,0 +1,30 @@
+"""Two `Parallel` calls in one `parallel_config` block share its backend."""
+
+import contextlib
+from concurrent.futures import CancelledError
+
+import pytest
+
+from tests.deploy.processes import eventually
+
+joblib = pytest.importorskip("joblib")
+
+CANCELLED = pytest.mark.xfail(
+    strict=True, reason="an abort cancels all of the backend's calls", raises=CancelledError
+)
+
+
+@pytest.mark.parametrize("text", ["1", pytest.param("no number", marks=CANCELLED)])
+def test_an_error_in_one_call_spares_the_other(fleet, text):
+    client = fleet.start(workers=2)
+    go_on = fleet.folder / "go on"
+
+    def late():
+        return eventually(go_on.exists)
+
+    with joblib.parallel_config(backend="slackwater", client=client):
+        results = joblib.Parallel(return_as="generator")([joblib.delayed(late)()])
+        with contextlib.suppress(ValueError):
+            joblib.Parallel()([joblib.delayed(int)(text)])
+        go_on.touch()
+        assert list(results) == [True]
