@@ -2,13 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from slackwater import Client
 
 
-@pytest.mark.xfail(strict=True, reason="it drops a coroutine", raises=AssertionError)
-@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 def test_an_assignment_publishes_or_raises(fleet):
     fleet.start(workers=0)
 

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from slackwater import as_completed, wait
 
 
@@ -13,7 +11,6 @@ def unless_three(number):
     return number
 
 
-@pytest.mark.xfail(strict=True, reason="the batch is taken whole, and dropped when one raises")
 def test_the_other_results_of_a_batch_are_still_given(client):
     assert results_of(client, lambda ended: ended.next_batch()) == {0, 1, 2, 4, 5}
 

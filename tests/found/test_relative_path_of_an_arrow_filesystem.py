@@ -3,19 +3,12 @@
 import dask.dataframe as dd
 import pandas as pd
 import pytest
+from fsspec.implementations.arrow import ArrowFSWrapper
 from pyarrow.fs import LocalFileSystem
 
 pytestmark = pytest.mark.parametrize(
     "options",
-    [
-        {},
-        pytest.param(
-            {"filesystem": LocalFileSystem()},
-            marks=pytest.mark.xfail(
-                strict=True, reason="the path stays relative", raises=AssertionError
-            ),
-        ),
-    ],
+    [{}, {"filesystem": LocalFileSystem()}, {"filesystem": ArrowFSWrapper(LocalFileSystem())}],
 )
 
 

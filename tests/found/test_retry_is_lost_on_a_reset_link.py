@@ -7,12 +7,8 @@ import pytest
 from slackwater import wait
 from tests.deploy.processes import eventually
 
-STAYS = pytest.mark.xfail(
-    strict=True, reason="the client keeps the first failure", raises=FileNotFoundError
-)
 
-
-@pytest.mark.parametrize("is_reset", [False, pytest.param(True, marks=STAYS)])
+@pytest.mark.parametrize("is_reset", [False, True])
 def test_retried_futures_give_their_results(fleet, is_reset):
     fleet.start(workers=1)
     client = fleet.client(wired_as="client")

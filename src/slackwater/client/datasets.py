@@ -105,6 +105,8 @@ class Datasets(MutableMapping[str, Any]):
         return self._client.get_dataset(name)
 
     def __setitem__(self, name: str, value: Any) -> None:
+        if self._client.asynchronous:
+            raise TypeError("an assignment can't be awaited: use `await client.publish_dataset()`")
         self._client.publish_dataset(value, name=name)
 
     def __delitem__(self, name: str) -> None:

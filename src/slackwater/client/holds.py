@@ -31,6 +31,7 @@ class Hold(weakref.ref[Lease]):
         "failure",
         "has_finished",
         "id",
+        "is_reported",
         "is_tiny",
         "keys",
         "may_return",
@@ -43,6 +44,7 @@ class Hold(weakref.ref[Lease]):
     checksum: int  # of the generation that the user has been given; 0 before that
     is_tiny: bool  # that generation came inside a message
     failure: Failure | Exception | None
+    is_reported: bool  # as failed, by the scheduler, which says so again on each connection
     has_finished: bool  # at some time, whatever became of it
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
     watchers: list[tuple[object, Watcher]] | None  # each with the future that it watches
@@ -85,7 +87,7 @@ class Holds:
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
-                    hold.may_return = hold.is_tiny = hold.has_finished = False
+                    hold.may_return = hold.is_tiny = hold.has_finished = hold.is_reported = False
                 leases.append(lease)
         return leases
 
@@ -169,12 +171,28 @@ class Holds:
         for _, watcher in watchers:
             watcher()
 
+    def report_finished(self, ids: list[int]) -> None:
+        """This may be the first news of a retry, if a connection has broken."""
+        self.revive(id for id in ids if (hold := self._by_id.get(id)) and hold.is_reported)
+        self.end(ids)
+
+    def report_failed(self, ids: list[int], failure: Failure | Exception) -> None:
+        for id in ids:
+            if (hold := self._by_id.get(id)) is not None:
+                hold.is_reported = True
+        self.end(ids, failure)
+
+    def reported(self) -> list[int]:
+        with self._lock:
+            return [id for id, hold in self._by_id.items() if hold.is_reported]
+
     def revive(self, ids: Iterable[int]) -> None:
         """These keys had failed, and are being tried again."""
         with self._lock:
             for hold in filter(None, map(self._by_id.get, ids)):
                 if hold.status == "error":
                     hold.failure, hold.status, hold.may_return = None, "pending", False
+                    hold.is_reported = False
 
     def deliver(self, values: list[Value]) -> list[int]:
         """Returns the ids that no future has."""

@@ -46,6 +46,7 @@ from slackwater.protocol.clients import (
     Refused,
     Release,
     Retried,
+    Retry,
     SeenFinished,
     Settle,
     Stalled,
@@ -295,6 +296,8 @@ class Session:
         if not self._acknowledged <= seq <= self._seq:
             return False
         unheard = list(self._unacknowledged)[seq - self._acknowledged :]  # the rest await an Ack
+        if any(isinstance(item.message, Retry) for item in self._unacknowledged):
+            self.holds.revive(self.holds.reported())  # since `Retried` may have been lost
         releasing = [each for item in self._unacknowledged for each in item.seen]
         seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
         reminders = [Outgoing(message, _size_of(message)) for message in seen]
@@ -346,11 +349,12 @@ class Session:
         if isinstance(message, Ack):
             self._acknowledge(message.seq)
         elif isinstance(message, Finished):
-            self.holds.end(message.keys)
+            self.holds.report_finished(message.keys)
         elif isinstance(message, Collected):
             self._on_collected(message)
         elif isinstance(message, Failed):
-            self.holds.end(message.keys, self._refusals.explain(message.keys, message.failure))
+            failure = self._refusals.explain(message.keys, message.failure)
+            self.holds.report_failed(message.keys, failure)
         elif isinstance(message, Retried):
             self.holds.revive(message.keys)
         elif isinstance(message, JobFailed):

@@ -138,9 +138,7 @@ class as_completed:
             return await in_turn(partial(self._present, futures[0], ready))
         except asyncio.CancelledError:
             if caller is not None and caller.cancelling():  # as at a timeout: it is still to come
-                with self._changed:
-                    ready.appendleft(futures[0])
-                    self._changed.notify_all()
+                self._put_back(ready, futures)
             raise
 
     def next_batch(self, block: bool = True) -> list[Any]:
@@ -182,8 +180,22 @@ class as_completed:
                 return taken
 
     def _present_all(self, futures: list[Future[Any]]) -> list[Any]:
-        left = deque(futures)
-        return [self._present(left.popleft(), left) for _ in futures]
+        """A batch ends before a future that raises. Those after it are still to come."""
+        left, ready, batch = deque(futures), self._ready, []
+        try:
+            while left:
+                batch.append(self._present(left.popleft(), left))
+        except BaseException as error:
+            is_own = isinstance(error, Exception) or futures[len(batch)].status == "error"
+            self._put_back(ready, futures[len(batch) or 1 :] if is_own else futures)
+            if not (batch and is_own):
+                raise
+        return batch
+
+    def _put_back(self, ready: deque[Future[Any]], futures: list[Future[Any]]) -> None:
+        with self._changed:
+            ready.extendleft(reversed(futures))
+            self._changed.notify_all()
 
     def _fetch_ahead(self, first: Future[Any], following: deque[Future[Any]]) -> None:
         """Each result alone would cost a round trip."""

@@ -38,6 +38,8 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
     after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
+    after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
+    after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)

@@ -12,7 +12,7 @@ from functools import partial
 from typing import Any
 from urllib.parse import quote
 
-from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_on
 
 Function = Callable[..., Any]
@@ -25,6 +25,31 @@ def install_for_arrays(core: Any) -> None:
 
 def install_for_images(module: Any) -> None:
     divert(module.imread, _imread)
+
+
+def install_for_reading_parquet(module: Any) -> None:
+    divert(module.read_parquet.__wrapped__, _parquet)  # what is called for pandas' frames
+
+
+def install_for_writing_parquet(module: Any) -> None:
+    divert(module.to_parquet, _parquet)
+
+
+def _parquet(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """Dask makes the path absolute itself, unless it is given Arrow's file system."""
+    from pyarrow.fs import LocalFileSystem
+
+    options = by_name(original, args, kwargs)
+    system = options.get("filesystem") or (options.get("dataset") or {}).get("filesystem")
+    if is_on() and isinstance(getattr(system, "fs", system), LocalFileSystem):
+        path = options["path"]
+        is_several = isinstance(path, list | tuple | set)
+        options["path"] = [_local(each) for each in path] if is_several else _local(path)
+    return original(**options)
+
+
+def _local(path: Any) -> Any:
+    return path if "://" in str(path) else _absolute(path)
 
 
 def _imread(original: Function, filename: Any, imread: Any = None, *args: Any, **kw: Any) -> Any:

@@ -178,12 +178,12 @@ def load_torch_storage(data: Any, dtype: Any, device: Any) -> Any:
     return torch.TypedStorage(wrap_storage=whole.to(device=device), dtype=typed, _internal=True)
 
 
-def _local_store(store: Any) -> Any:
+def _local_store(field: str, store: Any) -> Any:
     """Another process has another working folder."""
-    if store.root.is_absolute():
+    if (path := getattr(store, field)).is_absolute():
         return NotImplemented
     make, arguments, state, *_ = store.__reduce_ex__(5)
-    return make, arguments, state | {"root": store.root.absolute()}
+    return make, arguments, state | {field: path.absolute()}
 
 
 _STORED: dict[tuple[str, str], Reducer] = {
@@ -202,7 +202,8 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("pandas", "ArrowExtensionArray"): _arrow_column,
     ("pyarrow", "Array"): _arrow_array,
     ("scipy", "cKDTree"): _kd_tree,
-    ("zarr", "LocalStore"): _local_store,
+    ("zarr", "LocalStore"): functools.partial(_local_store, "root"),
+    ("zarr", "ZipStore"): functools.partial(_local_store, "path"),
     ("torch", "TypedStorage"): _torch_storage,
     ("torch", "UntypedStorage"): _torch_storage,
 }
