@@ -57,7 +57,7 @@ class Stamps(Message):
 
         There are none if the two are unrelated, or if it is this one that began as the old copy.
         """
-        ours, theirs = self._ends(), folder._ends()
+        ours, theirs = self.ends(), folder.ends()
         shared = [instance for instance in ours if instance in theirs]
         if not shared or ours[shared[-1]] < theirs[shared[-1]]:
             return Stamps()
@@ -81,10 +81,10 @@ class Stamps(Message):
         """An old copy notes the stamps that it lacks, so having them all is not enough."""
         return not self.newest or (
             not self.since(folder, 0).newest
-            and (not self.starts or folder._ends().get(self.starts[-1][0], 0) >= self.newest)
+            and (not self.starts or folder.ends().get(self.starts[-1][0], 0) >= self.newest)
         )
 
-    def _ends(self) -> dict[int, int]:
+    def ends(self) -> dict[int, int]:
         """For each scheduler, the newest stamp that the next one found."""
         ends = [*(found for _, found in self.starts[1:]), self.newest]
         return {instance: end for (instance, _), end in zip(self.starts, ends, strict=False)}

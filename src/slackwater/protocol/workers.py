@@ -61,6 +61,7 @@ class Register(Message):
     set_aside: list[tuple[int, int]] = []  # keys and checksums of copies that can't be read
     held_locks: HeldLocks | None = None
     plugins: list[tuple[str, str]] = []  # the file's name and the user's, for each that it has
+    heard: dict[int, int] = {}  # the newest stamp from each scheduler, even before it restarted
 
 
 class Health(Message):
@@ -176,6 +177,7 @@ class Acquire(Message):
     checksum: int
     hot: bool
     to_disk: bool  # take it even if that means spilling
+    recorded_by: int = 0  # if it is unclaimed: the scheduler whose folder may want it
 
 
 class Vouch(Message):
@@ -191,6 +193,24 @@ class Free(Message):
 
 class DeleteUnclaimed(Message):
     """An operator gives up the copies that were kept in case the state folder is the wrong one."""
+
+
+class ListUnclaimed(Message):
+    """To a worker that is leaving. Bequest answers."""
+
+
+class Bequest(Message):
+    """Some of its unclaimed copies, and others the next time."""
+
+    copies: list[Acquire]
+    has_any: bool  # one that can't be pickled is never listed
+
+
+class Inherited(Message):
+    """A worker has this copy, and will keep it if it is freed. Passed on to the one that had it."""
+
+    key: int
+    checksum: int
 
 
 class Keep(Message):
@@ -220,7 +240,8 @@ class Stop(Message):
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
-OfFolder = Stamps | HeldLocks | DeleteUnclaimed
+OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited
-FromWorker = Inventory | Register | Health | FromWatchers | FromStore | FromTasks | Unbundled
+OfHoldings = Inventory | Bequest | Inherited
+FromWorker = OfHoldings | Register | Health | FromWatchers | FromStore | FromTasks | Unbundled
 ToWorker = WorkerWelcome | Rejected | OfFolder | Stop | Ping | Probe | ToStore | ToTasks | Unbundle

@@ -2,7 +2,8 @@
 
 Format 1 is a table of fixed-size rows. The first holds MARK, which ends with the version. Each
 other row is zeros, or a copy's fields followed by their checksum. Rows are never synced. A copy
-is checked against its own checksum before any use, so a stale row does no harm.
+is checked against its own checksum before any use, so a stale row does no harm. A small file beside
+it has the `Recorders`.
 """
 
 from __future__ import annotations
@@ -22,11 +23,13 @@ from itertools import repeat
 from math import inf
 from pathlib import Path
 
+from msgspec import DecodeError, msgpack
 from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import DISK_FULL, Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.core.worker.recorders import Recorders
 from slackwater.system.ranges import set_room_aside
 
 log = logging.getLogger(__name__)
@@ -50,7 +53,11 @@ class Catalogue:
 
     def __init__(self, path: Path) -> None:
         self.unlisted: list[tuple[int, int]] = []  # starts and ends: see `load`
-        self._path = path
+        self.recorders = Recorders()
+        self._path, self._notes = path, path.with_name(f"recorders-of-{path.name}")
+        with contextlib.suppress(OSError, DecodeError):
+            self.recorders = msgpack.decode(self._notes.read_bytes(), type=Recorders)
+        self._noted = self.recorders
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         self._writer = ThreadPoolExecutor(1, "catalogue")
         self._rows: dict[int, int] = {}  # by the copy's place on disk
@@ -66,6 +73,10 @@ class Catalogue:
 
     def __bool__(self) -> bool:
         return bool(self._rows or self.unlisted)
+
+    @property
+    def _has_news(self) -> bool:
+        return bool(self) and self.recorders is not self._noted
 
     def load(self, most: int = sys.maxsize) -> list[Copy]:
         """The copies that it lists, newest first. A file of another format lists none.
@@ -140,7 +151,7 @@ class Catalogue:
     def flush(self) -> None:
         """Also tries again whatever the disk has refused."""
         is_idle = self._flushing is None or self._flushing.done()
-        if self._changes or (self._error and is_idle):
+        if self._changes or (is_idle and (self._error or self._has_news)):
             self._flushing = self._writer.submit(self._write, self._changes)
             self._changes = {}
 
@@ -150,7 +161,7 @@ class Catalogue:
         self._writer.shutdown()
         if not keep:
             with contextlib.suppress(OSError):
-                self._path.unlink()
+                self.delete()
             return
         deadline = time.monotonic() + patience
         self._write({})
@@ -161,6 +172,10 @@ class Catalogue:
             log.error(
                 "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
             )
+
+    def delete(self) -> None:
+        self._path.unlink()
+        self._notes.unlink(missing_ok=True)
 
     def sync(self) -> None:
         """After `close`. Raises OSError unless every row is on the disk."""
@@ -179,6 +194,13 @@ class Catalogue:
                 if os.pwrite(self._descriptor, unwritten[row], row * _ROW_BYTES) < _ROW_BYTES:
                     raise OSError(DISK_FULL)
                 del unwritten[row]
+            if self._has_news:
+                recorders = self.recorders
+                # In place, so that a disk that has filled takes it.
+                with open(os.open(self._notes, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                    file.write(msgpack.encode(recorders))
+                    file.truncate()
+                self._noted = recorders
             self._error = ""
         except OSError as error:
             self._error = str(error)

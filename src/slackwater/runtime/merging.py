@@ -29,7 +29,7 @@ def merge(source: Path, folder: Path, name: str) -> None:
         target, lock = claim(folder, name)
         stack.callback(os.close, lock)
         new = stack.enter_context(target.open("r+b")).fileno()
-        copies = Catalogue(catalogue_of(source)).load()
+        copies = (former := Catalogue(catalogue_of(source))).load()
         catalogue = Catalogue(catalogue_of(target))
         ends = (copy.disk + copy.size for copy in catalogue.load())
         shift, at = whole_pages(max(os.fstat(new).st_size, max(ends, default=0))), 0
@@ -40,8 +40,9 @@ def merge(source: Path, folder: Path, name: str) -> None:
         os.fsync(new)
         for copy in reversed(copies):
             catalogue.add(copy, copy.disk + shift, copy.recorded_by)
+        catalogue.recorders = catalogue.recorders.merged(former.recorders)
         catalogue.close(keep=True)
         catalogue.sync()
-        catalogue_of(source).unlink()
+        former.delete()
         note_owner(source, "")
         source.unlink()

@@ -177,7 +177,7 @@ class SpillFile:
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
         self._has_packed |= bool(copies)
-        return Found(copies, size, self.catalogue.unlisted)
+        return Found(copies, size, self.catalogue.unlisted, self.catalogue.recorders)
 
     def _without_stubs(self, copies: list[Copy]) -> list[Copy]:
         """Version 0.3 listed those of results that had stayed in a process, which is gone now."""

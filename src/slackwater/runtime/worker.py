@@ -140,6 +140,7 @@ class Worker:
                 with contextlib.suppress(asyncio.CancelledError):
                     await duties
         finally:
+            self._spill.catalogue.recorders = self._machine.recorders
             self._spill.close()
             await self._slots.close()
 
@@ -237,6 +238,7 @@ class Worker:
             self._report(events.Rates(*rates, free, peers.sent, peers.reading, size))
             self._gathering.senders.tick()
             self._slots.tick()
+            spill.catalogue.recorders = self._machine.recorders
             spill.catalogue.flush()
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)

@@ -14,6 +14,7 @@ from typing import Protocol
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.bequests import Bequests
 from slackwater.core.replicas.tuning import ORDER_SECONDS, ORDERED_AT_ONCE, PAUSE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -92,6 +93,7 @@ class Orders:
         self,
         cluster: Cluster,
         arbiter: Arbiter,
+        bequests: Bequests,
         membership: Membership,
         larger: Callable[[int, list[str]], StoredWorker | None],
     ) -> None:
@@ -101,6 +103,7 @@ class Orders:
         self._membership = membership
         self._cluster = cluster
         self._arbiter = arbiter
+        self._bequests = bequests
         self._short: dict[int, Result] = {}  # results with fewer copies than a user asked for
         self._everywhere: set[int] = set()  # short only until another worker joins
         self._workers = self._ticks = 0
@@ -294,7 +297,7 @@ class Orders:
         all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
         hopeless = worker.health.draining and not cluster.staying and all_back
         hopeless = hopeless and not self._membership.may_be_joined()
-        drained = not (worker.held or worker.sending)
+        drained = self._bequests.settle(worker) and not (worker.held or worker.sending)
         if (drained or hopeless) and not worker.has_tasks and worker not in self._stopped:
             self._stopped.add(worker)
             if drained:
@@ -312,12 +315,14 @@ class Orders:
 
     def _is_stuck(self, worker: Worker) -> bool:
         now = self._cluster.now
-        left, since = self._progress.get(worker, (-1, now))
+        left, since = self._progress.get(worker, (None, now))
         # A task that has seceded may wait for others, which must have somewhere else to run.
         may_end = worker.seceded and self._cluster.staying
         may_end = may_end and not self._membership.is_asked_for(worker)
         works = worker.assigned or worker.strays or may_end
-        if left != len(worker.held) or works or worker.sending:
-            self._progress[worker] = len(worker.held), now
+        remaining = len(worker.held) - self._bequests.moved(worker)
+        if left != remaining or works or worker.sending:
+            self._progress[worker] = remaining, now
             return False
-        return now - since > ORDER_SECONDS or not self._cluster.staying
+        is_alone = not (self._cluster.staying or self._bequests.is_asked(worker))
+        return now - since > ORDER_SECONDS or is_alone

@@ -9,6 +9,7 @@ from statistics import median
 from typing import Any
 
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.bequests import Bequests
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.manager import Guard, Manager
 from slackwater.core.replicas.orders import Orders
@@ -69,6 +70,7 @@ class Engine:
         self.quota = Quota(cluster)
         self.transfers = transfers = Transfers(cluster)
         self.arbiter = arbiter = Arbiter(cluster, transfers)
+        self.bequests = bequests = Bequests(cluster)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
         self.facts = facts = Facts(cluster)
@@ -100,13 +102,13 @@ class Engine:
             claims,
             placement,
             states.strays,
-            [arbiter.left, transfers.left, self.exchanges.left],
+            [arbiter.left, transfers.left, self.exchanges.left, bequests.left],
         )
         self.accounts = Accounts(
             cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
-        self.orders = Orders(cluster, arbiter, members, failures.absences.larger_worker)
+        self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,
@@ -129,7 +131,9 @@ class Engine:
             Renew: states.strays.renew,
             workers.Spilled: claims.spilled,
             workers.Damaged: claims.damaged,
-            workers.Declined: self._fetch_ended,
+            workers.Declined: self._declined,
+            workers.Bequest: bequests.listed,
+            workers.Inherited: bequests.inherited,
             workers.Fetched: self._fetched,
             workers.Locate: self._locate,
             workers.Offer: manager.offered,
@@ -174,13 +178,19 @@ class Engine:
         self._fetch_ended(worker, fetched)
         self.copies_settled |= not self.arbiter.coming
 
+    def _declined(self, worker: Worker, declined: workers.Declined) -> None:
+        self.bequests.declined(worker, declined.key)
+        self._fetch_ended(worker, declined)
+
     def _fetch_ended(self, worker: Worker, end: workers.Fetched | workers.Declined) -> None:
         self.transfers.end(worker, end.key)
         self.arbiter.answered(worker, end.key)
 
     def _locate(self, worker: Worker, locate: workers.Locate) -> None:
         if not (
-            self.reachability.gives_up(worker, locate) or self.exchanges.locate(worker, locate)
+            self.bequests.locate(worker, locate)
+            or self.reachability.gives_up(worker, locate)
+            or self.exchanges.locate(worker, locate)
         ):
             self.reachability.locate(worker, locate)
 

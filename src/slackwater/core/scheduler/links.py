@@ -155,12 +155,15 @@ class Links:
         del self._newcomers[link]
         if hello.stamps is not None:
             self._names.compare(hello.stamps, hello.plugins)
+        self._names.compare_newest(hello.heard)
         identity, strangers = self.identity, self._names.strangers(hello.met)
         plugins = self._durable.files.plugins()
         welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)
         self._greetings.append((link, [welcome]))
         worker = self.workers[link] = self._engine.worker_joined(hello)
         self._link_of[worker] = link
+        if strangers:
+            self._engine.bequests.may_have(worker)
         self._names.introduce(worker)
         self._coordination.worker_joined(worker, hello.held_locks)
         if newcomer.later:

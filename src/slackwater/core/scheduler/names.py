@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from functools import partial
 from itertools import islice
+from math import inf
 
 from msgspec.structs import replace
 
@@ -135,6 +136,19 @@ class Names:
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
                 self._withdraw(news, plugins)
+
+    def compare_newest(self, heard: dict[int, int]) -> None:
+        """A worker that has restarted can't say what changed, but its copies must still be kept."""
+        folder = self._durable.folder
+        ends = folder.stamps.ends()
+        cut_short = [
+            at
+            for at, each in enumerate(folder.instances, 1)
+            if heard.get(each, 0) > ends.get(each, inf)
+        ]
+        if cut_short:
+            whole = folder.instances[cut_short[-1] :]
+            self._durable.commit(Shelf.FOLDER, 0, StoredFolder(whole, folder.stamps))
 
     def _withdraw(self, news: Stamps, plugins: list[tuple[str, str]]) -> None:
         """The worker's `plugins` count too: their set-up stays in it, and new workers lack it."""

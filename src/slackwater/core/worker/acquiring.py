@@ -41,6 +41,10 @@ class Acquiring:
         store, size = self._store, footprint(acquire.size) + COPY_BOOKKEEPING
         ledger, copy = store.ledger, store.copies.get(acquire.key)
         if copy is not None and copy.checksum == acquire.checksum:
+            copy.recorded_by = copy.recorded_by or acquire.recorded_by
+            if copy.number and acquire.recorded_by:
+                store.outbox.append(link.Inherited(copy.key, copy.checksum))
+                return True
             if copy.busy >= Busy.LOCATING:
                 copy.asked_for = True
                 return True
@@ -61,5 +65,6 @@ class Acquiring:
             else:
                 store.evict(size - ledger.available)
             return False
-        store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot).asked_for = True
+        copy = store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot)
+        copy.asked_for, copy.recorded_by = True, acquire.recorded_by
         return True

@@ -12,6 +12,7 @@ from slackwater.core.worker.extents import MOST_PACKED, whole_pages
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.recorders import Recorders
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol import workers as link
@@ -21,6 +22,7 @@ from slackwater.protocol.stamps import Stamps
 
 INVENTORY_PAGE = 8_192  # copies; a page is 300 KiB, and only one is held at a time
 MOST_RECORDERS = 16
+BEQUEST_PAGE = 256
 
 
 def most_listed(ledger: Ledger) -> int:
@@ -33,6 +35,7 @@ class Enrolment:
 
     def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks, files: Files) -> None:
         self.stamps, self.held_locks = Stamps(), HeldLocks()
+        self.noted = Recorders()
         self._settings = settings
         self._store = store
         self._tasks = tasks
@@ -46,7 +49,7 @@ class Enrolment:
         The catalogue may be behind the file, so copies can overlap, and a key can come twice. Those
         that a smaller cap has no room to list stay in the file, for a later start.
         """
-        store, end = self._store, 0
+        store, end, self.noted = self._store, 0, found.recorders
         newest = {copy.key: copy for copy in reversed(found.copies)}
         taken: list[Copy] = []
         for copy in sorted(found.copies, key=lambda each: each.disk):
@@ -54,6 +57,7 @@ class Enrolment:
                 store.effects.append(Uncatalogue(copy.disk))
                 continue
             end = copy.disk + (whole_pages(copy.size) if copy.size > MOST_PACKED else copy.size)
+            copy.recorded_by = self.noted.heirs.get(copy.recorded_by, copy.recorded_by)
             store.insert(copy)
             store.number(copy)
             taken.append(copy)
@@ -99,6 +103,7 @@ class Enrolment:
             set_aside=[(copy.key, copy.checksum) for copy in self._store.aside],
             held_locks=self.held_locks,
             plugins=self._files.registered(),
+            heard=self.noted.stamps,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
@@ -113,8 +118,37 @@ class Enrolment:
                 recorder = copy.recorded_by or store.scheduler
                 copy.recorded_by = recorder if recorder in strangers else 0
         store.scheduler = welcome.instance
+        known = [each for each in self._recorders if each not in strangers]
+        self.noted = self.noted.succeeded(known, welcome.instance)
         earlier = [each for each in self._recorders if each in strangers]
         self._recorders = [*earlier[: MOST_RECORDERS - 1], welcome.instance]
+
+    def heard(self, stamps: Stamps) -> None:
+        self.stamps.merge(stamps)
+        self.noted = self.noted.heard(self._store.scheduler, stamps.newest)
+
+    def bequeath(self) -> None:
+        """Those that are listed go to the back, as they may be unable to move."""
+        store, page = self._store, link.Bequest([], bool(self._store.unclaimed))
+        for copy in list(islice(store.unclaimed, BEQUEST_PAGE)):
+            store.unclaimed.discard(copy)
+            store.unclaimed.add(copy)
+            if not copy.stays:
+                facts = copy.key, copy.size, copy.checksum
+                page.copies.append(link.Acquire(*facts, False, True, copy.recorded_by))
+        store.outbox.append(page)
+
+    def expect(self, recorder: int) -> None:
+        """Another worker's unclaimed copy is coming."""
+        if recorder not in self._recorders:
+            self._recorders.insert(0, recorder)
+
+    def handed_over(self, news: link.Inherited) -> None:
+        store = self._store
+        copy = store.copies.get(news.key)
+        if copy is not None and copy in store.unclaimed and copy.checksum == news.checksum:
+            store.unclaimed.discard(copy)
+            store.rest(copy)
 
     def delete_unclaimed(self) -> None:
         """An operator vouches for the state folder, so what it frees later is deleted too."""

@@ -7,6 +7,7 @@ from enum import Enum, auto
 from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.recorders import Recorders
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
@@ -19,6 +20,7 @@ class Found(Struct, gc=False):
     copies: list[Copy]
     file_size: int
     unlisted: list[tuple[int, int]] = []  # starts and ends of those that there is no room to list
+    recorders: Recorders = Recorders()
 
 
 class Connected(Struct, gc=False):

@@ -21,6 +21,7 @@ from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.recorders import Recorders
 from slackwater.core.worker.rereading import Rereading
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slots
@@ -86,7 +87,9 @@ class WorkerMachine:
             Lease: self._leasing.granted,
             File: slots.files.add,
             link.Source: tasks.source,
-            link.Acquire: self._acquiring.ask,
+            link.Acquire: self._acquire,
+            link.ListUnclaimed: lambda _: self._enrolment.bequeath(),
+            link.Inherited: self._enrolment.handed_over,
             link.Keep: lambda keep: store.keep(keep.key),
             link.Unbundle: self.unbundling.ask,
             events.TakenApart: self.unbundling.ended,
@@ -94,7 +97,7 @@ class WorkerMachine:
             link.Awaited: store.outbox.append,
             link.WorkerWelcome: self._enrolment.welcomed,
             link.Stop: lambda _: self._departure.begin(released=True),
-            Stamps: self._enrolment.stamps.merge,
+            Stamps: self._enrolment.heard,
             HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.died,
@@ -145,6 +148,16 @@ class WorkerMachine:
         waits = admission.blocked or admission.holding_back or self.health.paused
         renewal = self._leasing.due if self.assigned else inf
         return 0.0 if waits or store.leaving else min(self._reported_at + self._heartbeat, renewal)
+
+    @property
+    def recorders(self) -> Recorders:
+        """To be kept with the spill file."""
+        return self._enrolment.noted
+
+    def _acquire(self, acquire: link.Acquire) -> None:
+        if acquire.recorded_by:
+            self._enrolment.expect(acquire.recorded_by)
+        self._acquiring.ask(acquire)
 
     def _handle_other(self, event: events.Event) -> None:
         store = self.store

@@ -222,6 +222,8 @@ class Store(Spilling):
         """Tells the scheduler of a copy that it has no record of."""
         self.number(copy)
         self.outbox.append(link.Fetched(copy.key, copy.number, copy.checksum, copy.size))
+        if copy.recorded_by:
+            self.outbox.append(link.Inherited(copy.key, copy.checksum))
         self.rest(copy)
 
     def free(self, key: int, number: int) -> None:

@@ -1,0 +1,32 @@
+"""What a spill folder notes of schedulers, so that a later worker can tell an old state folder."""
+
+from __future__ import annotations
+
+from msgspec import Struct
+
+REMEMBERED = 64
+
+
+class Recorders(Struct, frozen=True):
+    """By schedulers' instances. Each change gives a new one."""
+
+    heirs: dict[int, int] = {}  # the latest whose folder had all of that one's work
+    stamps: dict[int, int] = {}  # the newest that it announced
+
+    def succeeded(self, former: list[int], heir: int) -> Recorders:
+        heirs = {each: heir if to in former else to for each, to in self.heirs.items()}
+        return Recorders(_latest(heirs | dict.fromkeys(former, heir)), self.stamps)
+
+    def heard(self, instance: int, stamp: int) -> Recorders:
+        stamp = max(stamp, self.stamps.get(instance, 0))
+        return Recorders(self.heirs, _latest(self.stamps | {instance: stamp}))
+
+    def merged(self, other: Recorders) -> Recorders:
+        both = Recorders(_latest(other.heirs | self.heirs), self.stamps)
+        for instance, stamp in other.stamps.items():
+            both = both.heard(instance, stamp)
+        return both
+
+
+def _latest(table: dict[int, int]) -> dict[int, int]:
+    return dict(list(table.items())[-REMEMBERED:])
