@@ -27,6 +27,8 @@ class Debts:
         self._lifecycle = lifecycle
         self._owed: dict[Result, _Debt] = {}
         self.unsettled: dict[Result, _Debt] = {}  # of a new generation, while tasks are owed
+        # Tasks that have not been made since `withhold` passed them, for this result.
+        self._walked: dict[Task, Result] = {}
         self.paid = 0  # debts so far
 
     def owe(self, task: Task) -> bool:
@@ -34,6 +36,8 @@ class Debts:
         runs = task.state != FAILED and result.cancelled is None
         if not (task.made and result.watched and runs) or result in self._owed:
             return False
+        if task in self._walked:
+            self._walked.clear()
         self._owed[result] = _Debt({result})
         self._lifecycle.hold(result)
         self._lifecycle.watch(result, self._ended)
@@ -41,19 +45,25 @@ class Debts:
 
     def withhold(self, result: Result) -> None:
         """Until the owed tasks that follow from it have run, whatever they were undone for."""
-        met, stack = set[Task](), [result] if self._owed else []
+        met, debts, stack = set[Task](), list[_Debt](), [result] if self._owed else []
         while stack:
             for task in stack.pop().dependents or ():
-                if task not in met:
+                if earlier := self._walked.get(task):  # whose debt has all that follows
+                    debts += filter(None, [self.unsettled.get(earlier)])
+                elif task not in met:
                     met.add(task)
                     stack += task.results
-        self._join([self._owed[task.result] for task in met if task.result in self._owed], [result])
+        self._walked.update((task, result) for task in met if not task.result.checksum)
+        debts += [self._owed[task.result] for task in met if task.result in self._owed]
+        self._join(debts, [result])
 
     def withhold_inputs(self, owed: Task) -> None:
         if debt := self._owed.get(owed.result):
             self._join([debt], owed.deps)
 
     def note_made(self, task: Task) -> None:
+        if self._walked:
+            self._walked.pop(task, None)
         if unsettled := self.unsettled:
             self._join([unsettled[dep] for dep in task.deps if dep in unsettled], task.results)
 
@@ -74,6 +84,8 @@ class Debts:
         """An owed task has run again, or never will."""
         (debt := self._owed.pop(result)).owed.remove(result)
         self._lifecycle.let_go(result)
+        if not self._owed:
+            self._walked.clear()
         if not debt.owed:
             self.paid += 1
             for each in debt.unsettled:

@@ -9,16 +9,16 @@ from __future__ import annotations
 from operator import attrgetter
 
 from slackwater.core.scheduler.debts import Debts
+from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.scheduler.trials import Trials
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import RUNNING, Result, Task
-from slackwater.protocol.base import Cause, Failure, basis_of
+from slackwater.core.state.records import Result, Task
+from slackwater.protocol.base import basis_of
 
-DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
 _CHECKSUM = int(Fact.CHECKSUM)
 _checksum_of = attrgetter("checksum")
 
@@ -28,11 +28,6 @@ def made_from_current_inputs(task: Task, basis: int) -> bool:
         return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
     checksums = list(map(_checksum_of, task.deps))
     return basis == basis_of(checksums) and 0 not in checksums
-
-
-def _diverged(used_in: str = "a delivered result") -> Failure:
-    text = "was lost, and came out differently when recomputed after its first version was used"
-    return Failure(Cause.DIVERGED, f"{text} in {used_in}")
 
 
 def _has_older_layout(task: Task) -> bool:
@@ -46,19 +41,6 @@ def _has_older_layout(task: Task) -> bool:
         met |= earlier
         stack += earlier
     return False
-
-
-def derived_from(result: Result) -> dict[Task, None]:
-    """Every task that has made something, or is making something, from this generation."""
-    derived: dict[Task, None] = {}
-    stack = [result]
-    while stack:
-        for task in stack.pop().dependents or ():
-            made = task.result.checksum or task.state == RUNNING
-            if made and task.deps and task not in derived:
-                derived[task] = None
-                stack += task.results
-    return derived
 
 
 class Generations:
@@ -77,7 +59,7 @@ class Generations:
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
-        self._trials = Trials(cluster, states, lifecycle, failures, derived_from)
+        self._trials = Trials(cluster, states, lifecycle, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
         self.debts = Debts(lifecycle)
         self.unsettled = self.debts.unsettled.keys()
@@ -92,7 +74,7 @@ class Generations:
                 self._take_as_equal(result)
             elif meaning and not self._meaning(result) and _has_older_layout(task):
                 self._lay_out_afresh(result, meaning)
-            elif self._may_replace(result):
+            elif self._trials.allows(result):
                 self._replace(result)
             else:
                 return False
@@ -131,9 +113,9 @@ class Generations:
         if not result.checksum:
             self._facts.record(result, _CHECKSUM, checksum)
         elif checksum != result.checksum and not (known and checksum in known.checksums):
-            for task in (result.task, *derived_from(result)):
+            for task in (result.task, *derived_from([result], undisputed=True)):
                 self._states.recall(task, stop=True)
-                self._failures.condemn(task, _diverged())
+                self._failures.condemn(task, diverged())
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
         self._facts.deliver(result)
 
@@ -190,31 +172,15 @@ class Generations:
 
         What was made from it is redone, unless a user may have the only copy of some of that.
         """
-        if self._is_too_late(result):
+        if too_late([result], derived_from([result]), self._states.reruns.has_original):
             self._facts.record(result, Fact.MEANING, meaning)
             self._take_as_equal(result)
         else:
             self._replace(result)
 
-    def _is_too_late(self, result: Result) -> bool:
-        """A user's copy that is only out of reach is never given up for another."""
-        affected = [result, *(each for task in derived_from(result) for each in task.results)]
-        is_back = self._states.reruns.has_original
-        return any(
-            r.delivered or (r.holds and r.holders and not (r.ready or is_back(r.task)))
-            for r in affected
-        )
-
-    def _may_replace(self, result: Result) -> bool:
-        if self._is_too_late(result):
-            self._trials.end(result)
-            self._failures.fail(result.task, _diverged())
-            return False
-        return self._trials.allows(result, _diverged("a result that can't be made again"))
-
     def _replace(self, result: Result) -> None:
         """Undoes all that came from a result's earlier bytes."""
-        derived = derived_from(result)
+        derived = derived_from([result])
         reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
         self._cluster.note("recompute", result, None, reason)
         self._cluster.strike_all(result)

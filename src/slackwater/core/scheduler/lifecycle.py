@@ -275,6 +275,7 @@ class Lifecycle:
         """Discards what a task has made, or is making, from a generation that is gone."""
         if task.state not in (IDLE, FAILED):
             self._states.recall(task, stop=True)
+            self._states.strays.rest_if_wide(task)
             self._cluster.strike_all(task.result)
             self._states.idle(task)
             self._states.unneeded.append(task.result)
@@ -322,6 +323,8 @@ class Lifecycle:
                     self._reserve(task)
                 else:
                     ready[task] = None  # it may be listed twice
+            elif task.key in self._cluster.strays:
+                continue  # it rests, and is checked again afterwards
             elif all(dep.ready for dep in deps):
                 states.run(task)
             else:  # one was lost after it had been checked

@@ -74,6 +74,7 @@ class Outcomes:
                 # It was to be made again for being out of reach here. A run would replace it.
                 states.finish(task)
             elif (run := run_of(task, urgent, cluster)) is None:
+                states.strays.rest_if_wide(task)
                 states.wait_again(task)
             else:
                 states.run(task)

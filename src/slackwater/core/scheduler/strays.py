@@ -13,6 +13,8 @@ from slackwater.core.scheduler.tuning import (
     LOCKED_SECONDS,
     LONGEST_LEASE_SECONDS,
     REMEMBERED_PROCESSES,
+    REST_SECONDS_AN_INPUT,
+    WIDE_TASK,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Job, Stray, Task, Worker
@@ -47,7 +49,7 @@ class Strays:
         self._noted: set[Worker] = set()  # as given up, in a write that is not yet on disk
         self._back: list[Worker] = []  # that are still noted so
         self._locked: dict[int, float] = {}  # by key: until when a held run may have locks
-        self._excused: dict[int, float] = {}  # likewise, for those that wait until then
+        self._resting: dict[int, float] = {}  # by key: until when a task does not start
 
     def renew(self, worker: Worker, renew: Renew) -> None:
         """Not while recovering: the worker must first be told which of its runs may go on."""
@@ -112,9 +114,18 @@ class Strays:
         """Whether its error may come from a held run's locks. If so, it waits for their end."""
         if (until := self._locked.pop(task.key, None)) is None:
             return False
-        self._excused[task.key] = until
-        self.hold_up(task.key)
+        self._hold_up_until(task.key, until)
         return True
+
+    def rest_if_wide(self, task: Task) -> None:
+        """An input has gone. Each start takes a look at all of them, and more may go one by one."""
+        if (width := len(task.deps) + len(task.sections)) >= WIDE_TASK:
+            self._hold_up_until(task.key, self._cluster.now + REST_SECONDS_AN_INPUT * width)
+
+    def _hold_up_until(self, key: int, until: float) -> None:
+        if key not in self._resting:
+            self.hold_up(key)
+        self._resting[key] = max(until, self._resting.get(key, until))
 
     def hold_up(self, key: int) -> None:
         """Its task starts nowhere until `uncount`."""
@@ -182,8 +193,8 @@ class Strays:
         for key in [key for key, until in self._locked.items() if until < cluster.now]:
             if (task := cluster.tasks.get(key)) is None or task.state != RUNNING:
                 del self._locked[key]
-        for key in [key for key, until in self._excused.items() if until < cluster.now]:
-            del self._excused[key]
+        for key in [key for key, until in self._resting.items() if until < cluster.now]:
+            del self._resting[key]
             self.uncount(key)
 
     def _trust_again(self) -> None:

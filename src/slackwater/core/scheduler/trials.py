@@ -3,13 +3,16 @@
 The result has come out differently, so it can be taken only in place of all that was made from it.
 That may take other inputs which were released long ago. Each of those is made once more, on trial.
 If one can't be, the finished results stand, and it is the lost one that waits or fails.
+
+Thousands of lost results may have one large graph after them. Each is judged as it comes only while
+that takes little of the scheduler's time. The rest wait, are judged together, and run once more.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler.descent import derived_from, diverged, steps_in, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
@@ -20,6 +23,9 @@ from slackwater.protocol.base import Failure
 # No trial shows that a user's result can itself be made again, so an absent holder gets this long.
 PATIENCE_SECONDS = 30.0
 SURVEY_SECONDS_A_TASK = 1e-4  # between surveys, so that large ones leave the scheduler its time
+# The same for all walks together, but for those that end in undoing what they walked.
+REST_SECONDS_A_STEP = 1e-5
+MOST_REST_OWED = 1.0
 
 
 @dataclass(slots=True)
@@ -27,7 +33,7 @@ class _Trial:
     failure: Failure  # if it is lost
     since: float
     due: float = 0.0  # its next survey
-    is_passed: bool = False
+    is_examined: bool = False  # it is known that it was not too late
 
 
 @dataclass(slots=True)
@@ -37,8 +43,13 @@ class _Survey:
     members: dict[Result, None]
     lacking: list[Result] = field(default_factory=list)
     size: int = 0
+    steps: int = 0
     is_hopeless: bool = False
     awaits_holder: bool = False
+
+    @property
+    def has_passed(self) -> bool:
+        return not (self.is_hopeless or self.lacking or self.awaits_holder)
 
 
 def _is_at_stake(task: Task) -> bool:
@@ -53,57 +64,92 @@ class Trials:
         states: Transitions,
         lifecycle: Lifecycle,
         failures: Failures,
-        derived_from: Callable[[Result], dict[Task, None]],
     ) -> None:
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
-        self._derived_from = derived_from
+        self._rested_at = 0.0
+        self._passed: set[Result] = set()
         self._trials: dict[Result, _Trial] = {}
         self._tried: dict[Result, set[Result]] = {}  # inputs that are held, for these trials
         self._proven: dict[Result, set[Result]] = {}  # and those that have been made again
 
-    def allows(self, result: Result, failure: Failure) -> bool:
+    def allows(self, result: Result) -> bool:
         """Whether it may be replaced now. If not, its task has been dealt with."""
+        failure = diverged("a result that can't be made again")
         trial = self._trials.setdefault(result, _Trial(failure, self._cluster.now))
-        if not trial.is_passed:
-            survey = self._survey(result, alone=True)
-            if survey.lacking or survey.is_hopeless or survey.awaits_holder:
-                if result.task.needed:
-                    self._failures.suspend(result.task, failure)
-                else:
-                    self._lifecycle.requeue(result.task)
+        is_passed, trial.is_examined = result in self._passed, False
+        if is_passed or not self._needs_rest:
+            if self._fail_if_too_late([result]):
+                if is_passed and self._needs_rest:
+                    self._passed.clear()  # or each of them might walk as far, for the same end
                 return False
-        del self._trials[result]
-        return True
-
-    def end(self, result: Result) -> None:
-        self._trials.pop(result, None)
+            if is_passed or self._passes_alone(result):
+                self._end(result)
+                return True
+        if result.task.needed:
+            self._failures.suspend(result.task, failure)
+        else:
+            self._lifecycle.requeue(result.task)
+        return False
 
     def tick(self) -> None:
         for result in [each for each in self._trials if not each.task.active]:
-            del self._trials[result]
-        for result, trial in list(self._trials.items()):
+            self._end(result)
+        waiting = [(r, trial) for r, trial in self._trials.items() if r.task.state == MISSING]
+        if not self._needs_rest:
+            self._fail_if_too_late([each for each, trial in waiting if not trial.is_examined])
+        for result, trial in waiting:
             is_open = result in self._trials and result.task.state == MISSING
-            if is_open and not trial.is_passed and trial.due <= self._cluster.now:
+            is_due = trial.due <= self._cluster.now and not self._needs_rest
+            if is_open and is_due and result not in self._passed:
                 self._decide(self._survey(result, alone=False))
         for inputs in self._tried, self._proven:
-            for each in [each for each, by in inputs.items() if self._trials.keys().isdisjoint(by)]:
+            groups = {id(by): by for by in inputs.values()}  # many inputs share one
+            ended = {at for at, by in groups.items() if self._trials.keys().isdisjoint(by)}
+            for each in [each for each, by in inputs.items() if id(by) in ended]:
                 del inputs[each]
                 if inputs is self._tried:
                     self._lifecycle.let_go(each)
 
+    @property
+    def _needs_rest(self) -> bool:
+        return self._rested_at > self._cluster.now + MOST_REST_OWED
+
+    def _count(self, steps: int) -> None:
+        self._rested_at = max(self._rested_at, self._cluster.now) + REST_SECONDS_A_STEP * steps
+
+    def _end(self, result: Result) -> None:
+        del self._trials[result]
+        self._passed.discard(result)
+
+    def _fail_if_too_late(self, results: list[Result]) -> bool:
+        derived = derived_from(results)
+        for result in results:
+            self._trials[result].is_examined = True
+        if late := too_late(results, derived, self._states.reruns.has_original):
+            self._count(steps_in(derived))
+        for result in late:
+            self._end(result)
+            self._failures.fail(result.task, diverged())
+        return bool(late)
+
+    def _passes_alone(self, result: Result) -> bool:
+        if not (survey := self._survey(result, alone=True)).has_passed:
+            self._count(survey.steps)
+        return survey.has_passed
+
     def _decide(self, survey: _Survey) -> None:
-        has_passed = not (survey.is_hopeless or survey.lacking or survey.awaits_holder)
+        self._count(survey.steps)
         for member in survey.members:
             trial, task = self._trials[member], member.task
             trial.due = self._cluster.now + SURVEY_SECONDS_A_TASK * survey.size
-            trial.is_passed = has_passed
+            (self._passed.add if survey.has_passed else self._passed.discard)(member)
             if survey.is_hopeless:
-                del self._trials[member]
+                self._end(member)
                 self._failures.fail(task, trial.failure)
-            elif has_passed and task.state == MISSING:
+            elif survey.has_passed and task.state == MISSING:
                 self._states.wait_again(task)
         members = set(survey.members)
         for each in () if survey.is_hopeless else survey.lacking:
@@ -124,11 +170,11 @@ class Trials:
         survey, undone, met = _Survey({}), set[Task](), dict[Task, None]()
         joining = [result]
         while joining:
-            for member in joining:
-                survey.members[member] = None
-                undone.update([member.task], derived := self._derived_from(member))
-                met.update(dict.fromkeys(at_stake := list(filter(_is_at_stake, derived))))
-                survey.awaits_holder |= self._awaits_holder(member, at_stake)
+            survey.members.update(dict.fromkeys(joining))
+            undone.update((each.task for each in joining), derived := derived_from(joining))
+            met.update(dict.fromkeys(at_stake := list(filter(_is_at_stake, derived))))
+            if any(task.result.holds for task in at_stake):
+                survey.awaits_holder |= any(map(self._awaits_holder, joining))
             joining = [] if alone else self._climb(survey, met, undone)
         stack = [task for task in met if task in undone and task.result not in survey.members]
         redone, lacking = set(stack), dict[Result, None]()
@@ -145,6 +191,7 @@ class Trials:
                 elif not (dep.ready or dep in self._proven):
                     lacking[dep] = None
         survey.lacking, survey.size = list(lacking), len(undone) + len(met)
+        survey.steps = steps_in({*undone, *met})
         return survey
 
     def _climb(self, survey: _Survey, met: dict[Task, None], undone: set[Task]) -> list[Result]:
@@ -166,8 +213,8 @@ class Trials:
         undone |= behind
         return [each for each in found if each not in survey.members]
 
-    def _awaits_holder(self, result: Result, at_stake: list[Task]) -> bool:
+    def _awaits_holder(self, result: Result) -> bool:
         if self._cluster.now > self._trials[result].since + PATIENCE_SECONDS:
             return False
         holder = self._failures.absences.holder(result)
-        return bool(holder and not holder.has_ended and any(t.result.holds for t in at_stake))
+        return bool(holder and not holder.has_ended)

@@ -15,6 +15,8 @@ SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever 
 MOST_DOUBLINGS = 12  # of that, which is then over a day
 FAILED_RELAY_SECONDS = 3 * STALL_SECONDS  # three tries, so that one bad one condemns no worker
 REMEMBERED_PROCESSES = 10_000  # several times the largest cluster
+WIDE_TASK = 500  # inputs. One with more rests when it loses one, rather than start after each
+REST_SECONDS_AN_INPUT = 1e-4
 
 # --- The state folder
 
