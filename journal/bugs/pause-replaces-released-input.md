@@ -1,0 +1,13 @@
+# A short pause destroys finished results whose unseeded input has been released
+
+Status: open
+
+- **Found by:** an independent test of the core
+- **Showed as:** A task takes an unseeded input, which is then released, and reads a file, which is
+  then removed. A worker with its result, or with another made from that input, is frozen for 6 s.
+  The result is deleted, wherever it lies, and its task fails when it is redone.
+- **Cause:** The input is made again, differs, and is replaced at once. `Trials._awaits_holder`
+  waits only for a holder of the input itself, and the absent worker holds its descendants.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_pause_replaces_released_input.py`
