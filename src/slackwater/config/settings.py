@@ -54,6 +54,7 @@ class SchedulerSettings:
     etcd: str = _setting("", "comma-separated URLs of etcd, to run with standbys")
     cluster_name: str = _setting("default", "tells clusters apart in one etcd")
     give_up: int = _setting(1, "how many absent schedulers a new cluster_name may go on without")
+    former_schedulers: int = _setting(0, "how many state folders from 0.3 a new etcd must wait for")
     contact_address: str = _setting(
         "", "HOST or HOST:PORT by which others reach it, if not as bound"
     )

@@ -46,6 +46,7 @@ class Candidacy:
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer, self._token, self._workers = peer, token, workers
         self._most_given_up = settings.give_up
+        self._former_schedulers = settings.former_schedulers
         self._hearsay: asyncio.Task[list[Peer]] | None = None  # from workers, during this call
         self._call = self._former_beats = 0
         self._seen = Seen("", None)
@@ -89,6 +90,8 @@ class Candidacy:
             await asyncio.to_thread(etcd.answer, own)
         if ahead := roll_call.ahead(own, answers, mark):
             return f"no scheduler leads, and {named(ahead)} has work that this lacks. {GIVING_UP}"
+        if mark is None and folder.head.cluster and not self.standing.cluster_name:
+            return self._unnamed_rivals(roll_call.count_folders(own, answers))
         if is_asking:
             return "asking workers which schedulers there have been"
         absent = roll_call.absent(own, answers)
@@ -106,6 +109,18 @@ class Candidacy:
                 "Start it. If its folder is lost, start every other scheduler, and then that one "
                 f"on an empty folder. {GIVING_UP}"
             )
+        return ""
+
+    def _unnamed_rivals(self, answered: int) -> str:
+        """A folder from 0.3 names none, and this etcd has never heard of its cluster."""
+        if not self._former_schedulers:
+            return (
+                f"no scheduler leads: {self._folder_name} is from 0.3 or earlier, and this etcd "
+                "can't tell whether it has the latest work. Use the former etcd and cluster_name, "
+                "or start all N schedulers that are left with --former-schedulers N"
+            )
+        if (lacking := self._former_schedulers - answered) > 0:
+            return f"no scheduler leads: waiting for {lacking} more, which may have later work"
         return ""
 
     async def _named_by_workers(self) -> list[Peer]:

@@ -67,6 +67,12 @@ def ahead(own: Answer, answers: list[Answer], mark: Head | None) -> list[Peer]:
     ]
 
 
+def count_folders(own: Answer, answers: list[Answer]) -> int:
+    """Those of its cluster that have answered, itself included."""
+    cluster = own.folder.head.cluster
+    return 1 + sum(each.folder.head.cluster == cluster for each in _fresh(own, answers))
+
+
 def _has_moved(rival: Peer, own: Answer) -> bool:
     """Whether another's rival is this scheduler, as it was once known."""
     return rival not in own.rivals and rival.is_same(own.peer)
