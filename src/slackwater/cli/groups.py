@@ -22,12 +22,14 @@ from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import contact_of
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import size_text
+from slackwater.runtime import StartError
 from slackwater.runtime.merging import merge
 from slackwater.runtime.owners import owner_of
 
 log = logging.getLogger(__name__)
 
 FROZEN_SECONDS = 10.0
+IN_MEMORY = "/dev/shm"
 
 
 def up(options: argparse.Namespace) -> None:
@@ -75,7 +77,8 @@ def nodes(options: argparse.Namespace) -> None:
     host = os.uname().nodename.partition(".")[0]
     prefix = settings.name or f"{host}-{os.getpid()}"
     earlier_prefixes = re.escape(settings.name) or rf"{re.escape(host)}-\d+"
-    settings = replace(node_group.with_memory_share(settings, count), name=prefix)
+    node_group.with_memory_share(settings, count)  # refuses too many, before anything is moved
+    settings = replace(settings, name=prefix)
     if count > 1 and len({contact_of(settings.contact_address, "", n) for n in (1, 2)}) == 1:
         raise SettingError("several workers can't share a port: give contact_address a host alone")
     address, token = find_scheduler(options, settings)
@@ -88,13 +91,16 @@ def nodes(options: argparse.Namespace) -> None:
     terminated: list[int] = []
     signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))
     with contextlib.ExitStack() as stack:
-        folders = [_lasting_folder(settings, index) for index in range(count)]
-        for lasting in filter(None, folders):
+        folders = _lasting_folders(settings, earlier_prefixes, count) if settings.spill_dir else {}
+        for lasting in folders.values():
             stack.callback(_remove_if_empty, lasting)
-        supervisor = stack.enter_context(contextlib.closing(Supervisor(settings.spill_dir)))
-        if settings.spill_dir:
-            _take_over_surplus(settings, earlier_prefixes, list(filter(None, folders)))
-        for index, folder in enumerate(folders):
+        # With those it keeps only a few words from each worker, which need no disk.
+        supervisor = stack.enter_context(
+            contextlib.closing(Supervisor(IN_MEMORY if folders else ""))
+        )
+        settings = node_group.with_memory_share(settings, len(folders) or count)
+        for index in folders or range(count):
+            folder = folders.get(index)
             node_group.start_node(supervisor, address, settings, index, environment, folder=folder)
         while supervisor.names() and not terminated:
             time.sleep(POLL_SECONDS)
@@ -124,18 +130,39 @@ def _switches(pid: int) -> str:
     return ""
 
 
-def _lasting_folder(settings: WorkerSettings, index: int) -> Path | None:
+def _lasting_folders(settings: WorkerSettings, prefixes: str, count: int) -> dict[int, Path]:
+    """The workers to start, by index. A full disk may make them fewer than `count`, or more."""
+    wanted = [_lasting_folder(settings, index) for index in range(count)]
+    folders, refusal = _take_over_surplus(settings, prefixes, wanted), ""
+    for index, folder in enumerate(wanted):
+        try:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+            folders[index] = folder
+        except OSError as error:
+            refusal = f"can't write to the spill folder {folder.parent}: {error.strerror}"
+    if not folders:
+        raise StartError(refusal)
+    if refusal:
+        log.error("starting only the %d workers that have folders: %s", len(folders), refusal)
+    return dict(sorted(folders.items()))
+
+
+def _lasting_folder(settings: WorkerSettings, index: int) -> Path:
     """Found at the next start by its worker's name or else by the host's, as either may change."""
-    if not settings.spill_dir:
-        return None
     place = Path(settings.spill_dir).absolute()
     files = sorted(place.glob(f"*-{index}/spill-*"))
     own = (file.parent for file in files if owner_of(file) == f"{settings.name}-{index}")
     return next(own, place / f"{os.uname().nodename}-{index}")
 
 
-def _take_over_surplus(settings: WorkerSettings, prefixes: str, folders: list[Path]) -> None:
-    """Deals out the results of the workers that an earlier start had beyond this one's."""
+def _take_over_surplus(
+    settings: WorkerSettings, prefixes: str, folders: list[Path]
+) -> dict[int, Path]:
+    """Deals out the results of the workers that an earlier start had beyond this one's.
+
+    Returns the folders that can't be emptied, by index: those workers must run again.
+    """
+    kept = {}
     for file in sorted(Path(settings.spill_dir).absolute().glob("*-*/spill-*")):
         own = re.fullmatch(rf"{prefixes}-(\d+)", owner_of(file))
         if own and int(own[1]) >= len(folders) and file.parent.name.endswith(f"-{own[1]}"):
@@ -143,8 +170,10 @@ def _take_over_surplus(settings: WorkerSettings, prefixes: str, folders: list[Pa
             try:
                 merge(file, folders[heir], f"{settings.name}-{heir}")
             except OSError as error:
-                log.error("the results in %s stay there, as they can't be moved: %s", file, error)
+                log.error("%s gets a worker of its own, as it can't be moved: %s", file, error)
+                kept[int(own[1])] = file.parent
             _remove_if_empty(file.parent)
+    return kept
 
 
 def _remove_if_empty(folder: Path) -> None:

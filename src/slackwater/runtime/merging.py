@@ -8,6 +8,7 @@ import os
 from pathlib import Path
 
 from slackwater.config.limits import PAGE
+from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.owners import note_owner
@@ -32,12 +33,13 @@ def merge(source: Path, folder: Path, name: str) -> None:
         copies = (former := Catalogue(catalogue_of(source))).load()
         catalogue = Catalogue(catalogue_of(target))
         ends = (copy.disk + copy.size for copy in catalogue.load())
-        shift, at = whole_pages(max(os.fstat(new).st_size, max(ends, default=0))), 0
-        for start, size in sorted((copy.disk, copy.size) for copy in copies):
-            at, end = max(at, start & -PAGE), whole_pages(start + size)
-            while at < end and (count := os.copy_file_range(old, new, end - at, at, at + shift)):
-                at += count
-        os.fsync(new)
+        length = os.fstat(new).st_size
+        shift = whole_pages(max(length, max(ends, default=0)))
+        try:
+            _append(copies, old, new, shift)
+        except OSError:
+            os.ftruncate(new, length)  # or it would keep what room the disk had
+            raise
         for copy in reversed(copies):
             catalogue.add(copy, copy.disk + shift, copy.recorded_by)
         catalogue.recorders = catalogue.recorders.merged(former.recorders)
@@ -46,3 +48,12 @@ def merge(source: Path, folder: Path, name: str) -> None:
         former.delete()
         note_owner(source, "")
         source.unlink()
+
+
+def _append(copies: list[Copy], old: int, new: int, shift: int) -> None:
+    at = 0
+    for start, size in sorted((copy.disk, copy.size) for copy in copies):
+        at, end = max(at, start & -PAGE), whole_pages(start + size)
+        while at < end and (count := os.copy_file_range(old, new, end - at, at, at + shift)):
+            at += count
+    os.fsync(new)
