@@ -75,7 +75,6 @@ class Failure(Record):
     exception: bytes = b""  # pickled, with its traceback; only clients open it
     task: str = ""  # the name of the task that failed first
     traceback: str = ""  # as text, for the dashboard
-    iterators: tuple[int, ...] = ()  # results that the task may have read part of
 
 
 class Output(Message):

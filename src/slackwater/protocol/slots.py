@@ -160,6 +160,7 @@ class Result(Message):
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
+    is_used_up: bool = False  # it stays, and tasks that read it change it, as with a generator
 
 
 class Raising(Message):

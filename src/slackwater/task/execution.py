@@ -95,7 +95,7 @@ class Execution:
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
-            self._report.stays = True
+            self._report.stays, self._report.is_used_up = True, staying.is_used_up(self._carried)
             return staying.keep(self._order.key, self._carried, error)
         if (
             stored.kinds
@@ -177,7 +177,7 @@ class Execution:
         except Exception:
             packed = b""
         cause = Cause.MEMORY if refused else Cause.RAISED
-        return Failure(cause, text, packed, self._name, traceback_text(error), staying.iterators())
+        return Failure(cause, text, packed, self._name, traceback_text(error))
 
     def _store(self, result: Serialized) -> slots.Result:
         report, arena = self._report, self._arena.descriptor

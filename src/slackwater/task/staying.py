@@ -5,6 +5,9 @@ What is stored is a stub. The worker starts every task that takes one in that sa
 
 from __future__ import annotations
 
+import contextlib
+import gc
+import io
 import os
 import pickle
 from collections.abc import Iterator
@@ -46,9 +49,21 @@ def keep_referents(key: int) -> None:
             reply.result()
 
 
-def iterators() -> tuple[int, ...]:
-    """The keys of the results that are used up by reading them."""
-    return tuple(key for key, (_, value) in kept.items() if issubclass(type(value), Iterator))
+def is_used_up(value: Any) -> bool:
+    """Whether it is an iterator, or has one in plain containers, so that reading it changes it."""
+    stack, met = [value], set[int]()
+    while stack:
+        kind = type(each := stack.pop())
+        if issubclass(kind, io.IOBase):
+            with contextlib.suppress(Exception):  # it may be closed
+                if each.readable():
+                    return True
+        elif issubclass(kind, Iterator):
+            return True
+        elif issubclass(kind, dict | list | tuple) and id(each) not in met:
+            met.add(id(each))
+            stack += gc.get_referents(each)
+    return False
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:

@@ -205,7 +205,8 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         task.group.size = task.group.size or held.size  # which a restart forgets
-        if result.ready and result.stays and worker not in (result.holders or ()):
+        keepers = (each.process for each in result.holders or ())  # a reconnection keeps that
+        if result.ready and result.stays and worker.process not in keepers:
             cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
             return
         if result.ready:

@@ -206,17 +206,8 @@ class Outcomes:
                 cluster.steered[task.key] = [each.name for each in larger]
             return bool(larger)
         if failure.cause is Cause.RAISED and self._states.strays.excuses(task):
-            self._rewind(task, worker, failure)
             return True
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
             cluster.retries_used[task.key] = used + 1
-            self._rewind(task, worker, failure)
         return may
-
-    def _rewind(self, task: Task, worker: Worker, failure: Failure) -> None:
-        """A retry must not go on from where the failed try left an iterator."""
-        for dep in task.deps:
-            if dep.key in failure.iterators and dep.holders and worker in dep.holders:
-                self._cluster.discard(worker, dep.key, dep.holders[worker])
-                self._claims.lose(dep, worker, "a task that read from it is tried again")

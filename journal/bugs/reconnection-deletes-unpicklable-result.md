@@ -1,0 +1,10 @@
+# A reconnection deletes a result that can't be pickled
+
+Status: fixed
+
+- **Found by:** an independent test of the core
+- **Showed as:** A worker called again while the scheduler took its first link for open. Its results that stay in their processes were deleted and made again, which gives `ResultDiverged` if anything made from them has been delivered.
+- **Cause:** `Claims._judge` took the new connection for another worker with the same stub.
+- **Fix:** It compares the workers' processes.
+- **Cost:** none
+- **Test:** `tests/found/test_reconnection_deletes_unpicklable_result.py`
