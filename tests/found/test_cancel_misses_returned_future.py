@@ -7,13 +7,9 @@ import pytest
 from slackwater import get_client
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="only the session that submitted a task may stop it"
-)
-
 
 @pytest.mark.parametrize("ending", ["cancel", "restart"])
-@pytest.mark.parametrize("is_returned", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_returned", [False, True])
 def test_a_returned_future_can_be_stopped(fleet, is_returned, ending):
     client = fleet.start(1)
     began = fleet.folder / "began"

@@ -8,12 +8,8 @@ import pytest
 from slackwater import wait
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="cancelling an output that has failed does nothing"
-)
 
-
-@pytest.mark.parametrize("raises", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("raises", [False, True])
 def test_cancelling_a_failed_output_stops_its_inner_tasks(fleet, raises):
     client = fleet.start(2)
     began = fleet.folder / "began"

@@ -12,12 +12,9 @@ from tests.deploy.processes import eventually
 
 PARTS, ROWS = 2, 100
 PATIENCE = 5  # seconds for which a faulty scheduler is given the chance to answer early
-BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="only the task's own second run is waited for"
-)
 
 
-@pytest.mark.parametrize("is_frozen", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_frozen", [False, True])
 def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
     client = fleet.start(2, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"

@@ -7,12 +7,8 @@ import pytest
 from slackwater import wait
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="it is withheld until a task on a dead worker has run"
-)
 
-
-@pytest.mark.parametrize("is_tied", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_tied", [False, True])
 def test_a_result_is_delivered_though_an_earlier_user_cannot_run(fleet, is_tied):
     client = fleet.start(2)
     sample = client.submit(os.urandom, 5_000, workers=["w0"], allow_other_workers=True)

@@ -7,12 +7,8 @@ import pytest
 from slackwater import get_client
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="its children are stopped while its lease lasts"
-)
 
-
-@pytest.mark.parametrize("has_child", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("has_child", [False, True])
 def test_a_task_outlives_a_reconnection(fleet, has_child):
     runs, gate = fleet.folder / "runs", fleet.folder / "gate"
     fleet.scheduler("--worker-timeout=60")  # so that no lease runs out

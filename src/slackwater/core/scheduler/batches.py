@@ -26,6 +26,7 @@ from slackwater.core.state.records import (
     Task,
 )
 from slackwater.core.state.users import number_of
+from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
@@ -115,6 +116,7 @@ class Batches:
                 self._gangs.add(task)
             if spec.options is not None and spec.options.parent:
                 cluster.offspring.setdefault(spec.options.parent, {})[task] = None
+                job.session.parent = session_of(spec.options.parent)
             for dep in deps:
                 dep.children += 1
                 if dep.dependents is None:

@@ -3,6 +3,8 @@
 A task that a user was told had finished may have written files. If it is undone, it is *owed*: it
 runs again even if nobody needs it. Until then users don't hear of anything made from the result
 that it was undone for, so they never find the new generation's output beside the old one's.
+
+A task that only a worker which is gone could run stays owed, but nothing waits for it.
 """
 
 from __future__ import annotations
@@ -10,8 +12,13 @@ from __future__ import annotations
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler.absences import Absences
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.state.records import FAILED, Result, Task
+from slackwater.core.scheduler.placement.constraints import candidates, resources_of, tied_to
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import FAILED, WAITING, Result, Task
+
+LOOK_SECONDS = 5.0  # between looks for tasks that can run nowhere; it takes two in a row
 
 
 @dataclass(slots=True, eq=False)
@@ -23,8 +30,13 @@ class _Debt:
 
 
 class Debts:
-    def __init__(self, lifecycle: Lifecycle) -> None:
+    def __init__(self, cluster: Cluster, lifecycle: Lifecycle, absences: Absences) -> None:
+        self._cluster = cluster
         self._lifecycle = lifecycle
+        self._absences = absences
+        self._held: dict[Result, None] = {}  # the owed, and those that nothing waits for
+        self._stranded: set[Task] = set()  # at the last look
+        self._next_look = 0.0
         self._owed: dict[Result, _Debt] = {}
         self.unsettled: dict[Result, _Debt] = {}  # of a new generation, while tasks are owed
         # Tasks that have not been made since `withhold` passed them, for this result.
@@ -39,7 +51,9 @@ class Debts:
         if task in self._walked:
             self._walked.clear()
         self._owed[result] = _Debt({result})
-        self._lifecycle.hold(result)
+        if result not in self._held:
+            self._held[result] = None
+            self._lifecycle.hold(result)
         self._lifecycle.watch(result, self._ended)
         return True
 
@@ -67,6 +81,45 @@ class Debts:
         if unsettled := self.unsettled:
             self._join([unsettled[dep] for dep in task.deps if dep in unsettled], task.results)
 
+    def tick(self) -> None:
+        cluster = self._cluster
+        if cluster.now < self._next_look or not (self._held or self._stranded):
+            return
+        self._next_look = cluster.now + LOOK_SECONDS
+        earlier, self._stranded = self._stranded, self._find_stranded()
+        for result in [each for each in self._owed if each.task in earlier]:
+            if result.task in self._stranded:
+                self._stop_waiting(result)
+        for result in [each for each in self._held if each not in self._owed]:
+            if result.group.session.number not in cluster.sessions:
+                self._ended(result)
+
+    def _find_stranded(self) -> set[Task]:
+        """The owed tasks, and those before them, that can run nowhere or wait for one such."""
+        met = {result.task for result in self._owed}
+        stack = list(met)
+        while stack:
+            task = stack.pop()
+            inputs = {dep.task for dep in task.deps if not dep.ready and dep.task not in met}
+            met |= inputs
+            stack += inputs
+        stack = list(stranded := set(filter(self._has_no_worker, met)))
+        while stack:
+            for task in [user for each in stack.pop().results for user in each.dependents or ()]:
+                if task in met and task.state == WAITING and task not in stranded:
+                    stranded.add(task)
+                    stack.append(task)
+        return stranded
+
+    def _has_no_worker(self, task: Task) -> bool:
+        """Nor one that is only silent, and so may be back."""
+        names, absences = tied_to(task), self._absences
+        if not (names or resources_of(task)) or any(candidates(self._cluster, task)):
+            return False
+        if names:
+            return not any(each.is_peer for name in names for each in absences.named(name))
+        return not absences.peers()
+
     def _join(self, debts: list[_Debt], results: Iterable[Result]) -> None:
         if not debts:
             return
@@ -82,8 +135,14 @@ class Debts:
 
     def _ended(self, result: Result) -> None:
         """An owed task has run again, or never will."""
+        if result in self._held:
+            del self._held[result]
+            self._lifecycle.let_go(result)
+        if result in self._owed:
+            self._stop_waiting(result)
+
+    def _stop_waiting(self, result: Result) -> None:
         (debt := self._owed.pop(result)).owed.remove(result)
-        self._lifecycle.let_go(result)
         if not self._owed:
             self._walked.clear()
         if not debt.owed:

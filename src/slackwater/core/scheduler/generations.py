@@ -61,7 +61,7 @@ class Generations:
         self._failures = failures
         self._trials = Trials(cluster, states, lifecycle, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
-        self.debts = Debts(lifecycle)
+        self.debts = Debts(cluster, lifecycle, failures.absences)
         self.unsettled = self.debts.unsettled.keys()
 
     def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
@@ -152,6 +152,7 @@ class Generations:
     def tick(self) -> None:
         """Lets replaced results go once their client has no work left."""
         self._trials.tick()
+        self.debts.tick()
         sessions = {result.group.session for result in self._replaced}
         busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
         for result in [each for each in self._replaced if each.group.session not in busy]:

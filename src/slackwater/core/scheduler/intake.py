@@ -101,7 +101,7 @@ class Intake:
                     self._advance(session, change.seq, link.Refused(change.seq, failure, gone))
             case link.Cancel():
                 for result in self._cluster.results(change.keys):
-                    if result.group.session is session:
+                    if self._works_for(result.group.session, session):
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.linger(result)
                         self._lifecycle.cancel(result, failure)
@@ -147,12 +147,22 @@ class Intake:
 
     def _reset(self, session: Session) -> None:
         """What others need, by a name or otherwise, is left to finish. The rest is stopped."""
-        groups = [group for job in session.jobs.values() for group in job.groups.values()]
-        session.reset_at = max((group.last_key for group in groups), default=0)
+        for each in self._cluster.sessions.values():
+            if self._works_for(each, session):
+                groups = [group for job in each.jobs.values() for group in job.groups.values()]
+                each.reset_at = max((group.last_key for group in groups), default=0)
         for result in list(self._holds.detached.values()):
             if result.group.session is session:
                 self._holds.commit(result, Fact.DETACHED, 0)
         self._release(session, list(session.held))
+
+    def _works_for(self, session: Session | None, client: Session) -> bool:
+        """Whether it is that client, or is in one of its tasks, however deep."""
+        met = set[Session]()
+        while not (session is None or session is client or session in met):
+            met.add(session)
+            session = self._cluster.sessions.get(session.parent)
+        return session is client
 
     def _submit(self, session: Session, submit: link.Submit) -> None:
         if max(submit.job_steps, session.tasks + len(submit.tasks)) > MAX_SESSION_TASKS:

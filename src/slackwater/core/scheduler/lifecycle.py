@@ -23,6 +23,7 @@ from slackwater.core.state.records import (
     IDLE,
     RUNNING,
     WAITING,
+    Job,
     Result,
     Task,
 )
@@ -66,6 +67,7 @@ class Lifecycle:
         self._forgetting = forgetting
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
         self._running_on: dict[Task, float] = {}  # started, and no longer needed: since when
+        self._cancelled: set[Job] = set()  # graphs that were, after they had failed
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
         self.chores = states.chores
@@ -120,6 +122,10 @@ class Lifecycle:
         for task, since in running_on.items():
             if task.state == RUNNING and not task.result.refs:
                 self._release_running(task, since)
+                if task.group.job in self._cancelled and not task.result.watched:
+                    self.call_off(task.result)
+        if not (self._states.unneeded or self._failures.spreading):  # so none is yet to be let go
+            self._cancelled.clear()
 
     def hold(self, result: Result) -> None:
         """Keeps a result's record and, unless it was cancelled, needs it. Call `activate` next."""
@@ -288,6 +294,8 @@ class Lifecycle:
 
         It can still be made again for the sake of results that had been.
         """
+        if result.task.failure is not None and result.group.job.declared:
+            self._cancelled.add(result.group.job)  # its failure has let its inputs go, to run on
         if not (result.task.made or self._cluster.recovering):
             self._states.recall(result.task, stop=True)
             self._failures.condemn(result.task, failure)

@@ -59,7 +59,9 @@ class Outcomes:
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
-            if task.key in cluster.offspring and task.state == QUEUED:
+            # While its earlier run may yet go on, that needs its children.
+            is_clear = task.state == QUEUED and task.key not in cluster.strays
+            if is_clear and task.key in cluster.offspring:
                 self.offspring.stop(task)
             if task.key in cluster.strays and task.state == QUEUED:
                 states.set_aside(task, WAITING)  # until that run has ended
@@ -70,8 +72,8 @@ class Outcomes:
                     states.finish(task)
                     continue
                 remake_inputs(cluster, self._lifecycle, task)
-            if task.key in worker.held:
-                # It was to be made again for being out of reach here. A run would replace it.
+            if task.key in worker.held or (task.made and states.reruns.is_spared(task)):
+                # It was out of reach here, or its original is back. A run would replace it.
                 states.finish(task)
             elif (run := run_of(task, urgent, cluster)) is None:
                 states.strays.rest_if_wide(task)
@@ -164,7 +166,7 @@ class Outcomes:
                 reruns = self._states.reruns
                 if not returned.crashes:
                     reruns.handed_back(task)
-                if reruns.has_original(task) and not reruns.is_unfinished(task):
+                if reruns.is_spared(task):
                     self._states.finish(task)
                 else:
                     self._lifecycle.requeue(task)

@@ -9,6 +9,7 @@ from slackwater.core.state.records import FAILED, MISSING, Task, Worker
 
 RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
 RERUN_TIMES = 10
+REST_SECONDS_A_TASK = 2e-5  # between looks at what follows from unfinished runs
 UNTIMED_SECONDS = 60.0  # taken as the usual time of tasks that last finished before a restart
 
 
@@ -17,22 +18,32 @@ def allowance(task: Task) -> float:
     return RERUN_TIMES * (task.group.longest or UNTIMED_SECONDS)
 
 
+def _is_under_way(task: Task) -> bool:
+    return task.active and task.state != MISSING and bool(task.result.checksum)
+
+
 class Reruns:
     """A task that has finished once may write its files again when its result is lost. They are
     whole only when a run has got to its end, so until then the original is kept but not ready.
 
     A second run may also never end, as when it waits for what the first took from a queue. So the
     original is used after all once the run has had several times as long as such tasks take.
+
+    The same goes for the runs of tasks that it was made from, whose files it may stand for.
     """
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._sent: Counter[Task] = Counter()  # runs since it last finished, that may have begun
+        self._due: dict[Task, float] = {}  # for the latest of those runs to end
+        self._behind: tuple[float, set[Task]] | None = None  # as of when
+        self._next_look = 0.0
         self._originals: dict[Task, float] = {}  # that are back: until when each is held up
 
     def sent(self, task: Task) -> None:
         if task.result.checksum:
             self._sent[task] += 1
+            self._due[task], self._behind = self._deadline(task), None
 
     def handed_back(self, task: Task) -> None:
         """Its latest run had not begun."""
@@ -40,11 +51,13 @@ class Reruns:
             self._sent[task] -= 1
         else:
             self._sent.pop(task, None)
+            self._due.pop(task, None)
 
     def end(self, task: Task) -> None:
         """It has finished, or is forgotten."""
         if self._sent or self._originals:
             self._sent.pop(task, None)
+            self._due.pop(task, None)
             self._originals.pop(task, None)
 
     def is_unfinished(self, task: Task) -> bool:
@@ -53,10 +66,14 @@ class Reruns:
     def holds_up(self, task: Task, worker: Worker) -> bool:
         """Whether a copy that this worker has come back with must wait for a later run."""
         is_later = task in self._sent and task.sent_to != worker.process
-        if not is_later or task.state in (MISSING, FAILED):
+        if task.state in (MISSING, FAILED) or not (is_later or task in self._behind_runs()):
             return False
-        self._originals.setdefault(task, self._cluster.now + RERUN_SECONDS + allowance(task))
+        self._originals.setdefault(task, self._deadline(task))
         return True
+
+    def is_spared(self, task: Task) -> bool:
+        """Whether its original is back, and no run of its own needs finishing."""
+        return self.has_original(task) and task not in self._sent
 
     def has_original(self, task: Task) -> bool:
         return task in self._originals and bool(task.result.holders)
@@ -64,11 +81,38 @@ class Reruns:
     def overdue(self) -> list[Task]:
         """The tasks whose originals are to be used now. Only a ready one can leave its worker."""
         now = self._cluster.now
+        if not self._originals or now < self._next_look:
+            self._behind = None
+            return []
+        behind = self._behind_runs()
+        self._next_look = now + REST_SECONDS_A_TASK * len(behind)
+        for task in behind.intersection(self._originals):
+            self._originals[task] = self._deadline(task)  # its own run is yet to come
         due = [
             task
             for task, until in self._originals.items()
-            if until < now or any(each.retiring for each in task.result.holders or ())
+            if until < now
+            or not (task in self._sent or task in behind)
+            or any(each.retiring for each in task.result.holders or ())
         ]
         for task in due:
             del self._originals[task]
         return [task for task in due if task.active and task.result.holders]
+
+    def _deadline(self, task: Task) -> float:
+        return self._cluster.now + RERUN_SECONDS + allowance(task)
+
+    def _behind_runs(self) -> set[Task]:
+        """The tasks being made again that wait for a run which is unfinished, and not overdue."""
+        now = self._cluster.now
+        if self._behind is None or self._behind[0] != now:
+            behind = set[Task]()
+            stack = [t for t, due in self._due.items() if now < due and _is_under_way(t)]
+            while stack:
+                for result in stack.pop().results:
+                    for task in result.dependents or ():
+                        if task not in behind and task.deps and _is_under_way(task):
+                            behind.add(task)
+                            stack.append(task)
+            self._behind = now, behind
+        return self._behind[1]

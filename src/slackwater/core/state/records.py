@@ -311,7 +311,8 @@ class Session:
     jobs: dict[int, Job] = field(default_factory=dict)
     latest_groups: dict[str, Group] = field(default_factory=dict)
     tasks: int = 0
-    reset_at: int = 0  # its last key before its latest Reset
+    reset_at: int = 0  # its last key before its latest Reset, or that of a client above it
+    parent: int = 0  # the session whose task it is in, once it has submitted something
     principal: User = field(default_factory=lambda: User(""))
 
     @property
