@@ -1,7 +1,6 @@
 """Two `Parallel` calls in one `parallel_config` block share its backend."""
 
 import contextlib
-from concurrent.futures import CancelledError
 
 import pytest
 
@@ -9,12 +8,8 @@ from tests.deploy.processes import eventually
 
 joblib = pytest.importorskip("joblib")
 
-CANCELLED = pytest.mark.xfail(
-    strict=True, reason="an abort cancels all of the backend's calls", raises=CancelledError
-)
 
-
-@pytest.mark.parametrize("text", ["1", pytest.param("no number", marks=CANCELLED)])
+@pytest.mark.parametrize("text", ["1", "no number"])
 def test_an_error_in_one_call_spares_the_other(fleet, text):
     client = fleet.start(workers=2)
     go_on = fleet.folder / "go on"

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import weakref
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from types import BuiltinMethodType, MethodType, ModuleType
 from typing import Any
@@ -61,7 +61,8 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         super().__init__(nesting_level=nesting_level)
         self.client = client or defaults.require()
         self._options = submit_options
-        self._running: dict[Future[Any], object] = {}  # and the arguments that they keep alive
+        # Each with its `Parallel`, and the arguments that it keeps alive.
+        self._running: dict[Future[Any], tuple[Any, object]] = {}
         self._sent: dict[int, tuple[object, Any]] = {}  # by the argument's id
         self._kept: deque[_Kept] = deque(maxlen=MOST_KEPT)
 
@@ -70,7 +71,7 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             return n_jobs
         return max(sum(self.client.nthreads().values()), 2)  # with 1, joblib would run it here
 
-    def submit(self, func: Any, callback: Callable[[Future[Any]], object]) -> Future[Any]:
+    def submit(self, func: Any, callback: Any) -> Future[Any]:
         calls = [
             [
                 self._share_function(function),
@@ -80,7 +81,7 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             for function, args, kwargs in func.items
         ]
         future: Future[Any] = self.client.submit(run_calls, calls, pure=False, **self._options)
-        self._running[future] = calls
+        self._running[future] = callback.parallel, calls
         future.add_done_callback(callback)
         future.add_done_callback(lambda done: self._running.pop(done, None))
         return future
@@ -92,7 +93,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
         return out.result()
 
     def abort_everything(self, ensure_ready: bool = True) -> None:
-        self.client.cancel(list(self._running))
+        """Several calls may share this backend, and joblib does not say which one is meant."""
+        running = self._running.copy().items()
+        self.client.cancel([future for future, (parallel, _) in running if parallel._aborting])
 
     def terminate(self) -> None:
         self.reset_batch_stats()
