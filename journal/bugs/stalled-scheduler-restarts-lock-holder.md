@@ -1,0 +1,10 @@
+# A task that holds a file lock starts again if its scheduler is silent for 13.5 s
+
+Status: open
+
+- **Found by:** a reading of the fix that frees a cut-off task's locks
+- **Showed as:** A task takes an exclusive `flock` and appends a row. Its scheduler is frozen for 18 s. The task is killed and run again, so the row is there twice. In 0.3 it ran once.
+- **Cause:** A worker can't tell a stalled scheduler from one that it is cut off from. In the second case the task's next run needs the lock, so the worker ends the first.
+- **Fix:** None yet. Sparing the task while the scheduler's kernel still answers would help with a frozen process, but not with a frozen or cut-off machine. Never ending the run fails the second run of every cut-off task that has a lock.
+- **Cost:** none
+- **Test:** `tests/found/test_frozen_scheduler_restarts_tasks.py::test_a_task_with_a_file_lock_outlasts_a_frozen_scheduler`
