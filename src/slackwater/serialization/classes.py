@@ -8,11 +8,18 @@ cloudpickle keeps one class for all the pickles of it, which is whole the second
 
 from __future__ import annotations
 
+import enum
+import functools
 import io
 import pickle
+import sys
+from abc import ABCMeta
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Any, TypeVar
+from types import MemberDescriptorType
+from typing import Any, NamedTuple, TypeVar
+
+from slackwater.serialization import class_data
 
 T = TypeVar("T")
 
@@ -52,16 +59,62 @@ def empty_class(names: list[str], make: Callable[..., Any], *arguments: Any) -> 
     return kind
 
 
+def known_or_made(make: Callable[..., Any], *arguments: Any) -> Any:
+    """`make` is cloudpickle's, and gives an empty class. Stored values name this function.
+
+    It would make one even for a class that it knows, and `__init_subclass__` might register that.
+    """
+    known = sys.modules[make.__module__]._DYNAMIC_CLASS_TRACKER_BY_ID
+    if (kind := known.get(arguments[4])) is None:
+        kind = make(*arguments)
+        if getattr(kind, "__abstractmethods__", None):  # its instances may come before its methods
+            kind.__abstractmethods__ = frozenset()
+    return kind
+
+
 def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
     """What cloudpickle's own `reducer_override`, which is `usual`, gives, with early methods."""
+    if isinstance(value, functools.cached_property):
+        state = {name: each for name, each in vars(value).items() if name != "lock"}
+        return _empty_property, (type(value),), state
     reduced = usual(value)
     if not isinstance(value, type) or reduced is NotImplemented or len(reduced) < 3:
         return reduced
-    make, arguments, (attributes, _) = reduced[:3]
+    make, arguments, (attributes, slots) = reduced[:3]
+    if not isinstance(value, enum.EnumMeta):
+        make, arguments = known_or_made, (make, *_as_defined(value, *arguments))
+        attributes = {name: each for name, each in attributes.items() if not _is_slot(value, each)}
     names = [name for name in _EARLY if attributes.get(name)]
     if value.__base__ is tuple and attributes.keys() >= {"__new__", "_fields", "_make"}:
         names.append("__new__")
-    return (empty_class, (names, make, *arguments), *reduced[2:]) if names else reduced
+    made = (empty_class, (names, make, *arguments)) if names else (make, arguments)
+    return *made, (attributes, slots), None, None, class_data.setter(reduced[5], value, attributes)
+
+
+def _as_defined(
+    kind: type, meta: type, name: str, bases: Any, body: dict[str, Any], *rest: Any
+) -> tuple[Any, ...]:
+    """cloudpickle's arguments for an empty class, mended.
+
+    Its slots must be there from the start, or its instances get a `__dict__` that they lack here.
+    """
+    has_slots = any(_is_slot(kind, each) for each in vars(kind).values()) or not kind.__dictoffset__
+    if has_slots and meta in (type, ABCMeta) and NamedTuple not in bases:  # others see to their own
+        body = body | {"__slots__": vars(kind).get("__slots__", ())}
+    if any(type(base) is meta for base in kind.__bases__):
+        meta = type  # which finds it again, even if it has no name to import, as pybind11's
+    return meta, name, bases, body, *rest
+
+
+def _is_slot(kind: type, attribute: Any) -> bool:
+    return type(attribute) is MemberDescriptorType and attribute.__objclass__ is kind
+
+
+def _empty_property(kind: Any) -> Any:
+    """A `cached_property` has a lock of its own in Python 3.11. Stored values name this."""
+    made = kind.__new__(kind)
+    functools.cached_property.__init__(made, id)
+    return made
 
 
 def loaded(load: Callable[[], T]) -> T:

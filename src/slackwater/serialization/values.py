@@ -411,7 +411,7 @@ def _cloud_pickler() -> Any:
             usual = super().reducer_override
             if type(value) is CodeType and not in_former_way.get():
                 return bytecode.reduce(value)
-            if isinstance(value, type) and not in_former_way.get():
+            if isinstance(value, type | functools.cached_property) and not in_former_way.get():
                 usual = functools.partial(classes.reduce, usual)
             return self.output.reduce(value, usual)
 

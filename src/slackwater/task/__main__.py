@@ -7,7 +7,7 @@ import resource
 import sys
 from functools import partial
 
-from slackwater.serialization import locks
+from slackwater.serialization import class_data, locks
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task import enums
@@ -45,6 +45,7 @@ def main(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
+    class_data.own_no_class()
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 
