@@ -12,6 +12,7 @@ from slackwater.dask_compat import (
     partitions,
     relative_paths,
     seeds,
+    single_csv,
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
 from slackwater.system.imports import after_import
@@ -40,6 +41,7 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
+    after_import("dask.dataframe.io.csv", single_csv.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)

@@ -1,0 +1,14 @@
+# `to_csv(single_file=True)` repeated rows after a lost worker
+
+Status: fixed
+
+- **Found by:** an independent test of the clients
+- **Showed as:** A worker was killed while it wrote a partition. The call returned, and the file had
+  some of that partition's rows twice.
+- **Cause:** Dask's tasks append, and the second run appended after what the first had written.
+- **Fix:** Each task is told where the one before it ended, and writes from there
+  (`dask_compat/single_csv.py`). It leaves bytes that are already right, so a needless second run of
+  an early partition spares the later ones. Other appending writers are
+  [still open](appending-writers-repeat-rows.md).
+- **Cost:** One more small task for each file.
+- **Test:** `tests/found/test_single_csv_repeats_rows.py`
