@@ -31,6 +31,8 @@ _STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not 
 _INTERACTIVE = 6  # the highest priority that takes no privilege
 _TCP_THIN_LINEAR_TIMEOUTS = 16
 _ROUND_TRIP = struct.Struct("68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds
+_UNANSWERED = struct.Struct("2xBB")  # tcpi_retransmits and tcpi_probes
+_MOST_UNANSWERED = 3
 _LOSSES = struct.Struct("24xI72xI112xI")  # tcpi_unacked, tcpi_total_retrans and tcpi_dsack_dups
 
 _LENGTH = struct.Struct("<I")
@@ -107,6 +109,11 @@ class Channel(asyncio.BufferedProtocol):
         """Packets that were lost, and arrived when sent again. 0 while any is on its way."""
         in_flight, sent_again, needlessly = self._tcp_info(_LOSSES)
         return 0 if in_flight else sent_again - needlessly
+
+    @property
+    def peer_is_there(self) -> bool:
+        """Whether its machine acknowledges what is sent, as it does while the process is busy."""
+        return not self.closed and max(self._tcp_info(_UNANSWERED)) <= _MOST_UNANSWERED
 
     def _tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
         if self.closed:

@@ -98,6 +98,7 @@ class Scheduler:
         self._polling = Polling()
         self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings
+        self._sessions: dict[Channel, int] = {}  # of each client
         self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
         self._unpinged: list[Channel] = []
         self._schedulers: list[str] = []  # as peers have been told
@@ -227,18 +228,22 @@ class Scheduler:
             return channel.send([refusal])
         if self._schedulers:
             channel.send([Ping(self._schedulers)])
+        self._sessions[channel] = hello.session
         try:
             await self._hear_client(channel, [hello])
             user = self._machine.user_of(channel)
             turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
                 messages = await channel.receive(clients.FROM_CLIENT)
+                if self._silence[channel] > CLIENT_SILENCE_PINGS:
+                    return channel.abort()  # it connects again, and repeats what it has said
                 tasks = sum(len(each.tasks) for each in messages if type(each) is clients.Submit)
                 self._silence[channel] = -inf  # its pings are not read while it waits its turn
                 async with turn if tasks > BULK_TASKS else contextlib.nullcontext():
                     await self._hear_client(channel, messages)
         finally:
             self._silence.pop(channel, None)
+            del self._sessions[channel]
             self._handle(events.Closed(channel))
 
     async def _hear_client(self, channel: Channel, messages: list[clients.FromClient]) -> None:
@@ -364,12 +369,21 @@ class Scheduler:
                 channel.send([Ping(named)])
 
     def _ping(self, turn: int) -> None:
-        """Pings a share of the clients, and gives up on those that have long been silent."""
+        """Pings a share of the clients, and gives up the links of those that have long been silent.
+
+        Such a link stays open, to show whether its client is gone or only keeps the GIL.
+        """
         if turn == 0:
             self._unpinged = list(self._silence)
         for channel in self._unpinged[turn :: round(PING_SECONDS / TICK_SECONDS)]:
             if channel in self._silence:
                 channel.send([Ping()])
                 self._silence[channel] += 1
-                if self._silence[channel] > CLIENT_SILENCE_PINGS:
+                if self._silence[channel] == CLIENT_SILENCE_PINGS + 1:
+                    self._handle(events.Closed(channel))
+                if self._silence[channel] <= CLIENT_SILENCE_PINGS:
+                    continue
+                if channel.peer_is_there:
+                    self._handle(events.ClientBusy(self._sessions[channel]))
+                else:
                     channel.abort()

@@ -145,6 +145,11 @@ class Clients:
         if history.awaited and messages and isinstance(messages[-1], link.Ask | Ping):
             history.urgent = True  # the client now waits, so there is nothing to gather
 
+    def is_busy(self, number: int) -> None:
+        """Its grace period starts only when it is gone."""
+        if session := self._cluster.sessions.get(number):
+            session.absent = 0.0
+
     def suspects(self) -> list[Process]:
         """Processes that may have ended, if that would free a lock or a task, or end a wait."""
         absent = (process for each, process in self._in_tasks.items() if not each.connected)

@@ -111,6 +111,13 @@ class Inspect(Event[Any]):
 
 
 @dataclass(slots=True)
+class ClientBusy(Event[None]):
+    """Its link has been given up for its silence, but its process is still there."""
+
+    session: int
+
+
+@dataclass(slots=True)
 class ProcessEnded(Event[None]):
     process: Process
 

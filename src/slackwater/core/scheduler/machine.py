@@ -75,6 +75,7 @@ class SchedulerMachine:
             events.Lead: self._lead,
             events.Stopping: self._stopping,
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
+            events.ClientBusy: lambda event: self.clients.is_busy(event.session),
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.HolderUnreadable: self._holder_unreadable,
             events.Copied: self._copied,
