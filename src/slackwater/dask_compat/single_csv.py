@@ -11,7 +11,8 @@ import os
 from types import FunctionType, SimpleNamespace
 from typing import Any
 
-import dask
+from dask.base import compute
+from dask.delayed import delayed
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_on, runs_exchanges
@@ -35,8 +36,8 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     build = FunctionType(original.__code__, names, None, original.__defaults__)
     with declaring():
         (last,) = build(**options | {"compute": False})
-    whole = dask.delayed(end_csv, pure=False)(last)
-    return list(dask.compute(whole, **given)) if computes else [whole]
+    whole = delayed(end_csv, pure=False)(last)
+    return [*compute(whole, **given)] if computes else [whole]  # type: ignore[no-untyped-call]
 
 
 def write_csv(frame: Any, file: Any, *, depend_on: _End | None = None, **options: Any) -> _End:
