@@ -6,6 +6,7 @@ import os
 import signal
 import threading
 from types import FrameType
+from typing import ClassVar
 
 from slackwater import program
 from slackwater.protocol.slots import INTERRUPT_SIGNAL
@@ -28,8 +29,11 @@ class Stopper:
     The worker repeats its signal, so one that comes at a bad moment is simply ignored.
     """
 
+    current: ClassVar[Stopper | None] = None  # set only in task processes
+
     def __init__(self) -> None:
         self.stopped = False
+        Stopper.current = self
         signal.signal(INTERRUPT_SIGNAL, self._interrupt)
 
     def after_user_code(self) -> None:
@@ -43,6 +47,13 @@ class Stopper:
                 self.stopped = True
                 raise TaskCancelled
             frame = frame.f_back
+
+
+def stop_other_thread() -> None:
+    """The signal stops only a task's main thread. Others call this before they take anything."""
+    is_main = threading.current_thread() is threading.main_thread()
+    if Stopper.current and Stopper.current.stopped and not is_main:
+        raise TaskCancelled
 
 
 def leave_stopping_to_the_worker() -> None:
