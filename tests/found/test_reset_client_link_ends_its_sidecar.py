@@ -12,11 +12,6 @@ from slackwater import ClusterError
 from tests.deploy.processes import eventually
 
 
-def either(reason, raises, strict=True):
-    marks = pytest.mark.xfail(strict=strict, reason=reason, raises=raises)
-    return pytest.mark.parametrize("is_reset", [False, pytest.param(True, marks=marks)])
-
-
 @contextlib.contextmanager
 def midway(fleet, is_reset):
     """Gives a function for the cluster, which waits at its first call until the reset is over."""
@@ -43,7 +38,7 @@ def midway(fleet, is_reset):
         thread.join()
 
 
-@either("the tracker's process ends with the client's connection", Exception, strict=False)
+@pytest.mark.parametrize("is_reset", [False, True])
 def test_xgboost_trains_through_a_reset(fleet, is_reset):
     xgboost = pytest.importorskip("xgboost")
     boosting = pytest.importorskip("xgboost.dask")
@@ -62,7 +57,7 @@ def test_xgboost_trains_through_a_reset(fleet, is_reset):
     assert trained["booster"].num_boosted_rounds() == 30
 
 
-@either("the process ends with the connection, and the next call starts another", AssertionError)
+@pytest.mark.parametrize("is_reset", [False, True])
 def test_the_process_beside_the_scheduler_outlasts_a_reset(fleet, is_reset):
     fleet.start(workers=0)
     client = fleet.client(wired_as="client")
@@ -75,3 +70,18 @@ def test_the_process_beside_the_scheduler_outlasts_a_reset(fleet, is_reset):
             return client.run_on_scheduler(os.getpid)
 
     assert eventually(again) == first
+
+
+def test_a_call_runs_once_through_a_reset(fleet):
+    fleet.start(workers=0)
+    client, calls = fleet.client(wired_as="client"), fleet.folder / "calls"
+    with midway(fleet, True) as wait_here:
+
+        def note():
+            with calls.open("a") as file:
+                file.write("called")
+            wait_here()
+            return 7
+
+        assert client.run_on_scheduler(note) == 7
+    assert calls.read_text() == "called"

@@ -6,8 +6,6 @@ import threading
 
 import pytest
 
-from slackwater import ClusterError
-
 optuna = pytest.importorskip("optuna")
 storages = pytest.importorskip("optuna_integration.dask")
 
@@ -16,12 +14,9 @@ FAULTS = {
     "reset": lambda fleet: fleet.wires["client"].reset(),
     "restart": lambda fleet: fleet.restart("scheduler"),
 }
-FAILS = pytest.mark.xfail(strict=False, reason="the call is not sent again", raises=ClusterError)
 
 
-@pytest.mark.parametrize(
-    "fault", ["none", pytest.param("reset", marks=FAILS), pytest.param("restart", marks=FAILS)]
-)
+@pytest.mark.parametrize("fault", FAULTS)
 def test_a_study_goes_on(fleet, fault):
     fleet.start(workers=0)
     path = fleet.folder / "studies.db"

@@ -68,7 +68,19 @@ class _StorageClient:
         if self._given == _IN_LOG:
             return function(self._local, options)
         url = None if is_new or self._given == _AN_OBJECT else self._given
-        return self._client.run_in_shared_sidecar(_in_sidecar, function, self._name, url, options)
+        return self._call_beside_scheduler(function, url, options)
+
+    def _call_beside_scheduler(
+        self, function: Callable[..., Any], url: str | None, options: dict[str, Any]
+    ) -> Any:
+        from slackwater.client.errors import SidecarEnded
+
+        run, attempt = self._client.run_in_shared_sidecar, function
+        while True:
+            try:
+                return run(_in_sidecar, attempt, self._name, url, options)
+            except SidecarEnded:
+                attempt = partial(_again, function)
 
     def _open(self) -> str:
         if not isinstance(given := next(self._log.read(0), None), str):
@@ -120,6 +132,23 @@ def _run(function: Callable[..., Any], scheduler: Any, options: dict[str, Any]) 
 
 def _handle(handler: str, scheduler: Any, options: dict[str, Any]) -> Any:
     return scheduler.handlers[handler](None, **options)
+
+
+def _again(function: Any, scheduler: Any, options: dict[str, Any]) -> Any:
+    """An earlier scheduler may have made this call. A spare new trial stays running, unused."""
+    handler = function.args[0]
+    is_unsure = handler == "optuna_create_new_trial" and options.get("template_trial") is not None
+    if handler == "optuna_set_trial_state_values":
+        storage = scheduler.extensions["optuna"].get_storage(options["storage_name"])
+        if storage.get_trial(options["trial_id"]).state.name == options["state"]:
+            if options["state"] != "RUNNING":
+                return True
+            is_unsure = True  # another client may have taken that trial
+    if is_unsure or handler in ("optuna_create_new_study", "optuna_delete_study"):
+        raise slackwater.ClusterError(
+            f"the scheduler was replaced during {handler}, which may have taken effect"
+        )
+    return function(scheduler, options)
 
 
 def _in_sidecar(

@@ -43,6 +43,10 @@ class SessionLost(ClusterError, ConnectionError):
     """The scheduler is out of reach, or no longer knows this client's work."""
 
 
+class SidecarEnded(ClusterError):
+    """The scheduler was replaced during a call beside it, which may or may not have been made."""
+
+
 _EXCEPTIONS: dict[Cause, type[Exception]] = {
     Cause.MEMORY: TaskMemoryError,
     Cause.CRASHED: KilledWorker,

@@ -10,12 +10,13 @@ import threading
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
+from itertools import count
 from typing import Any, TypeVar
 
 import msgspec
 import uvloop
 
-from slackwater.client.errors import ClusterError, SessionLost
+from slackwater.client.errors import ClusterError, SessionLost, SidecarEnded
 from slackwater.client.output import Printer
 from slackwater.client.session import Outgoing, Session
 from slackwater.client.transfers import Transfers
@@ -35,6 +36,7 @@ from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, sup
 from slackwater.protocol.clients import ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
+from slackwater.protocol.sidecars import SidecarCall
 from slackwater.protocol.transfers import PutDone
 from slackwater.system.liveness import this_process
 
@@ -49,10 +51,12 @@ FULL_SECONDS = 10.0  # for which uploads wait for room in the state folder, as o
 FULL_RETRY_SECONDS = 1.0
 TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its token file
 
+_ENDED_MID_CALL = "the process beside the scheduler ended mid-call"
+
 T = TypeVar("T")
 _PYTHON = {"python": platform.python_version()}
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
-_BYTES = msgspec.msgpack.Decoder(bytes)
+_ANSWER: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
 
 
 class TurnedAway(PermissionError):
@@ -81,6 +85,7 @@ class Link:
         self._channel: Channel | None = None
         self._sidecars: dict[bool, Channel] = {}  # by whether all clients share the process
         self._sidecar_in_use = asyncio.Lock()
+        self._sidecar_calls = count()
         self._uploading: dict[int, asyncio.Task[None]] = {}  # by the id of their Outgoing
         self._full_until = 0.0  # shared, or each of many uploads would wait in its turn
         self._woken = self._spoke = self._lingering = False
@@ -111,22 +116,49 @@ class Link:
         finally:
             reply.cancel()
 
-    async def call_sidecar(self, call: bytes, shared: bool) -> bytes:
+    async def call_sidecar(self, pickled: bytes, shared: bool) -> bytes:
+        """Sends it again if the connection breaks, for as long as the scheduler is the same."""
         async with self._sidecar_in_use:
-            channel = self._sidecars.get(shared)
-            try:
-                if channel is None or channel.closed:
-                    channel = await connect(self.leader, self.token, Purpose.SIDECAR)
-                    self._sidecars[shared] = channel
-                    channel.send(shared)
-                channel.send(call)
-                return await channel.receive(_BYTES)
-            except BaseException as error:
-                if channel is not None:
-                    channel.abort()
-                if isinstance(error, OSError):
-                    raise ClusterError("the process beside the scheduler ended mid-call") from error
-                raise
+            session = self.session
+            instance, number = await self._instance_for(session), next(self._sidecar_calls)
+            call = SidecarCall(instance, session.number, shared, number, pickled)
+            deadline = None
+            while True:
+                try:
+                    answer = await self._send_to_sidecar(call)
+                    break
+                except OSError as error:
+                    if await self._instance_for(session) != instance:
+                        raise SidecarEnded(_ENDED_MID_CALL) from error
+                    if self._sidecars.pop(shared, None):  # it had got through
+                        deadline = None
+                    deadline = deadline or self._loop.time() + UPLOAD_SECONDS
+                    if self._loop.time() > deadline:
+                        raise ClusterError(
+                            "the scheduler takes no calls beside it"
+                        ) from error
+                    await asyncio.sleep(LONGEST_RETRY_SECONDS)
+        if answer is None:
+            raise ClusterError(_ENDED_MID_CALL)
+        return answer
+
+    async def _instance_for(self, session: Session) -> int:
+        """Waits for a scheduler, if there is none just now."""
+        await asyncio.shield(asyncio.wrap_future(session.pose("datasets", {})))
+        return self.welcome.instance
+
+    async def _send_to_sidecar(self, call: SidecarCall) -> bytes | None:
+        channel = self._sidecars.get(call.shared)
+        if channel is None or channel.closed:
+            channel = await connect(self.leader, self.token, Purpose.SIDECAR)
+            self._sidecars[call.shared] = channel
+        try:
+            channel.send(call)
+            return await channel.receive(_ANSWER)
+        except asyncio.CancelledError:
+            channel.send(msgspec.structs.replace(call, pickled=None))
+            channel.close()
+            raise
 
     def _end_sidecars(self) -> None:
         for channel in self._sidecars.values():
@@ -250,8 +282,7 @@ class Link:
         except BaseException:
             channel.abort()
             raise
-        if frame[0].instance not in self._instances:
-            self._end_sidecars()  # their scheduler may be gone without a word
+        self._end_sidecars()  # they may have been cut too, or their scheduler be gone
         self.token, self.host = token, channel.local_host
         self.transfers.use(channel.address, token)
         return channel, frame

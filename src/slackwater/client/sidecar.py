@@ -37,7 +37,7 @@ class RunningOnScheduler(Connection):
         call = classes.dumps((function, args, kwargs))
         if len(call) > MAX_SIDECAR_BYTES:
             raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
-        self.ask("datasets")  # which waits for a scheduler, if there is none just now
+        self.session.check()
         result, raised = classes.loads(self.link.run(self.link.call_sidecar(call, shared), None))
         if raised:
             raise unpack_exception(*raised)

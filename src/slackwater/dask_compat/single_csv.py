@@ -37,7 +37,7 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     with declaring():
         (last,) = build(**options | {"compute": False})
     whole = delayed(end_csv, pure=False)(last)
-    return [*compute(whole, **given)] if computes else [whole]  # type: ignore[no-untyped-call]
+    return [*compute(whole, **given)] if computes else [whole]
 
 
 def write_csv(frame: Any, file: Any, *, depend_on: _End | None = None, **options: Any) -> _End:

@@ -43,7 +43,7 @@ from slackwater.runtime.polling import Polling
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import Errands, cannot_listen, end, listen_or_refuse
-from slackwater.runtime.sidecars import serve_sidecar
+from slackwater.runtime.sidecars import Sidecars
 from slackwater.runtime.switchboard import PING_SECONDS
 from slackwater.runtime.worker_links import WorkerLinks
 
@@ -95,6 +95,7 @@ class Scheduler:
         if leading is not None:
             leading.confirm = self._written
         self._errands = Errands()
+        self._sidecars = Sidecars(self._errands)
         self._polling = Polling()
         self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings
@@ -194,7 +195,7 @@ class Scheduler:
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:
                 if self._machine.accepts(channel.ticket):
-                    await serve_sidecar(channel)
+                    await self._sidecars.serve(channel, self._machine.links.identity.instance)
                 return
             if purpose is Purpose.STANDBY:
                 if self._leading and not channel.ticket:
@@ -351,6 +352,7 @@ class Scheduler:
             self._handle(events.Tick(heard, late, self._tick_took, is_deaf))
             self._tick_took = now() - began
             self._ping(number % round(PING_SECONDS / TICK_SECONDS))
+            self._sidecars.sweep(self._machine.cluster.sessions)
             gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen
             if number % round(SWEEP_SECONDS / TICK_SECONDS) == 1:
                 self._relay.sweep()

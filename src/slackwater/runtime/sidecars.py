@@ -9,54 +9,91 @@ import signal
 import socket
 import subprocess
 import sys
-from functools import cache
+from collections.abc import Container
+from dataclasses import dataclass
+from functools import partial
 
 from msgspec.msgpack import Decoder
 
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.protocol.sidecars import SidecarCall
+from slackwater.runtime.serving import Errands
 
 _BYTES = Decoder(bytes)
-_IS_SHARED = Decoder(bool)
+_CALL = Decoder(SidecarCall)
 
 
-async def serve_sidecar(client: Channel) -> None:
-    """Passes frames both ways without opening them. The first says which process they are for."""
-    if await client.receive(_IS_SHARED):
-        while True:
-            client.send(await _shared().call(await client.receive(_BYTES)))
-    channel, process = await _start()
-    pumps = [
-        asyncio.create_task(client.pump(_BYTES, channel.send)),
-        asyncio.create_task(channel.pump(_BYTES, client.send)),
-    ]
-    try:
-        await asyncio.wait(pumps, return_when=asyncio.FIRST_COMPLETED)
-    finally:
-        client.close()
-        await _end(channel, process)
-
-
-class _Shared:
-    """One process that takes all clients' calls in turn, and lasts as long as the scheduler."""
+class _Sidecar:
+    """One process that takes calls in turn. The next call replaces it if it has ended."""
 
     def __init__(self) -> None:
         self._turn = asyncio.Lock()
         self._running: tuple[Channel, subprocess.Popen[bytes]] | None = None
 
-    async def call(self, call: bytes) -> bytes:
+    async def call(self, call: bytes) -> bytes | None:
         async with self._turn:
-            channel, process = self._running = self._running or await _start()
+            if self._running and self._running[0].closed:
+                await self.end()
             try:
+                channel, _ = self._running = self._running or await _start()
                 channel.send(call)
                 return await channel.receive(_BYTES)
             except OSError:
-                self._running = None
-                await _end(channel, process)
-                raise
+                await self.end()
+                return None
+
+    async def end(self) -> None:
+        running, self._running = self._running, None
+        if running:
+            await _end(*running)
 
 
-_shared = cache(_Shared)
+@dataclass(slots=True)
+class _Latest:
+    """A client's last call, which it sends again if its connection breaks."""
+
+    sidecar: _Sidecar
+    number: int
+    answer: asyncio.Task[bytes | None]
+
+
+class Sidecars:
+    """A client's own process lasts as long as its session, and the shared one as the scheduler."""
+
+    def __init__(self, errands: Errands) -> None:
+        self._errands = errands
+        self._shared = _Sidecar()
+        self._latest: dict[tuple[int, int, bool], _Latest] = {}  # by session, ticket and `shared`
+
+    async def serve(self, client: Channel, instance: int) -> None:
+        while (call := await client.receive(_CALL)).instance == instance:
+            latest = self._latest.get(key := (call.session, client.ticket, call.shared))
+            if call.pickled is None:
+                if latest and latest.number == call.number:
+                    self._give_up(self._latest.pop(key))
+                continue
+            if latest is None or latest.number < call.number:
+                sidecar = latest.sidecar if latest else self._shared if call.shared else _Sidecar()
+                answer = asyncio.create_task(sidecar.call(call.pickled))
+                latest = self._latest[key] = _Latest(sidecar, call.number, answer)
+            latest.answer.add_done_callback(partial(_send_answer, client))
+
+    def sweep(self, sessions: Container[int]) -> None:
+        for key in [key for key in self._latest if key[0] not in sessions]:
+            self._give_up(self._latest.pop(key))
+
+    def _give_up(self, latest: _Latest) -> None:
+        if latest.sidecar is not self._shared:
+            latest.answer.cancel()
+            self._errands.start(latest.sidecar.end())
+
+
+def _send_answer(client: Channel, answer: asyncio.Task[bytes | None]) -> None:
+    if answer.cancelled():
+        client.close()
+    else:
+        client.send(answer.result())
 
 
 async def _start() -> tuple[Channel, subprocess.Popen[bytes]]:
