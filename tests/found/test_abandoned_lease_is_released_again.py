@@ -4,12 +4,8 @@ import pytest
 
 from slackwater import Lock, get_worker, wait
 
-STALE = pytest.mark.xfail(
-    strict=True, reason="`release` gives up the earlier task's lease", raises=AssertionError
-)
 
-
-@pytest.mark.parametrize("first_raises", [False, pytest.param(True, marks=STALE)])
+@pytest.mark.parametrize("first_raises", [False, True])
 def test_a_release_frees_the_lock(fleet, first_raises):
     client = fleet.start(workers=1)
 

@@ -4,16 +4,8 @@ import contextlib
 
 import pytest
 
-from slackwater import DataLost
-
 optuna = pytest.importorskip("optuna")
 storages = pytest.importorskip("optuna_integration.dask")
-
-UNDONE = pytest.mark.xfail(
-    strict=False,
-    reason="the refused call's entry is taken back after it has been read",
-    raises=(DataLost, AssertionError),
-)
 
 
 @pytest.fixture
@@ -25,14 +17,13 @@ def study(fleet):
         yield study
 
 
-@UNDONE
 def test_a_study_is_loaded_if_it_exists(study):
     storage = storages.DaskStorage(name="shared")
     again = optuna.create_study(storage=storage, study_name="study", load_if_exists=True)
     assert again.best_value == 2.0
 
 
-@pytest.mark.parametrize("is_refused", [False, pytest.param(True, marks=UNDONE)])
+@pytest.mark.parametrize("is_refused", [False, True])
 def test_no_trial_is_missed_after_a_refused_call(study, is_refused):
     running, storage = study.ask(), storages.DaskStorage(name="shared")
     watched = optuna.load_study(storage=storage, study_name="study")

@@ -47,6 +47,7 @@ class HolderSilent(ClusterError):
 
 class _Shared:
     _kind: ClassVar[str]
+    _takes_back = True  # what a call did, if its caller does not get the result
 
     def __init__(self, name: Hashable, client: Any) -> None:
         self.name = f"{self._kind}-{uuid.uuid4().hex}" if name is None else name
@@ -94,7 +95,7 @@ class _Shared:
                     stop_other_thread()
                 result.went_back = not self._keep(result.receipt)
         except BaseException:
-            result.settle(undo=True)
+            result.settle(undo=self._takes_back)
             raise
         if result.went_back or not outcome.has_receipt:
             session.unsettled.discard(result.receipt)
@@ -112,7 +113,7 @@ class _Shared:
                 f"If you know that it has ended, call reset() on this {type(self).__name__}"
             )
         if outcome.has_receipt and not isinstance(step, steps.Acquire):
-            when_returned(lambda claimed: result.settle(undo=not claimed))
+            when_returned(lambda claimed: result.settle(undo=self._takes_back and not claimed))
         return result
 
     def _keep(self, receipt: int) -> bool:
@@ -214,6 +215,8 @@ class _Leased(_Shared):
         raise NotImplementedError
 
     def release(self) -> bool:
+        while len(self._leases) > 1 and self._leases[0] not in _held:  # ended with its task
+            self._leases.popleft()
         try:
             lease = self._leases.popleft()
         except IndexError:
@@ -329,7 +332,7 @@ class MultiLock(_Leased):
 
     def locked(self) -> bool:
         """Whether this object holds them."""
-        return bool(self._leases)
+        return any(lease in _held for lease in list(self._leases))
 
 
 class Event(_Shared):

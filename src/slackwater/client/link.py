@@ -134,9 +134,7 @@ class Link:
                         deadline = None
                     deadline = deadline or self._loop.time() + UPLOAD_SECONDS
                     if self._loop.time() > deadline:
-                        raise ClusterError(
-                            "the scheduler takes no calls beside it"
-                        ) from error
+                        raise ClusterError("the scheduler takes no calls beside it") from error
                     await asyncio.sleep(LONGEST_RETRY_SECONDS)
         if answer is None:
             raise ClusterError(_ENDED_MID_CALL)

@@ -13,6 +13,7 @@ from slackwater.protocol import coordination as steps
 
 class Log(_Shared):
     _kind = "log"
+    _takes_back = False  # someone may have read the entry, and counts on its position
 
     def begin(self, value: Any) -> None:
         """Appends it only if the log is empty."""
