@@ -193,6 +193,8 @@ class Standby:
         log.log(logging.WARNING if seen.mark else logging.INFO, "this scheduler now leads")
         standing = Standing(self._settings.cluster_name, self._candidacy.standing.rivals)
         journal, spare = self._journal, self._spare
+        if not self._candidacy.standing.cluster_name:  # or its first write would pass for 0.3's
+            journal.write(noting(standing), lambda: None)
         return Leading(self._peer, etcd, journal, spare, standing, term, lease, began, stop)
 
     async def _follow(self, leader: str) -> None:
