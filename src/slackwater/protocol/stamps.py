@@ -9,7 +9,7 @@ from slackwater.protocol.base import Message
 REMEMBERED_NAMES = 256  # 5 KiB in each worker's greeting
 # Variables, events and queues have a table of their own, so that they can't crowd out the rest.
 REMEMBERED_ITEMS = 128
-SHARED_STAMPS = 128  # of the names; an item that leaves its table shares one of these
+SHARED_STAMPS = 128  # of the names; an item that leaves its table shares one of these, for good
 REMEMBERED_STARTS = 64
 OTHER_FOLDERS = 4
 
@@ -24,13 +24,17 @@ class Stamps(Message):
     # stamp that it found there. A message without these only adds to the last one.
     starts: list[tuple[int, int]] = []
     others: list[Stamps] = []  # on a worker: what it heard from folders that had more than this one
+    # The version that each name has now, so that forgetting a change casts no doubt on the rest.
+    # A folder knows its own, so only workers keep these.
+    current: dict[int, int] = {}
 
     @property
     def newest(self) -> int:
         return max([0, *self.latest.values(), *self.items.values()])
 
     def copy(self) -> Stamps:
-        return Stamps(dict(self.latest), self.forgotten, dict(self.items), list(self.starts))
+        tables = dict(self.latest), self.forgotten, dict(self.items)
+        return Stamps(*tables, list(self.starts), current=dict(self.current))
 
     def started(self, instance: int) -> None:
         self.starts.append((instance, self.newest))
@@ -39,8 +43,11 @@ class Stamps(Message):
     def merge(self, other: Stamps) -> None:
         if other.starts:
             kept = [each for each in (self.copy(), *self.others) if not each._goes_on_in(other)]
-            self.latest, self.forgotten, self.items = {}, 0, {}
+            self.latest, self.forgotten, self.items, self.current = {}, 0, {}, {}
             self.starts, self.others = list(other.starts), kept[:OTHER_FOLDERS]
+        for name in other.latest:
+            self.current.pop(name, None)
+        self.current.update(other.current)
         latest, items = self.latest, self.items
         for ours, theirs in ((latest, other.latest), (items, other.items)):
             for name, stamp in theirs.items():
@@ -49,7 +56,8 @@ class Stamps(Message):
             shared = name % SHARED_STAMPS
             latest[shared] = max(items.pop(name), latest.get(shared, 0))
         self.forgotten = max(self.forgotten, other.forgotten)
-        for name in nsmallest(len(latest) - REMEMBERED_NAMES, latest, key=latest.__getitem__):
+        names = [name for name in latest if name >= SHARED_STAMPS]
+        for name in nsmallest(len(latest) - REMEMBERED_NAMES, names, key=latest.__getitem__):
             self.forgotten = max(self.forgotten, latest.pop(name))
 
     def ahead_of(self, folder: Stamps) -> Stamps:
@@ -67,7 +75,8 @@ class Stamps(Message):
         """The changes after that stamp, of which the folder has no record."""
 
         def known(name: int) -> int:
-            return max(stamp, folder.latest.get(name, folder.forgotten))
+            forgotten = folder.forgotten if name >= SHARED_STAMPS else 0
+            return max(stamp, folder.latest.get(name, forgotten))
 
         latest = {name: at for name, at in self.latest.items() if at > known(name)}
         items = {

@@ -36,6 +36,7 @@ class Names:
         self._cluster = cluster
         self._durable = durable
         self._on_disk = Stamps()  # workers must hear of nothing that a crash could undo
+        self._current: dict[int, int] = {}  # as in Stamps; it may be ahead of the disk
         self._instance = 0
         self._last_inherited = 0  # the row of the last item that an earlier scheduler wrote
         self._untold, self._told_at = Stamps(), cluster.now
@@ -81,6 +82,7 @@ class Names:
         self._found, self._is_restart = folder.stamps.newest, bool(folder.instances)
         for each in [instance] if folder.stamps.starts else [*folder.instances, instance]:
             self._on_disk.started(each)  # formats before 4 kept only the instances
+        self._current = self._versions()
         self._last_inherited = max(self._durable.shared.items, default=0)
         instances = [*folder.instances[-REMEMBERED_INSTANCES:], instance]
         self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, self._on_disk))
@@ -92,6 +94,7 @@ class Names:
         # No older folder has a value for a new name, or else its removal has a stamp.
         stamp = self._stamp(Shelf.DATASET, change.name) if former else self._stamp(Shelf.FOLDER, "")
         self._durable.commit(Shelf.DATASET, stamp, dataset)
+        self._set_version(Shelf.DATASET, change.name, stamp)
 
     def unpublish(self, name: str) -> None:
         if name in self._durable.datasets:
@@ -100,11 +103,13 @@ class Names:
 
     def upload(self, session: Session, change: UploadFile) -> None:
         file = StoredFile(0, change.name, change.content, session.number, session.user)
-        self._durable.commit(Shelf.FILE, self._stamp(Shelf.FILE, change.name), file)
+        self._durable.commit(Shelf.FILE, stamp := self._stamp(Shelf.FILE, change.name), file)
+        self._set_version(Shelf.FILE, change.name, stamp)
 
     def set_user(self, user: User, stored: StoredUser) -> None:
         if stored.ticket != user.ticket:
             self._stamp(Shelf.USER, user.name)
+            self._set_version(Shelf.USER, user.name, stored.ticket)
         self._durable.commit(Shelf.USER, user.number, stored)
 
     def items_changed(self, name: str) -> None:
@@ -127,7 +132,7 @@ class Names:
         for version in sorted(files.versions):
             self._cluster.tell(worker, files.message(version))
         if self._on_disk.newest:
-            self._cluster.tell(worker, self._on_disk)
+            self._cluster.tell(worker, replace(self._on_disk, current=self._current))
 
     def compare(self, remembered: Stamps, plugins: list[tuple[str, str]]) -> None:
         """Withdraws whatever a worker knows to have changed since this folder last did."""
@@ -135,7 +140,7 @@ class Names:
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
-                self._withdraw(news, plugins)
+                self._withdraw(news, stamps.current, plugins)
 
     def compare_newest(self, heard: dict[int, int]) -> None:
         """A worker that has restarted can't say what changed, but its copies must still be kept."""
@@ -150,16 +155,19 @@ class Names:
             whole = folder.instances[cut_short[-1] :]
             self._durable.commit(Shelf.FOLDER, 0, StoredFolder(whole, folder.stamps))
 
-    def _withdraw(self, news: Stamps, plugins: list[tuple[str, str]]) -> None:
+    def _withdraw(
+        self, news: Stamps, current: dict[int, int], plugins: list[tuple[str, str]]
+    ) -> None:
         """The worker's `plugins` count too: their set-up stays in it, and new workers lack it."""
-        durable = self._durable
+        durable, versions = self._durable, self._current
         too_old_to_tell = news.forgotten > max(self._found, durable.folder.stamps.forgotten)
 
         def has_changed(shelf: Shelf, name: str) -> bool:
             digest = _digest(shelf, name)
-            if shelf is Shelf.ITEM and digest not in news.items:
-                digest %= SHARED_STAMPS
-            return too_old_to_tell or digest in news.latest or digest in news.items
+            if shelf is Shelf.ITEM:
+                return digest in news.items or digest % SHARED_STAMPS in news.latest
+            is_same = digest in versions and current.get(digest) == versions[digest]
+            return digest in news.latest or (too_old_to_tell and not is_same)
 
         self._note(news, [self._instance])
         self._lacks_leases |= has_changed(Shelf.RECEIPT, "")
@@ -181,9 +189,30 @@ class Names:
             if has_changed(Shelf.USER, user.name):
                 revoked = StoredUser(user.name, 0, user.weight, user.state_quota, user.kept_quota)
                 durable.commit(Shelf.USER, user.number, revoked)
+        self._current = self._versions()
         count = len(news.latest) + len(news.items)
         text = f"the state folder lacks the latest changes to {count} names that workers remember"
         self._cluster.note("old-folder", None, None, text)
+
+    def _versions(self) -> dict[int, int]:
+        durable = self._durable
+        files = sorted(durable.files.versions.items())
+        datasets = durable.datasets.values()
+        return (
+            {_digest(Shelf.FILE, file.name): version for version, file in files}
+            | {
+                _digest(Shelf.DATASET, each.name): row
+                for row, each in datasets
+                if not each.outdated
+            }
+            | {_digest(Shelf.USER, user.name): user.ticket for user in durable.tickets.values()}
+        )
+
+    def _set_version(self, shelf: Shelf, name: str, version: int) -> None:
+        """Follows the change's stamp, at which workers drop the former version."""
+        self._current[digest := _digest(shelf, name)] = version
+        news = Stamps(current={digest: version})
+        self._cluster.history.after_disk(partial(self._tell, news))
 
     def _next_stamp(self) -> int:
         """The time in microseconds, so that no old folder hands out a stamp for a second time."""
@@ -193,6 +222,7 @@ class Names:
     def _stamp(self, shelf: Shelf, name: str, witnesses: int | None = None) -> int:
         stamp = self._next_stamp()
         news = Stamps()
+        self._current.pop(_digest(shelf, name), None)
         (news.items if shelf is Shelf.ITEM else news.latest)[_digest(shelf, name)] = stamp
         self._note(news, self._durable.folder.instances, witnesses)
         return stamp
@@ -205,11 +235,15 @@ class Names:
         self._cluster.history.after_disk(partial(self._announce, news, stamps, witnesses))
 
     def _announce(self, news: Stamps, stamps: Stamps, witnesses: int | None) -> None:
-        if not self._on_disk.newest:  # no worker has been told which folder this is
-            news, witnesses = stamps, None
+        # At first no worker knows which folder this is. After a withdrawal, versions have changed.
+        if not self._on_disk.newest or news.forgotten:
+            news, witnesses = replace(stamps, current=self._current), None
         self._on_disk = stamps
         if witnesses is not None and len(self._cluster.workers) > witnesses:
             self._untold.merge(news)
+        self._tell(news, witnesses)
+
+    def _tell(self, news: Stamps, witnesses: int | None = None) -> None:
         for worker in islice(self._cluster.workers.values(), witnesses):
             self._cluster.tell(worker, news)
 
