@@ -5,12 +5,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 SECONDS = 5
-GIVES_UP = pytest.mark.xfail(
-    strict=False, reason="the wait for a worker also times the scheduler", raises=TimeoutError
-)
 
 
-@pytest.mark.parametrize("method", ["submit", pytest.param("scatter", marks=GIVES_UP)])
+@pytest.mark.parametrize("method", ["submit", "scatter"])
 def test_a_call_waits_until_the_link_is_back(fleet, method):
     fleet.start(workers=1)
     client = fleet.client(wired_as="client")
@@ -22,3 +19,10 @@ def test_a_call_waits_until_the_link_is_back(fleet, method):
         wait([call], SECONDS + 2)
         fleet.mend("client")
         assert call.result() == 1
+
+
+def test_scatter_gives_up_on_a_cluster_without_workers(fleet):
+    client = fleet.start(workers=0)
+    client.timeout = 0.2
+    with pytest.raises(TimeoutError, match="only 0 of 1 workers"):
+        client.scatter(1)

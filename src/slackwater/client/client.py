@@ -197,7 +197,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         Returns once the scheduler has them on disk and two workers (or all there are) hold them.
         """
         refuse("scatter", unsupported)
-        self.wait_for_workers(1, self.timeout if timeout is None else timeout)
+        self._await_workers(1, timeout, patience=self.timeout)
         if isinstance(data, range | Iterator):
             data = list(data)
         many = type(data) in (list, tuple, set, frozenset) or is_namedtuple_instance(data)

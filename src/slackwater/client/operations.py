@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import time
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -36,14 +37,7 @@ def _url(address: str) -> str:
 
 class Operations(Connection):
     def wait_for_workers(self, n_workers: int, timeout: Timeout = None) -> None:
-        wanted = whole_number("n_workers", n_workers, 0)
-        deadline = Deadline(seconds(timeout))
-        pause, question = 0.01, {"awaited": wanted}
-        while (count := len(self.session.ask("workers", question, _at_least_1(deadline)))) < wanted:
-            if deadline.left() == 0:
-                raise TimeoutError(f"only {count} of {wanted} workers came in {deadline.seconds} s")
-            time.sleep(pause)
-            pause = min(1.5 * pause, LONGEST_POLL_SECONDS)
+        self._await_workers(whole_number("n_workers", n_workers, 0), timeout)
 
     def scheduler_info(self, n_workers: int = -1, **unsupported: Any) -> dict[str, Any]:
         """Describes the cluster, and its first `n_workers` workers (all by default)."""
@@ -153,6 +147,17 @@ class Operations(Connection):
         contents = path.read_bytes()
         self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
         self._uploaded = self._uploaded | {path.name: token_of(contents)}
+
+    def _await_workers(self, wanted: int, timeout: Timeout, patience: float = inf) -> None:
+        """Without a `timeout`, `patience` applies. It runs only while the scheduler answers."""
+        deadline = Deadline(seconds(timeout))
+        paused, pause, question = 0.0, 0.01, {"awaited": wanted}
+        while (count := len(self.session.ask("workers", question, _at_least_1(deadline)))) < wanted:
+            if deadline.left() == 0 or (timeout is None and paused >= patience):
+                limit = patience if timeout is None else deadline.seconds
+                raise TimeoutError(f"only {count} of {wanted} workers came in {limit} s")
+            time.sleep(pause)
+            paused, pause = paused + pause, min(1.5 * pause, LONGEST_POLL_SECONDS)
 
     def _workers(self, chosen: Workers = None) -> dict[str, dict[str, Any]]:
         """The workers, by URL, that have any of the chosen names, addresses or hosts."""
