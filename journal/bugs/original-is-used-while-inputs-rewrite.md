@@ -1,6 +1,6 @@
 # A result that returns is used while its inputs' tasks are rewriting their files
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** A job's inner tasks write files, and its last one returns a list of them. That
@@ -8,6 +8,7 @@ Status: open
   rows, with no error.
 - **Cause:** The writers are run again to remake the list. `Reruns.holds_up` keeps an original back
   only for its own task's second run, so the list is ready while theirs are under way.
-- **Fix:** not tried
-- **Cost:** none
+- **Fix:** An original is also held up while any task that it waits for has an unfinished second
+  run, with the same bound for each of those. Its own task is then not run again.
+- **Cost:** Its inputs may all be made again, as if its worker had not returned.
 - **Test:** `tests/found/test_original_is_used_while_inputs_rewrite.py::test_a_reader_of_a_jobs_files_finds_every_row`

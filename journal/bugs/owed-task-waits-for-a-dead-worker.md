@@ -1,12 +1,13 @@
 # A result that was made again is withheld for a task that is tied to a dead worker
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the core
 - **Showed as:** An unseeded result has been taken by a task with `workers=`. That worker is killed.
   The result is made again elsewhere, but is never delivered, even once the task has been released.
 - **Cause:** `Debts` withholds a new generation until the finished tasks that took the old one have
   run again. Nothing ends that wait for a task that no worker may run.
-- **Fix:** not tried
-- **Cost:** none
+- **Fix:** Nothing waits for an owed task that no worker could run for 5 to 10 s, unless one that
+  could is only silent. It stays owed while its client lasts, and runs if such a worker joins.
+- **Cost:** Until then, files that it wrote are of the old generation.
 - **Test:** `tests/found/test_owed_task_waits_for_a_dead_worker.py::test_a_result_is_delivered_though_an_earlier_user_cannot_run`
