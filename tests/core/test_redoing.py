@@ -129,3 +129,56 @@ def test_a_result_stands_if_its_own_task_fails_the_second_time():
     rig.finish(sample, SECOND)
     rig.raise_in(model)
     assert model.ready
+
+
+def manifest_of_a_released_sample():
+    rig = Rig("a")
+    sample = rig.made(checksum=FIRST)
+    manifest = rig.made(sample)
+    rig.release(sample)
+    rig.join("b")
+    return rig, sample, manifest, copy_of(manifest)
+
+
+@pytest.mark.parametrize("is_back_first", [False, True])
+def test_a_held_result_outlives_a_pause_though_its_released_input_differs(is_back_first):
+    rig, sample, manifest, original = manifest_of_a_released_sample()
+    rig.freeze("a")
+    if is_back_first:
+        rig.join("a", holding=[original])
+        rig.pass_time(1)
+        assert not manifest.ready  # the sample's task may be half way through its files
+    rig.finish(sample, SECOND)
+    rig.pass_time(1)
+    if not is_back_first:
+        rig.join("a", holding=[original])
+    assert (manifest.ready, manifest.checksum) == (True, original.checksum)
+    assert (sample.checksum, state(sample)) == (FIRST, "released")
+
+
+def test_the_holder_of_a_descendant_is_awaited_only_until_its_process_is_seen_to_end():
+    rig, sample, _, _ = manifest_of_a_released_sample()
+    rig.hang_up("a")
+    rig.finish(sample, SECOND)
+    rig.pass_time(2)
+    (process,) = rig.engine.failures.suspects()
+    rig.engine.failures.absences.process_ended(process)
+    rig.pass_time(1)
+    rig.finish(sample, SECOND)
+    assert sample.checksum == SECOND
+
+
+def test_a_result_that_is_away_for_long_stands_if_one_of_its_inputs_has_been_read():
+    rig = Rig("a")
+    read, unread = rig.made(), rig.made()
+    joined = rig.made(read, unread)
+    rig.collect(read)
+    rig.release(read, unread)
+    original, other = copy_of(joined), rig.join("b")
+    rig.freeze("a")
+    for _ in range(round(3 * PATIENCE_SECONDS)):
+        for task in list(other.assigned.values()):
+            rig.finish(task.result, SECOND)
+        rig.pass_time(1)
+    rig.join("a", holding=[original])
+    assert (joined.ready, joined.checksum) == (True, original.checksum)

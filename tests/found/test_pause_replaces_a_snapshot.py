@@ -8,12 +8,8 @@ from slackwater import wait
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="only its descendants make it wait for its holder"
-)
 
-
-@pytest.mark.parametrize("has_user", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("has_user", [True, False])
 def test_what_was_loaded_outlives_its_source_and_a_short_pause(fleet, has_user):
     client = fleet.start(2)
     (table := fleet.folder / "table").write_text("old row\n" * 1_000)

@@ -5,16 +5,12 @@ import time
 
 import pytest
 
-from slackwater import ResultDiverged, wait
+from slackwater import wait
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=ResultDiverged, reason="a result whose only copy is away is not at stake"
-)
 
-
-@pytest.mark.parametrize("is_seeded", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_seeded", [True, False])
 def test_a_result_of_two_released_samples_outlives_a_short_pause(fleet, is_seeded):
     client = fleet.start(2)
     read = client.submit(os.urandom, 5_000, pure=False)

@@ -9,12 +9,8 @@ from slackwater import wait
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=FileNotFoundError, reason="only a holder of the input itself is awaited"
-)
 
-
-@pytest.mark.parametrize("is_released", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_released", [False, True])
 def test_results_outlive_a_short_pause(fleet, is_released):
     client = fleet.start(2)
     upload = fleet.folder / "upload"
@@ -41,7 +37,7 @@ def test_results_outlive_a_short_pause(fleet, is_released):
     assert joined.result(60) == mirrored.result(60)[::-1] + b"rows" * 2_000
 
 
-@pytest.mark.parametrize("is_seeded", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_seeded", [True, False])
 def test_a_paused_workers_own_result_is_used_again(fleet, is_seeded):
     client = fleet.start(2)
     (upload := fleet.folder / "upload").write_bytes(b"rows" * 2_000)

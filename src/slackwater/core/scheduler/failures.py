@@ -72,6 +72,10 @@ class Failures:
         self._states.set_aside(task, MISSING)
         self._missing[task] = _Wait(failure, True, is_on_trial=True)
 
+    def expect(self, task: Task, holder: Absence) -> None:
+        """A suspended task waits for this worker, so it is shown, and its end is looked for."""
+        self._missing[task].holder = holder
+
     def condemn(self, task: Task, failure: Failure) -> None:
         """Fails a task whatever copies there are."""
         if task.state < FAILED:

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
+from slackwater.core.scheduler.absences import Absence
 from slackwater.core.scheduler.descent import derived_from, diverged, steps_in, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
@@ -45,16 +46,12 @@ class _Survey:
     size: int = 0
     steps: int = 0
     is_hopeless: bool = False
-    awaits_holder: bool = False
+    awaits_original: bool = False
+    holder: Absence | None = None  # of that, if it is away
 
     @property
     def has_passed(self) -> bool:
-        return not (self.is_hopeless or self.lacking or self.awaits_holder)
-
-
-def _is_at_stake(task: Task) -> bool:
-    result = task.result
-    return task.exchange is None and bool(result.refs and (result.ready or result.holders))
+        return not (self.is_hopeless or self.lacking or self.awaits_original)
 
 
 class Trials:
@@ -77,6 +74,9 @@ class Trials:
 
     def allows(self, result: Result) -> bool:
         """Whether it may be replaced now. If not, its task has been dealt with."""
+        if not result.task.needed:  # so nothing is given up for it
+            self._lifecycle.requeue(result.task)
+            return False
         failure = diverged("a result that can't be made again")
         trial = self._trials.setdefault(result, _Trial(failure, self._cluster.now))
         is_passed, trial.is_examined = result in self._passed, False
@@ -88,10 +88,7 @@ class Trials:
             if is_passed or self._passes_alone(result):
                 self._end(result)
                 return True
-        if result.task.needed:
-            self._failures.suspend(result.task, failure)
-        else:
-            self._lifecycle.requeue(result.task)
+        self._failures.suspend(result.task, failure)
         return False
 
     def tick(self) -> None:
@@ -151,6 +148,8 @@ class Trials:
                 self._failures.fail(task, trial.failure)
             elif survey.has_passed and task.state == MISSING:
                 self._states.wait_again(task)
+            elif survey.holder is not None and task.state == MISSING:
+                self._failures.expect(task, survey.holder)
         members = set(survey.members)
         for each in () if survey.is_hopeless else survey.lacking:
             is_held, self._tried[each] = each in self._tried, members
@@ -172,9 +171,9 @@ class Trials:
         while joining:
             survey.members.update(dict.fromkeys(joining))
             undone.update((each.task for each in joining), derived := derived_from(joining))
-            met.update(dict.fromkeys(at_stake := list(filter(_is_at_stake, derived))))
-            if any(task.result.holds for task in at_stake):
-                survey.awaits_holder |= any(map(self._awaits_holder, joining))
+            met.update(dict.fromkeys(filter(self._is_at_stake, derived)))
+            if self._cluster.now <= PATIENCE_SECONDS + max(self._trials[r].since for r in joining):
+                self._look_for_originals(survey, [*joining, *(task.result for task in derived)])
             joining = [] if alone else self._climb(survey, met, undone)
         stack = [task for task in met if task in undone and task.result not in survey.members]
         redone, lacking = set(stack), dict[Result, None]()
@@ -213,8 +212,26 @@ class Trials:
         undone |= behind
         return [each for each in found if each not in survey.members]
 
-    def _awaits_holder(self, result: Result) -> bool:
-        if self._cluster.now > self._trials[result].since + PATIENCE_SECONDS:
+    def _is_at_stake(self, task: Task) -> bool:
+        result = task.result
+        if task.exchange is not None or not result.refs:
             return False
-        holder = self._failures.absences.holder(result)
-        return bool(holder and not holder.has_ended)
+        return bool(result.ready or result.holders or self._absent_holder(result))
+
+    def _absent_holder(self, result: Result) -> Absence | None:
+        """One that may be back with the only copy."""
+        holder = None if result.holders else self._failures.absences.holder(result)
+        return holder if holder and not holder.has_ended else None
+
+    def _look_for_originals(self, survey: _Survey, affected: list[Result]) -> None:
+        """If a user holds any of these, those that are lost are awaited, as they may spare it.
+
+        So is one that is back, and is held up only by the runs that were to replace it.
+        """
+        if not any(each.holds and each.checksum and not each.cancelled for each in affected):
+            return
+        for each in (r for r in affected if r.refs and r.checksum and not r.ready):
+            if holder := self._absent_holder(each):
+                survey.awaits_original, survey.holder = True, holder
+                return
+            survey.awaits_original |= self._states.reruns.is_spared(each.task)
