@@ -60,7 +60,7 @@ from slackwater.program import (
     Expression,
 )
 from slackwater.protocol.clients import Literal, Options, TaskSpec
-from slackwater.serialization import Serialized, serialize
+from slackwater.serialization import Serialized, nans, serialize
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
@@ -96,8 +96,10 @@ def refuse_many_inputs(name: str, inputs: int) -> None:
         )
 
 
-def _as_here(steps: list[EncodedStep]) -> list[Any]:
-    return [(*step, False, True) for step in steps] if uses_numexpr() else steps
+def _payload(steps: list[EncodedStep]) -> bytes:
+    as_here = [(*step, False, True) for step in steps] if uses_numexpr() else steps
+    payload = pickle.dumps(as_here, 5)
+    return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
 
 
 def _no_graph(scope: Scope, key: Hashable) -> Expression:
@@ -175,8 +177,8 @@ class Encoder:
         refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
-        if len(payload := pickle.dumps(_as_here(steps), 5)) > MAX_PAYLOAD_BYTES:
-            payload = pickle.dumps(_as_here(self._lifted(steps, scope)), 5)
+        if len(payload := _payload(steps)) > MAX_PAYLOAD_BYTES:
+            payload = _payload(self._lifted(steps, scope))
         deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
         self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
 

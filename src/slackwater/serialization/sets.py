@@ -12,7 +12,7 @@ from types import NoneType
 from typing import Any
 
 from slackwater.config.limits import KIB
-from slackwater.serialization import set_tables
+from slackwater.serialization import nans, set_tables
 
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
 _OF_VALUES = ("datetime", "decimal", "fractions", "numpy", "pandas", "pathlib", "uuid")
@@ -81,13 +81,15 @@ def _has_own_hash(member: Any) -> bool:
 
 @functools.cache
 def sorting(base: Any) -> Any:
-    """A subclass of the pickler `base` that writes sets as persistent ids, if they need it."""
+    """A subclass of the pickler `base` that writes sets and NaNs as persistent ids, if need be."""
 
     class SortingPickler(base):  # type: ignore[misc]
         sets: dict[int, tuple[Any, Any]]
 
         def persistent_id(self, value: Any) -> Any:
             kind = type(value)
+            if kind is float and value != value and self.output.names_nans:
+                return nans.module_of(value)
             if kind is not set and kind is not frozenset:
                 return None
             if id(value) not in self.sets:
@@ -118,6 +120,8 @@ class Unpickler(pickle.Unpickler):
 
     def persistent_load(self, stand_in: Any) -> Any:
         """A member's class may name the set, which is then met before its list is complete."""
+        if type(stand_in) is str:
+            return nans.of_module(stand_in)
         number, mutable, members, *table = stand_in
         earlier, given = self.sets.get(number, (None, -1))
         if given < len(members):

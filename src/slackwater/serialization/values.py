@@ -28,6 +28,7 @@ from slackwater.serialization import (
     canonical,
     classes,
     masks,
+    nans,
     set_tables,
     sets,
     tables,
@@ -39,12 +40,12 @@ ALIGNMENT = 64
 SCALARS = tables.SCALARS
 
 # State folders 1 to 3 have the checksums of values whose views lost their gaps and whose sets lost
-# their tables, and whose masked arrays were left to NumPy's pickle. A task from such a folder still
-# stores its result in that way.
+# their tables, whose masked arrays were left to NumPy's pickle, and whose NaNs had no names. A task
+# from such a folder still stores its result in that way.
 in_former_way = ContextVar("in_former_way", default=False)
 
 _HEADER = struct.Struct("<BBIQ")
-_SORTED_SETS = 1  # a flag: the pickle holds sets as persistent ids
+_SORTED_SETS = 1  # a flag: the pickle holds sets or NaNs as persistent ids
 _BUNDLE = 2  # a flag
 _PLAIN_ARRAY = 4  # a flag: the value is one contiguous numpy array of numbers or text
 _ZEROS = memoryview(bytes(ALIGNMENT))
@@ -99,7 +100,7 @@ def serialize(
     """
     kind: Any = type(value)
     is_scalar = kind in SCALARS and (kind not in (str, bytes) or len(value) < KIB)
-    if is_scalar or goes_by_name(value):
+    if (is_scalar and value == value) or goes_by_name(value):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
         return Serialized([memoryview(whole)], len(whole))
@@ -114,7 +115,8 @@ def serialize(
         if code is not None:
             head = _array_head(kind, code, value.shape)
             return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
-    if kind is dict and len(value) >= _LONG_TABLE and (pieces := tables.pickled(value)):
+    is_table = kind is dict and len(value) >= _LONG_TABLE
+    if is_table and (pieces := tables.pickled(value)) and not _has_nans(pieces):
         return _assemble(0, pieces, [])
     chunks: list[Any] = []
 
@@ -123,14 +125,19 @@ def serialize(
         return _Storing(chunks.append, dense, first=first)
 
     output = dump(value, start)
-    if sort := sets.may_be_in(chunks):
+    has_sets = sets.may_be_in(chunks)
+    if sort := has_sets or _has_nans(chunks):
         output.buffers.clear()
         output = dump(value, start, sort)
     result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
-    result.has_sets, result.kinds = sort, output.kinds
+    result.has_sets, result.kinds = has_sets, output.kinds
     if output.has_former_meaning:
         result.meaning = as_checksum(_digest(value, sort, masks.former_meaning))
     return result
+
+
+def _has_nans(pickles: list[Any]) -> bool:
+    return not in_former_way.get() and nans.may_be_in(pickles)
 
 
 def goes_by_name(value: Any) -> bool:
@@ -290,6 +297,7 @@ class Output:
     """The file that a pickler writes to, which also tells it how to treat what it meets."""
 
     repeats_objects = False  # an object is pickled again each time that it is met
+    names_nans = False
 
     def write(self, data: Any) -> None:
         raise NotImplementedError
@@ -326,6 +334,7 @@ class _Storing(Output):
         self.has_former_meaning = False
         self.kinds: set[type] = set()
         self._is_former, self._dense, self._masked = in_former_way.get(), dense, masked
+        self.names_nans = not self._is_former
         self._arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
 
     def write(self, data: Any) -> None:
