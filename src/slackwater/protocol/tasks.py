@@ -5,6 +5,7 @@ from __future__ import annotations
 from slackwater.protocol.base import Failure, Message, Output, Record
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
+Drawn = tuple[int, dict[int, str]]  # a key, and its Done.drew
 
 
 class Input(Record):

@@ -13,6 +13,7 @@ from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
+from slackwater.protocol.tasks import Drawn as Drawn
 from slackwater.protocol.tasks import Erred as Erred
 from slackwater.protocol.tasks import File as File
 from slackwater.protocol.tasks import FromTasks, ToTasks
@@ -62,6 +63,7 @@ class Register(Message):
     held_locks: HeldLocks | None = None
     plugins: list[tuple[str, str]] = []  # the file's name and the user's, for each that it has
     heard: dict[int, int] = {}  # the newest stamp from each scheduler, even before it restarted
+    drew: list[Drawn] = []  # its latest results that did, oldest first
 
 
 class Health(Message):

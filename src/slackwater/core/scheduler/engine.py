@@ -20,6 +20,7 @@ from slackwater.core.scheduler.batches import Batches
 from slackwater.core.scheduler.capacity import Capacity
 from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.delivery import Delivery
+from slackwater.core.scheduler.draws import Draws
 from slackwater.core.scheduler.exchanges import Exchanges
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
@@ -92,8 +93,17 @@ class Engine:
         self.claims = claims = Claims(
             cluster, states, lifecycle, failures, generations, transfers, old_tiles
         )
+        self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
-            cluster, lifecycle, failures, generations, forgetting, claims, old_tiles, states.strays
+            cluster,
+            lifecycle,
+            failures,
+            generations,
+            forgetting,
+            claims,
+            old_tiles,
+            states.strays,
+            draws,
         )
         self.membership = members = Membership(
             cluster,
@@ -120,6 +130,8 @@ class Engine:
             manager,
             gangs,
             saving,
+            facts,
+            draws,
         )
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
@@ -155,6 +167,7 @@ class Engine:
 
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
+        self.draws.heard_late(hello.drew)
         self.parting.joining(hello.process)
         worker = self.membership.join(hello)
         for key, checksum in hello.set_aside:

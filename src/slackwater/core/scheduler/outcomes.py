@@ -20,6 +20,7 @@ from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
@@ -40,6 +41,8 @@ class Outcomes:
         manager: Manager,
         gangs: Gangs,
         saving: Saving,
+        facts: Facts,
+        draws: Draws,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -51,7 +54,8 @@ class Outcomes:
         self._manager = manager
         self._gangs = gangs
         self._saving = saving
-        self._draws = Draws()
+        self._facts = facts
+        self._draws = draws
         self.offspring = Offspring(cluster, states, lifecycle)
 
     def start(self, assignments: list[Assignment]) -> None:
@@ -106,6 +110,7 @@ class Outcomes:
         self._states.strays.reported(worker, key)
         if (task := worker.assigned.get(key)) is None:
             if (task := worker.seceded.get(key)) is None:
+                self._draws.heard_late([(key, done.drew)] if done.drew else [])
                 return self._claims.made(worker, done)
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if cluster.offspring:
@@ -156,9 +161,10 @@ class Outcomes:
         for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
             is_here = worker.task(task.key) is task
             if returned.crashes and task.active:  # it may have been taken back for its lost input
-                crashes = counts[task.key] = counts.get(task.key, 0) + returned.crashes
-                if crashes > MOST_CRASHES and (is_here or task.state != RUNNING):
-                    del counts[task.key]
+                crashes = counts.get(task.key, 0) + returned.crashes
+                is_too_many = crashes > MOST_CRASHES and (is_here or task.state != RUNNING)
+                self._facts.record(task.result, Fact.CRASHES, 0 if is_too_many else crashes)
+                if is_too_many:
                     failure = Failure(Cause.CRASHED, f"ended its process {crashes} times")
                     return self._blame(task, worker, failure)
             if is_here:
@@ -211,5 +217,5 @@ class Outcomes:
             return True
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
-            cluster.retries_used[task.key] = used + 1
+            self._facts.record(task.result, Fact.RETRIES, used + 1)
         return may

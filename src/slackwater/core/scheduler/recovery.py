@@ -7,6 +7,7 @@ from operator import itemgetter
 
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.scheduler.claims import Claims
+from slackwater.core.scheduler.draws import Draws
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
@@ -42,6 +43,7 @@ class Recovery:
         claims: Claims,
         old_tiles: OldTiles,
         strays: Strays,
+        draws: Draws,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
@@ -51,6 +53,7 @@ class Recovery:
         self._claims = claims
         self._old_tiles = old_tiles
         self._strays = strays
+        self._draws = draws
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
         self._seconds_left = 0.0
@@ -116,8 +119,10 @@ class Recovery:
         return history.written >= self._noting or bool(history.error)
 
     def _end(self) -> None:
+        refused = self._draws.settle()
         cluster, marked = self._cluster, self._marked()
-        self._learn_missed_checksums([task for task in marked if task.exchange is not None])
+        exchanges = [task for task in marked if task.exchange is not None]
+        self._learn_missed_checksums(exchanges, refused)
         self.end_detached()
         cluster.recovering = False
         self._failures.await_any_return()
@@ -148,13 +153,13 @@ class Recovery:
         find = self._cluster.tasks.get
         return [each for each in made if not ((task := find(each[0])) and task.result.checksum)]
 
-    def _learn_missed_checksums(self, exchanges: list[Task]) -> None:
+    def _learn_missed_checksums(self, exchanges: list[Task], refused: set[int]) -> None:
         """In the order of keys, so that each is checked against inputs that are already known."""
         made, self.hints = self._missed(self._claims.postponed()) + self.hints, []
         for key, checksum, basis, meaning in sorted(
             made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
         ):
-            if (task := self._cluster.tasks.get(key)) is None:
+            if (task := self._cluster.tasks.get(key)) is None or key in refused:
                 continue
             if task.exchange is None:
                 self._generations.learn(task, checksum, basis, meaning)

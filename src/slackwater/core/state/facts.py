@@ -32,6 +32,8 @@ class Fact(IntEnum):
     SEEN = 16  # the same, but it only counts as finished in its job's record
     CONTAINS = 17  # its value has a future for this key in it
     GUEST_COPIES = 18  # that another user asked for, with its session's number as in a key
+    RETRIES = 19  # that it has used
+    CRASHES = 20  # of its process, in runs that were given back afterwards
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -71,6 +73,10 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         key, (guest, count) = result.key, divmod(value, 1 << COUNTER_BITS)
         counts = cluster.guest_copies[key] = cluster.copies_asked(key) | {guest: count}
         cluster.requested_copies[key] = max(counts.values())
+    elif fact == Fact.RETRIES:
+        cluster.retries_used[task.key] = value
+    elif fact == Fact.CRASHES:
+        cluster.crashes[task.key] = value
     elif fact == Fact.CLEARED:
         task.failure = None
         _take_back_error(cluster, task.group.job)

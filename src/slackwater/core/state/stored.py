@@ -44,6 +44,7 @@ class Shelf(IntEnum):
     WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
     WANTS = 16  # name: a hash of its session and batch
     LAST_LEASES = 20  # those that a scheduler granted as it stopped
+    DRAW = 21  # name: a hash of a session and a mark; the first step that drew those numbers
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -206,6 +207,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.WORKERS: Decoder(list[str]),
     Shelf.WORKER: Decoder(StoredWorker),
     Shelf.LAST_LEASES: Decoder(list[StoredLease]),
+    Shelf.DRAW: Decoder(str),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),

@@ -104,6 +104,7 @@ class Enrolment:
             held_locks=self.held_locks,
             plugins=self._files.registered(),
             heard=self.noted.stamps,
+            drew=list(self._tasks.drew),
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

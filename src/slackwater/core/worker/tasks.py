@@ -41,6 +41,7 @@ class Tasks:
     def __init__(self, store: Store, slots: Slots, pausing: Pausing, leasing: Leasing) -> None:
         self.assigned: dict[int, Task] = {}
         self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
+        self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -183,6 +184,8 @@ class Tasks:
         if run.overflow:
             self._store.write_ahead(run.overflow * copy.size)
         self.recent.append((run.key, copy.checksum, copy.basis, copy.meaning))
+        if result.drew:
+            self.drew.append((run.key, result.drew))
         self._outbox.append(
             link.Done(
                 run.key,

@@ -115,6 +115,8 @@ class Durable:
                 self.roster = value
             case Shelf.WORKER:
                 self._engine.failures.absences.apply(name, value)
+            case Shelf.DRAW:
+                self._engine.draws.apply(name, value)
             case Shelf.LAST_LEASES:
                 self._engine.parting.stored = value or []
             case Shelf.FOLDER:
