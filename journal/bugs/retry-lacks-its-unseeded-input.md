@@ -10,6 +10,11 @@ Status: open
 - **Fix:** Built, and not kept: a failed task held its inputs, up to a 32nd of the cluster's room. The
   test passed, but a retry after the user had mended a file then took the stale input and failed again,
   which is the commoner use. `test_a_retry_reads_an_input_afresh_once_its_file_has_been_mended` guards that.
-  Giving up the held inputs at the retry, unless something made from them has been delivered, is untried.
+  A second was built as a prototype, and not kept: the retry gave up the held inputs, unless something made
+  from them had been delivered. Both tests passed. But an input that downloads a file and returns its path
+  then never ran again, so a retry that succeeds today failed.
+  `test_a_retry_downloads_a_cut_file_again_though_its_path_has_been_used` guards that. Running the input again,
+  and taking the held one if they differ, was not built: it would silently pair one model with another's
+  file, as in [a related bug](original-outlives-its-file.md).
 - **Cost:** none
 - **Test:** `tests/found/test_retry_lacks_its_unseeded_input.py::test_a_retry_takes_the_input_that_its_sibling_took`

@@ -1,6 +1,8 @@
 """`retry` must be able to finish a job of which one output failed, though no worker was lost."""
 
+import json
 import os
+import shutil
 
 import dask
 import pytest
@@ -43,3 +45,17 @@ def test_a_retry_reads_an_input_afresh_once_its_file_has_been_mended(fleet):
     path.write_text("1")
     number.retry()
     assert number.result(60) == 1
+
+
+def test_a_retry_downloads_a_cut_file_again_though_its_path_has_been_used(fleet):
+    client = fleet.start(1)
+    source, copy = fleet.folder / "source", fleet.folder / "copy"
+    source.write_text("[1,")
+    path = dask.delayed(shutil.copyfile)(source, copy)
+    rows = dask.delayed(lambda path: json.loads(path.read_text()))(path)
+    name, rows = client.compute([path.name, rows])
+    wait([name, rows], timeout=60)
+    assert (name.result(60), rows.status) == ("copy", "error")
+    source.write_text("[1, 2]")
+    rows.retry()
+    assert rows.result(60) == [1, 2]
