@@ -16,7 +16,7 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
-from slackwater.serialization import generators, masks
+from slackwater.serialization import generators, hdf5, masks
 from slackwater.serialization.fields import reduce_exception
 from slackwater.serialization.locks import reduce_lock
 
@@ -190,6 +190,7 @@ _STORED: dict[tuple[str, str], Reducer] = {
     ("dask", "SerializableLock"): reduce_lock,
     ("xarray", "SerializableLock"): reduce_lock,
     ("builtins", "BaseException"): reduce_exception,
+    ("h5py", "HLObject"): hdf5.reduce,
     ("numpy", "longdouble"): _numpy_scalar,
     ("numpy", "clongdouble"): _numpy_scalar,
     ("numpy", "void"): _numpy_scalar,

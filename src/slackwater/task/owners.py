@@ -13,6 +13,7 @@ from functools import partial
 from types import FunctionType
 from typing import Any
 
+from slackwater.serialization import hdf5
 from slackwater.task.live.indexes import instances
 from slackwater.task.rehearsal import are_harmless
 
@@ -32,6 +33,8 @@ def begin_task() -> None:
 
 def owns_files(result: Any, kinds: Collection[type]) -> bool:
     """`kinds` are those of the objects in its pickle."""
+    if any(map(hdf5.is_handle, kinds)):  # only the original can read a file once it is deleted
+        return True
     owners = {
         id(owner): (type(owner), finaliser)
         for finaliser, info in list(_finalisers._registry.items())
