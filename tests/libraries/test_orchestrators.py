@@ -19,10 +19,23 @@ NO_TELEMETRY = {
 }
 
 
-@pytest.mark.skipif(not find_spec("prefect_dask"), reason="needs prefect-dask")
-def test_prefect_runs_a_flow_by_address_and_by_cluster_class(tmp_path):
+needs_prefect = pytest.mark.skipif(not find_spec("prefect_dask"), reason="needs prefect-dask")
+
+
+@pytest.fixture
+def env(tmp_path):
     unset = {name: value for name, value in os.environ.items() if not name.startswith("PREFECT_")}
-    env = unset | NO_TELEMETRY | {"PREFECT_HOME": str(tmp_path)}
+    return unset | NO_TELEMETRY | {"PREFECT_HOME": str(tmp_path)}
+
+
+@needs_prefect
+def test_a_prefect_flow_outlasts_a_worker(tmp_path, env):
+    command = [sys.executable, "-m", "tests.libraries.prefect_loss", tmp_path]
+    subprocess.run(command, env=env, cwd=Path(__file__).parents[2], check=True)
+
+
+@needs_prefect
+def test_prefect_runs_a_flow_by_address_and_by_cluster_class(tmp_path, env):
     script, report = Path(__file__).with_name("prefect_flows.py"), tmp_path / "report.html"
     with LocalCluster(n_workers=1, memory_limit="1GiB", env=env) as cluster:
         command = [sys.executable, script, cluster.scheduler_address, report]

@@ -15,7 +15,7 @@ from typing import Any
 
 import slackwater
 from slackwater import unsupported
-from slackwater.bridge import boosting, netcdf, optuna
+from slackwater.bridge import boosting, netcdf, optuna, timings
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
 from slackwater.system.imports import Change, after_import, refuse_unknown_versions
 
@@ -35,6 +35,12 @@ def install() -> None:
     after_import("xarray", _divert_xarray, needed_by="xarray.backends")
     after_import("xgboost.dask", boosting.change_xgboost, needed_by="xgboost")
     after_import("lightgbm.dask", boosting.change_lightgbm, needed_by="lightgbm")
+    after_import("dask_ml.model_selection.methods", timings.change_searches, needed_by="dask_ml")
+    after_import(
+        "dask_ml.model_selection._incremental",
+        timings.change_incremental_searches,
+        needed_by="dask_ml",
+    )
     after_import("optuna_integration.dask", optuna.change_optuna, needed_by="optuna_integration")
 
 

@@ -26,7 +26,7 @@ _imports: ContextVar[Sequence[Any]] = ContextVar("imports", default=())
 def change_xgboost(module: Any) -> None:
     submit_ranks, check_workers = module.map_worker_partitions, module._check_workers_are_alive
     map_parts, meet = module.DaskDMatrix._map_local_data, module._get_rabit_args
-    train = module._train_async
+    train, predict = module._train_async, module._predict_async
 
     async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
         from slackwater.client.gangs import xgboost_ranks as ranks
@@ -75,7 +75,11 @@ def change_xgboost(module: Any) -> None:
                 if not await in_thread(partial(attempts.may_repeat, error)):
                     raise
 
-    module._train_async = training_again
+    async def predicting_anywhere(client: Any, *args: Any, **options: Any) -> Any:
+        is_ours = isinstance(client, slackwater.Client)
+        return await predict(_LooseClient(client) if is_ours else client, *args, **options)
+
+    module._train_async, module._predict_async = training_again, predicting_anywhere
     module.map_worker_partitions, module._check_workers_are_alive = counting_ranks, importing_early
     module.DaskDMatrix._map_local_data, module._get_rabit_args = mapping_evenly, meeting
 
@@ -103,6 +107,19 @@ def _share_out(matrix: Any, held: Mapping[str, list[Any]], homes: list[str]) -> 
 
 def _import_xgboost() -> None:
     import_module("xgboost.dask")
+
+
+class _LooseClient:
+    """A client whose tasks only prefer the workers that they name, as those may be lost."""
+
+    def __init__(self, client: Any) -> None:
+        self._client = client
+
+    def submit(self, *args: Any, **options: Any) -> Any:
+        return self._client.submit(*args, allow_other_workers="workers" in options, **options)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._client, name)
 
 
 class _TrackingClient:

@@ -188,14 +188,23 @@ def _spline(spline: Any) -> Any:
     return tuple, (type(spline), state)
 
 
+def _task_state(state: Any) -> Any:
+    """Prefect wraps each task's value in a record of when it ran, and under which ids."""
+    is_record = ("prefect", "ResultRecord") in canonical.names_of(type(state.data))
+    value = state.data.result if is_record else state.data
+    return tuple, (state.type.value, state.message, value)
+
+
 _REDUCERS: dict[tuple[str, str], canonical.Reducer] = {
     ("numpy", "MaskedArray"): _masked_array,
     ("numpy", "RandomState"): _random_state,
     **frames.REDUCERS,
+    ("prefect", "State"): _task_state,
     ("pyarrow", "Array"): lambda array: (tuple, (array.type, arrow.digest_of([array]))),
     ("pyarrow", "ChunkedArray"): lambda a: (list, (a.type, arrow.digest_of(a.iterchunks()))),
     ("scipy", "UnivariateSpline"): _spline,
     ("slackwater", "Packed"): lambda packed: (int, (packed.meaning or packed.checksum(),)),
+    ("slackwater", "Timing"): lambda _: (float, ()),
     # It holds pickles, whose bytes may make equal sources look unlike. Both views are right.
     ("slackwater", "Survey"): lambda _: (int, (FOLLOWS_FROM_INPUTS,)),
 }
