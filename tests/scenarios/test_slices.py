@@ -9,8 +9,8 @@ from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.events import ClientSpoke, Closed, WorkerSpoke
-from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.events import ClientSpoke, Closed, WorkerSpoke, Written
+from slackwater.core.scheduler.machine import RECORD_SECONDS, SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
@@ -29,11 +29,11 @@ def small_slices(monkeypatch):
 
 
 class Driver:
-    """Plays one client and one worker, and counts the lines that each event runs."""
+    """Plays one client, one worker and the disk, and counts the lines that each event runs."""
 
     def __init__(self, graph, held):
         self.machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
-        self.longest, self.runs, self.joined = 0, [], 0
+        self.longest, self.runs, self.joined, self.now = 0, [], 0, 0.0
         self.join()
         specs = [
             clients.TaskSpec(FIRST + key, str(key), 0, [FIRST + dep for dep in deps], b"")
@@ -61,7 +61,7 @@ class Driver:
         former = sys.gettrace()
         sys.settrace(count)
         try:
-            return event(*arguments, 0.0)
+            return event(*arguments, self.now)
         finally:
             sys.settrace(former)
             self.longest = max(self.longest, lines)
@@ -75,7 +75,9 @@ class Driver:
             ready = self.do(self.machine.ready)
             for _, mail in ready.mail:
                 self.runs += [message for message in mail if isinstance(message, workers.Run)]
-            if ready.again_in != 0:
+            if ready.write:
+                self.do(self.machine.handle, Written(ready.write.number))
+            elif ready.again_in != 0:
                 return
 
     def finish_all(self):
@@ -88,6 +90,8 @@ class Driver:
 
     def check_tidy(self):
         self.say(clients.Goodbye())
+        self.now += RECORD_SECONDS  # results stay until their release is on disk
+        self.settle()
         assert not self.machine.cluster.tasks
         assert self.longest < TASKS
 

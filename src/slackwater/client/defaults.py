@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import partial
 from typing import Any
 from weakref import WeakSet
@@ -18,6 +19,7 @@ from slackwater.task import worker
 _lock = threading.RLock()
 _clients: list[Any] = []
 everyone: WeakSet[Any] = WeakSet()  # default or not
+_fetching: ContextVar[object] = ContextVar("fetching", default=None)
 _first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
 
 
@@ -42,7 +44,18 @@ def for_key(id: int) -> Any:
         return require()
     running = [client for client in everyone if client.status != "closed"]
     holders = [client for client in running if client.link.session.holds.with_id(id)]
-    return next(iter(holders), None) or current() or next(iter(running), None) or require()
+    fetchers = [client for client in running if client.link is _fetching.get()]
+    return next(filter(None, [*holders, *fetchers, current(), *running]), None) or require()
+
+
+@contextmanager
+def fetched_through(link: object) -> Iterator[None]:
+    """The futures in what is unpickled meanwhile are of that link's cluster."""
+    token = _fetching.set(link)
+    try:
+        yield
+    finally:
+        _fetching.reset(token)
 
 
 def add(client: Any) -> None:

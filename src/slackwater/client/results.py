@@ -10,6 +10,7 @@ from itertools import accumulate
 from math import inf
 from typing import Any
 
+from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import ClusterError, as_exception
 from slackwater.client.link import Link
 from slackwater.client.session import Session
@@ -78,7 +79,7 @@ def collect(
         if not answer.final:
             in_hand = basis_of(value.checksum for value in values)
             continue
-        with collector_paused():
+        with collector_paused(), fetched_through(link):
             return {
                 value.key: deserialize(
                     fetched.pop((value.key, value.checksum))
