@@ -82,6 +82,7 @@ def parts_of_a_random_model(fleet):
     expected = model.result()[:8] * 4
     model.release()
     eventually(lambda: any(job["finished"] == 4 * SUMS for job in client.ask("status")["jobs"]))
+    eventually(lambda: "urandom" not in str(client.has_what()))
     lines = map(str.split, (fleet.folder / "where").read_text().splitlines())
     away = Counter(int(n) // 4 for n, name in lines if name == "w0")
     assert 0 < len(away) < SUMS
