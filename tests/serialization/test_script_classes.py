@@ -62,6 +62,51 @@ class Door:
 assert sent(Door()).result().look()
 assert client.submit(Door).result().look()
 """,
+    "methods go on using the script's globals": """
+import logging
+SCALE, SETTINGS, CALLS, LOG = 1.5, {"add": 0}, [], logging.getLogger("script")
+@dataclasses.dataclass
+class Model:
+    name: str = "model"
+    parts: list = dataclasses.field(default_factory=list)
+    @property
+    def scale(self): return SCALE
+    def note(self): CALLS.append(LOG.name)
+    def look(self): return self.scale + SETTINGS["add"]
+model = client.submit(Model).result()
+SCALE, SETTINGS["add"] = 2, 10
+assert model.look() == 12
+look(model)
+model.note()
+assert CALLS == ["script"]
+""",
+    "a global that a task filled arrives": """
+WORDS = {}
+class Model:
+    def fit(self):
+        WORDS["a"] = 1
+        return self
+    def look(self): return WORDS["a"]
+assert client.submit(Model().fit).result().look() == 1
+""",
+    "a global is shared with an instance": """
+import numpy as np
+MISSING, AUTO, ROWS = object(), "left to choose", []
+class Sentinel:
+    def __init__(self): self.cells = np.array([MISSING])
+    def look(self): return self.cells[0] == MISSING
+class Text:
+    def __init__(self): self.mode = AUTO
+    def look(self): return self.mode is AUTO
+class Alias:
+    def __init__(self): self.rows = ROWS
+    def look(self): return self.rows.append(1) or ROWS[-1]
+class InClass:
+    default = MISSING
+    def look(self): return self.default is MISSING
+for kind in Sentinel, Text, Alias, InClass:
+    assert client.submit(kind).result().look()
+""",
     "a registry of subclasses has the real ones": """
 class Base:
     kinds = {}
@@ -116,8 +161,54 @@ look(Options())
 }
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_a_scripts_class(cluster, case):
-    command = [sys.executable, "-c", START + CASES[case], cluster.scheduler_address]
+def run(cluster, script):
+    command = [sys.executable, "-c", START + script, cluster.scheduler_address]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_scripts_class(cluster, case):
+    run(cluster, CASES[case])
+
+
+OPEN = {
+    "a task's own load rewinds a class": """
+from slackwater import get_client
+class Node:
+    count = 0
+def count_up():
+    future = get_client().scatter([Node()])[0]
+    Node.count += 1
+    future.result()
+    return Node.count
+assert client.submit(count_up).result() == 1
+""",
+    "an earlier result has an earlier setting": """
+class Model:
+    scale = 1
+earlier = sent(Model())
+Model.scale = 2
+assert client.submit(lambda model: model.scale, earlier).result() == 2
+""",
+    "an object is in its own set": """
+class Node:
+    def __init__(self): self.name = "a"; self.near = {self}
+    def __hash__(self): return hash(self.name)
+    def look(self): return self in self.near
+look(Node())
+""",
+    "a base requires a keyword": """
+class Base:
+    def __init_subclass__(cls, *, name): cls.name = name
+class Child(Base, name="a"):
+    def look(self): return self.name
+look(Child())
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, reason="see load-rewinds-class-elsewhere and value-fails-to-load")
+@pytest.mark.parametrize("case", OPEN)
+def test_what_is_still_wrong(cluster, case):
+    run(cluster, OPEN[case])

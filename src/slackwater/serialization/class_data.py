@@ -1,34 +1,43 @@
-"""Keeps a load from rewinding the data of a class that this process sent by value.
+"""Keeps a load from rewinding a class that this process sent by value.
 
-cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. So
-the class leaves with a stamp, a digest of each data attribute, which other processes pass on. An
-attribute that comes back as it left is no news, and does not replace one that has changed here.
+cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. That
+undoes changes to its data, and leaves its methods with copies of their globals. So the class leaves
+with a stamp, which other processes pass on: a digest of each data attribute, and one of all its
+methods. What comes back as it left is no news.
 """
 
 from __future__ import annotations
 
 import contextlib
+import dis
 import functools
-import marshal
-import pickle
 import weakref
-from collections import deque
-from collections.abc import Callable
-from types import FunctionType, SimpleNamespace
-from typing import Any
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from types import CodeType, FunctionType
+from typing import Any, NamedTuple
 
-from xxhash import xxh3_64, xxh3_64_digest
-
+from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
 
 Stamp = dict[str, bytes]
 Setter = Callable[[type, Any], Any]
 
-_WITHOUT_REFERENCES = 2  # a version of marshal's format
+_METHODS = ""  # their name in a stamp
+
+
+class Returned(NamedTuple):
+    """One of this process's classes, in a value that is being loaded."""
+
+    kind: type
+    methods: dict[str, Any]  # copies that came back as they left, and have not been set
+    others: list[Any]  # attributes that have been
+
 
 _is_task_process = False
 _own: weakref.WeakSet[type] = weakref.WeakSet()
 _passed_on: weakref.WeakKeyDictionary[type, Stamp] = weakref.WeakKeyDictionary()
+_returned: ContextVar[list[Returned]] = ContextVar("returned")
 
 
 def own_no_class() -> None:
@@ -42,76 +51,88 @@ def setter(usual: Setter, kind: type, attributes: dict[str, Any]) -> Setter:
     stamp = _passed_on.get(kind)
     if stamp is None and not _is_task_process:
         _own.add(kind)
-        digests = (
-            (name, _digest(each)) for name, each in attributes.items() if _is_data(name, each)
-        )
-        stamp = {name: digest for name, digest in digests if digest}
+        parts = {name: each for name, each in attributes.items() if _is_data(name, each)}
+        parts[_METHODS] = _methods(attributes)
+        stamp = {name: digest for name, each in parts.items() if (digest := contents.digest(each))}
     return functools.partial(set_attributes, usual, stamp) if stamp else usual
 
 
 def set_attributes(usual: Setter, stamp: Stamp, kind: type, state: Any) -> None:
     """Stored values name this function.
 
-    An attribute that is alike on both sides is replaced, since the objects that come with the class
-    may be compared with it by identity.
+    Data that is alike on both sides is replaced, since the objects that come with the class may be
+    compared with it by identity.
     """
     attributes, slots = state
-    if kind in _own:
-        own = vars(kind)
-        attributes = {
-            name: each
-            for name, each in attributes.items()
-            if name not in stamp
-            or (name in own and _digest(own[name]) == stamp[name])
-            or _digest(each) != stamp[name]
-        }
-    else:
+    if kind not in _own:
         _passed_on[kind] = stamp
-    usual(kind, (attributes, slots))
+        usual(kind, state)
+        return
+    own, methods, returned = vars(kind), _methods(attributes), _returned.get(None)
+    if returned is None or contents.digest(methods) != stamp.get(_METHODS, b""):
+        methods = {}
+    news = {
+        name: each
+        for name, each in attributes.items()
+        if name not in methods
+        if name not in stamp
+        or (name in own and contents.digest(own[name]) == stamp[name])
+        or contents.digest(each) != stamp[name]
+    }
+    usual(kind, (news, slots))
+    if returned is not None:
+        others = [each for name, each in news.items() if not _is_declaration(name)]
+        returned.append(Returned(kind, methods, others))
+
+
+@contextlib.contextmanager
+def loading() -> Iterator[list[Returned]]:
+    """Gives the list for `settle`."""
+    token = _returned.set(returned := list[Returned]())
+    try:
+        yield returned
+    finally:
+        _returned.reset(token)
+
+
+def settle(returned: list[Returned], value: Any) -> None:
+    """Sets the copies of methods after all if they share an object, such as a sentinel, with what
+    was loaded. The originals would not know it."""
+    copies = [method for each in returned for method in each.methods.values()]
+    if not (brought := _objects_in(copies)):
+        return
+    originals = [method for each in returned for method in _methods(vars(each.kind)).values()]
+    shared = brought.keys() - map(id, contents.within(originals))
+    roots = [value, *[each.others for each in returned]]
+    if shared and not shared.isdisjoint(map(id, contents.within(roots))):
+        for kind, methods, _ in returned:
+            for name, method in methods.items():
+                setattr(kind, name, method)
+
+
+def _objects_in(methods: list[Any]) -> dict[int, Any]:
+    """By id, those that they could tell from a copy."""
+    found: list[Any] = []
+    for each in contents.within(methods):
+        if type(each) not in SCALARS:
+            found.append(each)
+        if type(each) is FunctionType and _tests_identity(each.__code__):
+            found += contents.within(contents.globals_of(each))
+    return {id(each): each for each in found}
+
+
+def _tests_identity(code: CodeType) -> bool:
+    inner = (each for each in code.co_consts if type(each) is CodeType)
+    return dis.opmap["IS_OP"] in code.co_code[::2] or any(map(_tests_identity, inner))
+
+
+def _methods(attributes: Any) -> dict[str, Any]:
+    return {name: each for name, each in attributes.items() if contents.functions_of(each)}
 
 
 def _is_data(name: str, value: Any) -> bool:
-    is_declared = name == "_abc_impl" or (name.startswith("__") and name.endswith("__"))
-    return not is_declared and not hasattr(type(value), "__get__")
+    return not _is_declaration(name) and not hasattr(type(value), "__get__")
 
 
-def _digest(value: Any) -> bytes | None:
-    with contextlib.suppress(Exception):  # it is too deep, or another thread is changing it
-        return _content(value, {})
-    return None
-
-
-def _content(value: Any, met: dict[int, tuple[Any, bytes]]) -> bytes:
-    """The same for a value and a copy of it, which its pickle often is not."""
-    if type(value) in SCALARS:
-        return marshal.dumps(value, _WITHOUT_REFERENCES)
-    if isinstance(value, type | FunctionType):
-        return value.__name__.encode()
-    if id(value) not in met:
-        met[id(value)] = value, b""  # for when it is within itself
-        met[id(value)] = value, xxh3_64_digest(b"".join(_parts(value, met)))
-    return met[id(value)][1]
-
-
-def _parts(value: Any, met: dict[int, tuple[Any, bytes]]) -> list[bytes]:
-    if isinstance(value, dict):
-        return [*_parts(list(value), met), *_parts(list(value.values()), met)]
-    if isinstance(value, set | frozenset):
-        return sorted(_content(each, met) for each in value)
-    if isinstance(value, list | tuple | deque):
-        if SCALARS.issuperset(map(type, value)):
-            return [marshal.dumps(list(value), _WITHOUT_REFERENCES)]
-        return [_content(each, met) for each in value]
-    if not _is_opaque(value):
-        return _parts(vars(value), met)
-    digest = xxh3_64()
-    with contextlib.suppress(Exception):  # it takes cloudpickle, and what came before will do
-        pickle.Pickler(SimpleNamespace(write=digest.update), 5).dump(value)
-    return [digest.digest()]
-
-
-def _is_opaque(value: Any) -> bool:
-    """Only its own way of being pickled shows what it holds."""
-    hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
-    has_hook = any(getattr(type(value), each) is not getattr(object, each) for each in hooks)
-    return has_hook or not hasattr(value, "__dict__")
+def _is_declaration(name: str) -> bool:
+    return name == "_abc_impl" or (name.startswith("__") and name.endswith("__"))

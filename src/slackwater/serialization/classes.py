@@ -118,6 +118,15 @@ def _empty_property(kind: Any) -> Any:
 
 
 def loaded(load: Callable[[], T]) -> T:
+    """What `load()` gives, with its classes right."""
+    with class_data.loading() as returned:
+        value = _once_whole(load)
+    if returned:
+        class_data.settle(returned, value)
+    return value
+
+
+def _once_whole(load: Callable[[], T]) -> T:
     """What `load()` gives once no class is used too early."""
     kinds: set[type] = set()  # which keeps them known to cloudpickle
     token = _used_early.set(kinds)

@@ -1,0 +1,130 @@
+"""What the attributes of a class hold, as far as it is pickled with them."""
+
+from __future__ import annotations
+
+import contextlib
+import copyreg
+import functools
+import gc
+import marshal
+import pickle
+import sys
+from collections import deque
+from collections.abc import Iterable, Iterator
+from types import FunctionType, ModuleType, SimpleNamespace
+from typing import Any
+
+from xxhash import xxh3_64, xxh3_64_digest
+
+from slackwater.serialization.tables import SCALARS
+
+_WITHOUT_REFERENCES = 2  # a version of marshal's format
+
+_Met = dict[int, tuple[Any, bytes]]
+
+
+def digest(value: Any) -> bytes | None:
+    """The same for a value and a copy of it, which its pickle often is not. None if unknown."""
+    with contextlib.suppress(Exception):  # it is too deep, needs cloudpickle, or is being changed
+        return _digest(value, {})
+    return None
+
+
+def functions_of(attribute: Any) -> list[Any]:
+    """Those of a method or a property. Other attributes have none."""
+    kind = type(attribute)
+    if kind is property:
+        return [attribute.fget, attribute.fset, attribute.fdel]
+    if kind is functools.cached_property:
+        return [attribute.func]
+    if kind is classmethod or kind is staticmethod:
+        return [attribute.__func__]
+    return [attribute] if kind is FunctionType else []
+
+
+def globals_of(function: FunctionType) -> list[Any]:
+    names = _cloudpickle()._extract_code_globals(function.__code__)
+    return [function.__globals__[name] for name in names if name in function.__globals__]
+
+
+def within(roots: Iterable[Any]) -> Iterator[Any]:
+    """Them and all that they refer to, short of what has a name. A scalar may come many times."""
+    stack, met = list(roots), dict[int, Any]()
+    while stack:
+        if type(each := stack.pop()) in SCALARS:
+            yield each
+        elif id(each) not in met and not _has_name(each):
+            met[id(each)] = each
+            yield each
+            if type(each) is FunctionType:
+                yield each.__globals__
+                stack += _held_by(each)
+                continue
+            stack += gc.get_referents(each)
+            numpy = sys.modules.get("numpy")
+            if numpy and issubclass(type(each), numpy.ndarray) and each.dtype.hasobject:
+                stack.append(numpy.ndarray.tolist(each))
+
+
+def _cloudpickle() -> Any:
+    return sys.modules["cloudpickle.cloudpickle"]
+
+
+def _has_name(value: Any) -> bool:
+    if type(value) is FunctionType:
+        return bool(_cloudpickle()._should_pickle_by_reference(value))
+    return issubclass(type(value), type | ModuleType)
+
+
+def _held_by(function: FunctionType) -> list[Any]:
+    cells = gc.get_referents(*function.__closure__ or ())
+    defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    return [*globals_of(function), *cells, *defaults, *vars(function).values()]
+
+
+def _digest(value: Any, met: _Met) -> bytes:
+    if type(value) in SCALARS:
+        return marshal.dumps(value, _WITHOUT_REFERENCES)
+    if _has_name(value):
+        return str(value.__name__).encode()
+    if id(value) not in met:
+        met[id(value)] = value, b""  # for when it is within itself
+        parts = [type(value).__name__.encode(), *_parts(value, met)]
+        met[id(value)] = value, xxh3_64_digest(b"".join(parts))
+    return met[id(value)][1]
+
+
+def _parts(value: Any, met: _Met) -> list[bytes]:
+    if type(value) is FunctionType:
+        code = value.__code__
+        return [f"{code.co_qualname}{code.co_firstlineno}".encode(), *_items(_held_by(value), met)]
+    if functions := functions_of(value):
+        return _items(functions, met)
+    if isinstance(value, dict):
+        parts = _items(list(value), met) + _items(list(value.values()), met)
+    elif isinstance(value, set | frozenset):
+        parts = sorted(_digest(each, met) for each in value)
+    elif isinstance(value, list | tuple | deque):
+        parts = _items(list(value), met)
+    elif _is_opaque(value):
+        pickled = xxh3_64()
+        pickle.Pickler(SimpleNamespace(write=pickled.update), 5).dump(value)
+        return [pickled.digest()]
+    else:
+        parts = []
+    slots = copyreg._slotnames(type(value))  # type: ignore[attr-defined]
+    fields = [*getattr(value, "__dict__", {}).items(), *[getattr(value, n, None) for n in slots]]
+    return parts + _items(fields, met) if fields else parts
+
+
+def _items(items: list[Any], met: _Met) -> list[bytes]:
+    if SCALARS.issuperset(map(type, items)):
+        return [marshal.dumps(items, _WITHOUT_REFERENCES)]
+    return [_digest(each, met) for each in items]
+
+
+def _is_opaque(value: Any) -> bool:
+    """Only its own way of being pickled shows what it holds."""
+    hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
+    has_hook = any(getattr(type(value), each) is not getattr(object, each) for each in hooks)
+    return has_hook or not hasattr(value, "__dict__") or hasattr(value, "__getnewargs__")
