@@ -13,12 +13,9 @@ from slackwater import Client, LocalCluster
 
 # These are 26 hours apart, so their dates differ whenever the test runs.
 LOCAL, OTHER = "WEST+12", timezone(timedelta(hours=14))
-WRONG_DAY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the time is put on the local zone's date"
-)
 
 
-@pytest.mark.parametrize("form", ["%Y-%m-%d %H:%M%z", pytest.param("%H:%M%z", marks=WRONG_DAY)])
+@pytest.mark.parametrize("form", ["%Y-%m-%d %H:%M%z", "%H:%M%z"])
 def test_a_job_is_found_by_the_minute_in_which_it_ran(form):
     with LocalCluster(n_workers=1, memory_limit="300MB") as cluster, Client(cluster) as client:
         ran = datetime.fromtimestamp(client.submit(time.time).result(), OTHER)

@@ -83,7 +83,9 @@ def _read(words: str, now: datetime) -> Period:
         return then, then
     if clock := _CLOCK.search(words):
         rest = words[: clock.start()]
-        then = datetime.combine(_days(rest, today)[0] if rest else today, _time(clock, zone))
+        hour = _time(clock, zone)
+        today = now.astimezone(hour.tzinfo).date()
+        then = datetime.combine(_days(rest, today)[0] if rest else today, hour)
         if not rest and then.timestamp() > now.timestamp():
             then -= timedelta(1)
         return then, then
