@@ -7,13 +7,10 @@ import pytest
 from slackwater import wait
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="an inherited cancellation is worked out too late"
-)
 
-
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=BUG)])
-def test_a_cancelled_tasks_other_input_does_not_run_again(fleet, is_restarted):
+@pytest.mark.parametrize("is_released", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_cancelled_tasks_other_input_does_not_run_again(fleet, is_restarted, is_released):
     client = fleet.start(1, slots=2)
     table = fleet.folder / "table"
 
@@ -28,6 +25,8 @@ def test_a_cancelled_tasks_other_input_does_not_run_again(fleet, is_restarted):
     appended.release()
     other.cancel()
     eventually(lambda: first.cancelled() and last.cancelled())
+    if is_released:
+        other.release()
     eventually(lambda: not any(client.has_what().values()))
     if is_restarted:
         fleet.restart("scheduler")

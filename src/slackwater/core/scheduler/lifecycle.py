@@ -30,23 +30,23 @@ from slackwater.core.state.records import (
 from slackwater.protocol.base import Cause, Failure
 
 
-def _wanted_users(failed: list[Task]) -> set[Task]:
+def _wanted_users(failed: list[Result]) -> set[Task]:
     """The unmade tasks that follow from these, and lead to something that is held.
 
     The journal also brings back forgotten tasks, which may lack an input. That fails no job.
     """
     users, stack = set[Task](), failed.copy()
     while stack:
-        for user in [user for result in stack.pop().results for user in result.dependents or ()]:
+        for user in stack.pop().dependents or ():
             if not (user.made or user in users):
                 users.add(user)
-                stack.append(user)
+                stack += user.results
     wanted = {user for user in users if any(r.holds or r.mentions for r in user.results)}
-    stack = list(wanted)
-    while stack:
-        inputs = {dep.task for dep in stack.pop().deps if dep.task in users} - wanted
+    tasks = list(wanted)
+    while tasks:
+        inputs = {dep.task for dep in tasks.pop().deps if dep.task in users} - wanted
         wanted |= inputs
-        stack += inputs
+        tasks += inputs
     return wanted
 
 
@@ -245,23 +245,23 @@ class Lifecycle:
     def resume(self, marked: list[Task]) -> None:
         """After a restart. All at once, so that tasks that are still running are found needed."""
         self._ancestors_left = sys.maxsize
-        self._inherit_failures_again([each for each in marked if each.state == FAILED])
+        self._inherit_failures_again([r for each in marked for r in each.results if r.error])
         self.added(self._cluster.tasks.values())
         for container, contents in reversed(self._forgetting.contents.items()):
             self._hold_contents(container, contents)
 
-    def _inherit_failures_again(self, failed: list[Task]) -> None:
+    def _inherit_failures_again(self, failed: list[Result]) -> None:
         """Before anything is found needed, or a doomed task's other inputs would run again."""
         wanted = _wanted_users(failed)
         while failed:
-            task = failed.pop()
-            if task.made or (failure := task.failure) is None:
+            result = failed.pop()
+            if (failure := result.cancelled if result.task.made else result.error) is None:
                 continue
-            for user in [user for result in task.results for user in result.dependents or ()]:
+            for user in list(result.dependents or ()):
                 if user.state == IDLE and user in wanted:
                     self._states.wait(user, [])
                     self._failures.inherit(user, failure)
-                    failed.append(user)
+                    failed += user.results
 
     def requeue(self, task: Task) -> None:
         """A queued or running task did not end where it was, and goes elsewhere if still needed."""

@@ -136,7 +136,7 @@ class Recovery:
         self._claims.settle_tasks()
 
     def _marked(self) -> list[Task]:
-        """The few that have failed, are held or watched, or are exchanges. Only these have a state
+        """The few that have an error, are held or watched, or are exchanges. Only they have a state
         to restore, and one pass finds them for every step."""
         return [
             task
@@ -144,7 +144,7 @@ class Recovery:
             if (result := task.result).holds
             or result.refs
             or result.watched
-            or task.failure is not None
+            or result.error is not None
             or task.exchange is not None
         ]
 
