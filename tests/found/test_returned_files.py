@@ -1,0 +1,33 @@
+"""Tasks use a file that another task has opened and returned."""
+
+import pytest
+
+from slackwater import wait
+
+COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as its text")
+REOPENED = pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is opened again")
+
+
+@pytest.mark.parametrize("mode", ["w", pytest.param("w+", marks=COPIED)])
+def test_what_is_written_reaches_the_file(fleet, mode):
+    client, path = fleet.start(1), fleet.folder / "log"
+    file = client.submit(open, path, mode)
+    client.submit(lambda file: print("row", file=file, flush=True), file).result(60)
+    assert path.read_text() == "row\n"
+
+
+@pytest.mark.parametrize("mode", ["wb", pytest.param("w+b", marks=REOPENED)])
+def test_a_retry_keeps_what_an_earlier_task_wrote(fleet, mode):
+    client, path, failed = fleet.start(1), fleet.folder / "log", fleet.folder / "failed"
+
+    def write(file, row):
+        if row == b"b" and not failed.exists():
+            failed.touch()
+            raise ConnectionError
+        file.write(row)
+        file.flush()
+
+    file = client.submit(open, path, mode)
+    client.submit(write, file, b"a").result(60)
+    wait(client.submit(write, file, b"b", retries=1), timeout=60)
+    assert path.read_bytes() == b"ab"
