@@ -30,3 +30,17 @@ def test_read_parquet_reads_where_the_client_means(folders, options):
 def test_to_parquet_writes_where_the_client_means(folders, options):
     dd.from_pandas(pd.DataFrame({"owner": ["new"]})).to_parquet("data", **options)
     assert pd.read_parquet("data").owner.tolist() == ["new"]
+
+
+def test_overwriting_spares_the_working_folder(folders, options):
+    with pytest.raises(ValueError, match="current working directory"):
+        dd.from_pandas(pd.DataFrame({"owner": ["new"]})).to_parquet(".", overwrite=True, **options)
+    assert pd.read_parquet("data").owner.tolist() == ["client"]
+
+
+@pytest.mark.parametrize("source", ["data", "./data/part.0.parquet"])
+def test_overwriting_spares_the_folder_that_is_read(folders, options, source):
+    with pytest.raises(ValueError, match="that you are reading"):
+        frame = dd.read_parquet(source, **options)
+        frame.to_parquet("data", overwrite=True, filesystem=LocalFileSystem())
+    assert pd.read_parquet("data").owner.tolist() == ["client"]

@@ -4,11 +4,8 @@ import pytest
 
 from slackwater import wait
 
-COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as its text")
-REOPENED = pytest.mark.xfail(strict=False, raises=AssertionError, reason="it is opened again")
 
-
-@pytest.mark.parametrize("mode", ["w", pytest.param("w+", marks=COPIED)])
+@pytest.mark.parametrize("mode", ["w", "w+"])
 def test_what_is_written_reaches_the_file(fleet, mode):
     client, path = fleet.start(1), fleet.folder / "log"
     file = client.submit(open, path, mode)
@@ -16,7 +13,7 @@ def test_what_is_written_reaches_the_file(fleet, mode):
     assert path.read_text() == "row\n"
 
 
-@pytest.mark.parametrize("mode", ["wb", pytest.param("w+b", marks=REOPENED)])
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
 def test_a_retry_keeps_what_an_earlier_task_wrote(fleet, mode):
     client, path, failed = fleet.start(1), fleet.folder / "log", fleet.folder / "failed"
 
@@ -31,3 +28,18 @@ def test_a_retry_keeps_what_an_earlier_task_wrote(fleet, mode):
     client.submit(write, file, b"a").result(60)
     wait(client.submit(write, file, b"b", retries=1), timeout=60)
     assert path.read_bytes() == b"ab"
+
+
+@pytest.mark.parametrize("mode", ["r+", "r+b"])
+def test_a_retry_reads_from_where_its_first_run_began(fleet, mode):
+    client, path, failed = fleet.start(1), fleet.folder / "rows", fleet.folder / "failed"
+    path.write_text("a\nb\nc\n")
+
+    def count(file):
+        first = next(file)
+        if not failed.exists():
+            failed.touch()
+            raise ConnectionError
+        return len([first, *file])
+
+    assert client.submit(count, client.submit(open, path, mode), retries=1).result(60) == 3

@@ -6,6 +6,7 @@ A copy would outlive the files, so such a result stays in its process until it i
 from __future__ import annotations
 
 import gc
+import io
 import os
 import weakref
 from collections.abc import Collection
@@ -35,6 +36,8 @@ def owns_files(result: Any, kinds: Collection[type]) -> bool:
     """`kinds` are those of the objects in its pickle."""
     if any(map(hdf5.is_handle, kinds)):  # only the original can read a file once it is deleted
         return True
+    if io.TextIOWrapper in kinds and any(map(_is_updated, instances(result, io.TextIOWrapper))):
+        return True  # its copy is a StringIO, which would swallow what is written
     owners = {
         id(owner): (type(owner), finaliser)
         for finaliser, info in list(_finalisers._registry.items())
@@ -51,6 +54,10 @@ def owns_files(result: Any, kinds: Collection[type]) -> bool:
         return True
     finalisers += [partial(type(each).__del__, each) for each in found if type(each) in suspects]
     return bool(finalisers) and not are_harmless(finalisers)
+
+
+def _is_updated(file: io.TextIOWrapper) -> bool:
+    return not file.closed and file.readable() and file.writable()
 
 
 def _find(result: Any, kinds: tuple[type, ...]) -> list[Any]:

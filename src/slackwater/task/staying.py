@@ -10,8 +10,9 @@ import gc
 import io
 import os
 import pickle
+from collections import deque
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Literal, NamedTuple
 
 from slackwater.serialization import Serialized, describe_exception, deserialize, serialize
 from slackwater.serialization.canonical import Call
@@ -19,7 +20,14 @@ from slackwater.task import worker
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
-kept: dict[int, tuple[bytes, Any]] = {}  # by key, until the worker says Forget
+
+class _Kept(NamedTuple):
+    mark: bytes
+    value: Any
+    files: list[tuple[Any, dict[int, int]]]  # that are updated, and where each task began in them
+
+
+kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
 is_touched = False  # the running task has made or taken one, which may now refer to its inputs
 
 
@@ -37,7 +45,7 @@ def keep_original(key: int, value: Any, stored: Serialized) -> Serialized:
 def _hold(key: int, value: Any) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    kept[key] = mark, value
+    kept[key] = _Kept(mark, value, [(f, {}) for f in _iterators(value) if _use(f) == "update"])
     return mark
 
 
@@ -50,24 +58,46 @@ def keep_referents(key: int) -> None:
 
 
 def is_used_up(value: Any) -> bool:
-    """Whether it is an iterator, or has one in plain containers, so that reading it changes it."""
+    """Whether reading it changes it, so that it must be made again for a task's second run."""
+    return any(_use(each) == "read" for each in _iterators(value))
+
+
+def _iterators(value: Any) -> Iterator[Any]:
+    """It, or those in its plain containers."""
     stack, met = [value], set[int]()
     while stack:
-        kind = type(each := stack.pop())
-        if issubclass(kind, io.IOBase):
-            with contextlib.suppress(Exception):  # it may be closed
-                if each.readable():
-                    return True
-        elif issubclass(kind, Iterator):
-            return True
-        elif issubclass(kind, dict | list | tuple) and id(each) not in met:
+        if issubclass(kind := type(each := stack.pop()), Iterator):
+            yield each
+        elif issubclass(kind, dict | list | tuple | deque) and id(each) not in met:
             met.add(id(each))
             stack += gc.get_referents(each)
-    return False
+
+
+def _use(iterator: Any) -> Literal["read", "update", "other"]:
+    """A file that is updated is never opened again, which might empty it."""
+    if not issubclass(type(iterator), io.IOBase):
+        return "read"
+    with contextlib.suppress(Exception):  # it may be closed
+        if iterator.readable():
+            return "update" if iterator.writable() and iterator.seekable() else "read"
+    return "other"
+
+
+def _rewind(file: Any, starts: dict[int, int], task: worker.Task) -> None:
+    """A second run begins where the first did, and leaves the file no earlier than it found it."""
+    position = None
+    with contextlib.suppress(OSError, ValueError):  # `next` hides a text file's, or it is closed
+        position = file.tell()
+    if (start := starts.get(task.key)) is not None and not file.closed:
+        file.seek(start)
+        if position is not None:
+            task.at_end.append(lambda: file.seek(max(file.tell(), position)))
+    elif position is not None:
+        starts[task.key] = position
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
-    if kept.get(key, (b"",))[0] == mark:
+    if key in kept and kept[key].mark == mark:
         return _find(key, mark, "")
     return deserialize(memoryview(stored), copy=True)
 
@@ -75,10 +105,13 @@ def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
 def _find(key: int, mark: bytes, reason: str) -> Any:
     global is_touched
     is_touched = True
-    found, value = kept.get(key, (b"", None))
-    if found != mark:
+    if (found := kept.get(key)) is None or found.mark != mark:
         raise pickle.PicklingError(
             f"the task's result can't be pickled ({reason}), so it stays in the process that "
             "made it. Only tasks can use it, and not together with one from another process"
         )
-    return value
+    if worker.task is not None and key not in worker.task.taken:
+        worker.task.taken.add(key)
+        for file, starts in found.files:
+            _rewind(file, starts, worker.task)
+    return found.value

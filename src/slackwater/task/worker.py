@@ -70,6 +70,8 @@ class Task:
 
     def __init__(self, link: Link, sets_up: bool) -> None:
         self.sets_up = sets_up  # it has no slot to give up
+        self.key = link.task or 0
+        self.taken: set[int] = set()  # its inputs that stay in this process, once they are loaded
         self.has_elders = False  # see Execute
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
