@@ -57,6 +57,10 @@ def _remake_for_sent(cluster: Cluster, lifecycle: Lifecycle, worker: Worker) -> 
                 reading = dep.size * holder.slots / (holder.health.disk_rate or inf)
                 if _remake(cluster, lifecycle, [dep], reading + QUEUED_SECONDS, MOST_REMADE):
                     cluster.tell(worker, Recall([task.key]))
+            elif _is_on_sick_disk(cluster, dep, worker) and any(
+                each.open and not each.slow for each in dep.holders or ()
+            ):
+                cluster.tell(worker, Recall([task.key]))  # a sound worker has it too
 
 
 def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
