@@ -71,3 +71,18 @@ def test_the_last_worker_is_not_retired_with_them(fleet):
     eventually(lambda: "w0 keeps" in fleet.command("unclaimed").stdout)
     assert "slackwater unclaimed --delete" in fleet.command("retire", "w0").stderr
     assert go_back(fleet) == values
+
+
+def test_results_that_only_a_client_holds_are_kept(fleet):
+    fleet.start(1, "--recovery-wait=2").close()
+    client = fleet.client(wired_as="away")
+    back_up(fleet, "backup")
+    values = client.gather(parts := client.map(os.urandom, SIZES, pure=False))
+    assert client.submit(abs, -2).result(60) == 2  # so the worker has heard
+    fleet.cut("away")
+    restore(fleet, "backup")
+    eventually(lambda: "w0 keeps" in fleet.command("unclaimed").stdout, 30)
+    fleet.kill("scheduler")
+    fleet.scheduler(state=next(fleet.folder.glob("state.before-*")))
+    fleet.mend("away")
+    assert client.submit(b"".join, parts).result(60) == b"".join(values)

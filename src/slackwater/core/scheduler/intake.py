@@ -177,6 +177,7 @@ class Intake:
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
             self._durable.commit_batch(submit, blob)
+            self._names.work_accepted()
         self._release(session, submit.release)
 
     def _check_batch(self, session: Session, submit: link.Submit) -> None:

@@ -40,6 +40,7 @@ class Names:
         self._instance = 0
         self._last_inherited = 0  # the row of the last item that an earlier scheduler wrote
         self._untold, self._told_at = Stamps(), cluster.now
+        self._has_new_work, self._work_stamped_at = False, -inf
         self._found = 0  # the newest stamp in the folder at this start
         self._is_restart = self._has_witness = self._lacks_leases = False
 
@@ -118,7 +119,17 @@ class Names:
     def leased(self) -> None:
         self._stamp(Shelf.RECEIPT, "", FIRST_WITNESSES)
 
+    def work_accepted(self) -> None:
+        """It has no name, but workers must keep its results from a folder that lacks it."""
+        self._has_new_work = self._cluster.now < self._work_stamped_at + RETELL_SECONDS
+        if not self._has_new_work:
+            self._work_stamped_at = self._cluster.now
+            news = Stamps({_digest(Shelf.FOLDER, ""): self._next_stamp()})
+            self._note(news, self._durable.folder.instances)
+
     def cycle(self) -> None:
+        if self._has_new_work:
+            self.work_accepted()
         if self._untold.newest and self._cluster.now - self._told_at >= RETELL_SECONDS:
             untold, self._untold, self._told_at = self._untold, Stamps(), self._cluster.now
             self._announce(untold, self._on_disk, None)
@@ -170,6 +181,7 @@ class Names:
             return digest in news.latest or (too_old_to_tell and not is_same)
 
         self._note(news, [self._instance])
+        self.last_write = self._cluster.history.taken + 1
         self._lacks_leases |= has_changed(Shelf.RECEIPT, "")
         outdated = [name for name in durable.datasets if has_changed(Shelf.DATASET, name)]
         for row, dataset in [durable.datasets[name] for name in outdated]:
@@ -190,8 +202,7 @@ class Names:
                 revoked = StoredUser(user.name, 0, user.weight, user.state_quota, user.kept_quota)
                 durable.commit(Shelf.USER, user.number, revoked)
         self._current = self._versions()
-        count = len(news.latest) + len(news.items)
-        text = f"the state folder lacks the latest changes to {count} names that workers remember"
+        text = "the state folder lacks the latest changes that workers remember"
         self._cluster.note("old-folder", None, None, text)
 
     def _versions(self) -> dict[int, int]:
@@ -225,13 +236,13 @@ class Names:
         self._current.pop(_digest(shelf, name), None)
         (news.items if shelf is Shelf.ITEM else news.latest)[_digest(shelf, name)] = stamp
         self._note(news, self._durable.folder.instances, witnesses)
+        self.last_write = self._cluster.history.taken + 1
         return stamp
 
     def _note(self, news: Stamps, instances: list[int], witnesses: int | None = None) -> None:
         stamps = self._durable.folder.stamps.copy()
         stamps.merge(news)
         self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, stamps))
-        self.last_write = self._cluster.history.taken + 1
         self._cluster.history.after_disk(partial(self._announce, news, stamps, witnesses))
 
     def _announce(self, news: Stamps, stamps: Stamps, witnesses: int | None) -> None:
