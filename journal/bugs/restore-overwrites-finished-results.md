@@ -1,0 +1,10 @@
+# A restored backup runs a finished job again, over the results that the newer folder needs
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** A backup is made while a published job with unseeded inner tasks runs. The job finishes and is read. After its worker has been restarted, or has run over 1,024 more tasks, the backup is restored, and then the newer folder is put back. The job's outputs give `ResultDiverged`.
+- **Cause:** The restored scheduler has no checksums for the job's released inputs, so it frees the outputs, which become unclaimed, and runs the job again. A worker keeps one copy for each key, so the new result deletes the unclaimed one (`core/worker/holdings.py`, `insert`).
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_restore_overwrites_finished_results.py::test_the_newer_folder_still_finds_its_results`
