@@ -9,6 +9,7 @@ Status: fixed
   the session `client_grace` later.
 - **Fix:** The link is still given up, so that a queue's unconfirmed value goes back, but its socket
   stays open. While the client's machine acknowledges pings on it, the grace period does not start.
+  A fork of the client closes its copy of the socket, or it would keep a dead parent's work.
   A scheduler that restarts meanwhile has no such socket, and waits only for `client_grace`.
 - **Cost:** A suspended client keeps its work until it ends. So does one behind a proxy that keeps
   the connection open.

@@ -12,6 +12,7 @@ from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
 from itertools import count
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import msgspec
 import uvloop
@@ -57,6 +58,20 @@ T = TypeVar("T")
 _PYTHON = {"python": platform.python_version()}
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
 _ANSWER: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
+
+
+_control_links: WeakSet[Channel] = WeakSet()
+
+
+def _disown_links() -> None:
+    """A fork that kept one open would make its parent seem alive, and so keep its work."""
+    for channel in [each for each in _control_links if not each.closed]:
+        with open(os.devnull) as nothing:
+            os.dup2(nothing.fileno(), channel.descriptor, inheritable=False)
+    _control_links.clear()
+
+
+os.register_at_fork(after_in_child=_disown_links)
 
 
 class TurnedAway(PermissionError):
@@ -261,6 +276,7 @@ class Link:
 
     async def _greet(self, token: str) -> tuple[Channel, list[ToClient]]:
         channel = await self._schedulers.connect(token)
+        _control_links.add(channel)
         try:
             replaced, process = superseded(self._instances), this_process(channel.local_host)
             hello = self.session.hello(self._user, replaced, process)

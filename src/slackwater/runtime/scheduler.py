@@ -100,6 +100,7 @@ class Scheduler:
         self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings
         self._sessions: dict[Channel, int] = {}  # of each client
+        self._given_up: set[Channel] = set()  # for their clients' silence
         self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
         self._unpinged: list[Channel] = []
         self._schedulers: list[str] = []  # as peers have been told
@@ -236,7 +237,7 @@ class Scheduler:
             turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
                 messages = await channel.receive(clients.FROM_CLIENT)
-                if self._silence[channel] > CLIENT_SILENCE_PINGS:
+                if channel in self._given_up:
                     return channel.abort()  # it connects again, and repeats what it has said
                 tasks = sum(len(each.tasks) for each in messages if type(each) is clients.Submit)
                 self._silence[channel] = -inf  # its pings are not read while it waits its turn
@@ -245,6 +246,7 @@ class Scheduler:
         finally:
             self._silence.pop(channel, None)
             del self._sessions[channel]
+            self._given_up.discard(channel)
             self._handle(events.Closed(channel))
 
     async def _hear_client(self, channel: Channel, messages: list[clients.FromClient]) -> None:
@@ -382,10 +384,10 @@ class Scheduler:
                 channel.send([Ping()])
                 self._silence[channel] += 1
                 if self._silence[channel] == CLIENT_SILENCE_PINGS + 1:
+                    self._given_up.add(channel)
                     self._handle(events.Closed(channel))
-                if self._silence[channel] <= CLIENT_SILENCE_PINGS:
-                    continue
-                if channel.peer_is_there:
-                    self._handle(events.ClientBusy(self._sessions[channel]))
-                else:
-                    channel.abort()
+        for channel in self._given_up:
+            if channel.peer_is_there:
+                self._handle(events.ClientBusy(self._sessions[channel]))
+            else:
+                channel.abort()
