@@ -10,5 +10,5 @@ Status: fixed
   only for its own task's second run, so the list is ready while theirs are under way.
 - **Fix:** An original is also held up while any task that it waits for has an unfinished second
   run, with the same bound for each of those. Its own task is then not run again.
-- **Cost:** Its inputs may all be made again, as if its worker had not returned.
+- **Cost:** The inputs that had begun again, and what follows from them, are finished first.
 - **Test:** `tests/found/test_original_is_used_while_inputs_rewrite.py::test_a_reader_of_a_jobs_files_finds_every_row`

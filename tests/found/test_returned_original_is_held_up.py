@@ -3,7 +3,6 @@
 import time
 
 import dask
-import pytest
 
 from slackwater import wait
 from tests.cluster.fleet import holders
@@ -20,7 +19,6 @@ def pause_until(fleet, client, name, condition):
     client.wait_for_workers(2, timeout=60)
 
 
-@pytest.mark.xfail(strict=False, reason="pause-reruns-whole-lineage")
 def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
     client = fleet.start(2)
     runs, gate = fleet.folder / "runs", fleet.folder / "gate"
@@ -46,7 +44,6 @@ def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
     assert len(runs.read_text().split()) < PARTS // 2
 
 
-@pytest.mark.xfail(strict=False, reason="held-up-original-is-replaced")
 def test_an_original_outlasts_a_long_second_run_of_an_input(fleet):
     client = fleet.start(2, slots=2)
     source, gate, began = (fleet.folder / name for name in ("source", "gate", "began"))

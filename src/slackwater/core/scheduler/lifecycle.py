@@ -118,6 +118,8 @@ class Lifecycle:
         """Stops the unneeded tasks whose clients have gone since, and ends overlong waits."""
         for task in self._states.reruns.overdue():
             self._states.finish(task)
+        for task in self._states.reruns.resumed():
+            self._states.strays.uncount(task.key)
         running_on, self._running_on = self._running_on, {}
         for task, since in running_on.items():
             if task.state == RUNNING and not task.result.refs:

@@ -67,6 +67,8 @@ class Outcomes:
             is_clear = task.state == QUEUED and task.key not in cluster.strays
             if is_clear and task.key in cluster.offspring:
                 self.offspring.stop(task)
+            if is_clear and task.made and states.reruns.puts_off(task):
+                states.strays.hold_up(task.key)
             if task.key in cluster.strays and task.state == QUEUED:
                 states.set_aside(task, WAITING)  # until that run has ended
             if task.state != QUEUED:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FAILED, MISSING, Task, Worker
+from slackwater.core.state.records import FAILED, MISSING, Result, Task, Worker
 
 RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
 RERUN_TIMES = 10
@@ -30,6 +30,7 @@ class Reruns:
     original is used after all once the run has had several times as long as such tasks take.
 
     The same goes for the runs of tasks that it was made from, whose files it may stand for.
+    What follows from those runs goes on, as it may put back what they remove. No other begins.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -39,6 +40,9 @@ class Reruns:
         self._behind: tuple[float, set[Task]] | None = None  # as of when
         self._next_look = 0.0
         self._originals: dict[Task, float] = {}  # that are back: until when each is held up
+        self._needless: set[Task] | None = None  # as of the last look
+        self._walked = 0  # tasks, to find those
+        self._put_off: list[Task] = []
 
     def sent(self, task: Task) -> None:
         if task.result.checksum:
@@ -69,7 +73,24 @@ class Reruns:
         if task.state in (MISSING, FAILED) or not (is_later or task in self._behind_runs()):
             return False
         self._originals.setdefault(task, self._deadline(task))
+        self._needless = None
         return True
+
+    def puts_off(self, task: Task) -> bool:
+        """Whether it would begin a needless second run. If so, it is listed until `resumed`."""
+        if not (self._originals and all(dep.literal or dep.holds for dep in task.deps)):
+            return False
+        if is_needless := task in self._only_for_originals():
+            self._put_off.append(task)
+        return is_needless
+
+    def resumed(self) -> list[Task]:
+        """Those that were put off, and have ended since, or are needed after all."""
+        if not self._put_off or self._needless is not None:
+            return []
+        needless, listed = self._only_for_originals(), self._put_off
+        self._put_off = [task for task in listed if task in needless]
+        return [task for task in listed if task not in needless]
 
     def is_spared(self, task: Task) -> bool:
         """Whether its original is back, and no run of its own needs finishing."""
@@ -81,11 +102,13 @@ class Reruns:
     def overdue(self) -> list[Task]:
         """The tasks whose originals are to be used now. Only a ready one can leave its worker."""
         now = self._cluster.now
+        if not self._originals or now >= self._next_look:
+            self._needless = None
         if not self._originals or now < self._next_look:
             self._behind = None
             return []
         behind = self._behind_runs()
-        self._next_look = now + REST_SECONDS_A_TASK * len(behind)
+        self._next_look = now + REST_SECONDS_A_TASK * (len(behind) + self._walked)
         for task in behind.intersection(self._originals):
             self._originals[task] = self._deadline(task)  # its own run is yet to come
         due = [
@@ -101,6 +124,24 @@ class Reruns:
 
     def _deadline(self, task: Task) -> float:
         return self._cluster.now + RERUN_SECONDS + allowance(task)
+
+    def _only_for_originals(self) -> set[Task]:
+        """The tasks that have not begun again, and that only originals which are back need."""
+        if self._needless is None:
+            self._needless, uses = set(), Counter[Result]()
+            stack = [each for each in self._originals if each.active and self.is_spared(each)]
+            met = set(stack)
+            while stack:
+                for dep in stack.pop().deps:
+                    uses[dep] += 1
+                    task = dep.task
+                    is_free = uses[dep] == dep.refs and task.exchange is None
+                    if is_free and task.active and not (task in self._sent or task in met):
+                        met.add(task)
+                        self._needless.add(task)
+                        stack.append(task)
+            self._walked = uses.total()
+        return self._needless
 
     def _behind_runs(self) -> set[Task]:
         """The tasks being made again that wait for a run which is unfinished, and not overdue."""

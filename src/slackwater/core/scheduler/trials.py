@@ -172,8 +172,9 @@ class Trials:
             survey.members.update(dict.fromkeys(joining))
             undone.update((each.task for each in joining), derived := derived_from(joining))
             met.update(dict.fromkeys(filter(self._is_at_stake, derived)))
-            if self._cluster.now <= PATIENCE_SECONDS + max(self._trials[r].since for r in joining):
-                self._look_for_originals(survey, [*joining, *(task.result for task in derived)])
+            waited = self._cluster.now - max(self._trials[each].since for each in joining)
+            affected = [*joining, *(task.result for task in derived)]
+            self._look_for_originals(survey, affected, waited <= PATIENCE_SECONDS)
             joining = [] if alone else self._climb(survey, met, undone)
         stack = [task for task in met if task in undone and task.result not in survey.members]
         redone, lacking = set(stack), dict[Result, None]()
@@ -223,7 +224,9 @@ class Trials:
         holder = None if result.holders else self._failures.absences.holder(result)
         return holder if holder and not holder.has_ended else None
 
-    def _look_for_originals(self, survey: _Survey, affected: list[Result]) -> None:
+    def _look_for_originals(
+        self, survey: _Survey, affected: list[Result], is_patient: bool
+    ) -> None:
         """If a user holds any of these, those that are lost are awaited, as they may spare it.
 
         So is one that is back, and is held up only by the runs that were to replace it.
@@ -231,7 +234,7 @@ class Trials:
         if not any(each.holds and each.checksum and not each.cancelled for each in affected):
             return
         for each in (r for r in affected if r.refs and r.checksum and not r.ready):
-            if holder := self._absent_holder(each):
+            if is_patient and (holder := self._absent_holder(each)):
                 survey.awaits_original, survey.holder = True, holder
                 return
             survey.awaits_original |= self._states.reruns.is_spared(each.task)
