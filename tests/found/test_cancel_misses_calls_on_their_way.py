@@ -1,11 +1,8 @@
 """An operator cancels the job of a loop of `submit` calls, some of which have not arrived."""
 
-import pytest
-
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(strict=True, reason="calls that arrive later count as made later")
 def test_cancel_reaches_calls_that_were_made_before_it(fleet, monkeypatch):
     monkeypatch.setattr("slackwater.client.session.CALLS_GAP_SECONDS", 3600)  # so they are one job
     operator = fleet.start(workers=0)
@@ -14,7 +11,9 @@ def test_cancel_reaches_calls_that_were_made_before_it(fleet, monkeypatch):
     outputs = [ann.submit(len, b"%10000d" % n) for n in range(200)]
     (job,) = eventually(lambda: operator.ask("history")["jobs"])
     operator.ask("cancel_job", job=job["id"])
+    later = ann.submit(len, b"later")
     operator.ask("set_user", name="ann", state_quota=0)
     fleet.worker("w0")
     eventually(lambda: all(each.done() for each in outputs))
     assert [each.status for each in outputs].count("finished") == 0
+    assert later.result(60) == 5

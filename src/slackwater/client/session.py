@@ -36,6 +36,7 @@ from slackwater.protocol.clients import (
     Ask,
     Change,
     ClientHello,
+    CloseJob,
     Collect,
     Collected,
     Confirmed,
@@ -75,7 +76,9 @@ Uploads = Sequence[tuple[int, Serialized]]
 
 @dataclass(slots=True)
 class Outgoing:
-    message: Change | Collect | Delivered | SeenFinished | Ask | Coordinate | Confirmed | Part
+    message: (Change | Collect | Delivered | SeenFinished | Ask | Coordinate) | (
+        Confirmed | CloseJob | Part
+    )
     size: int
     reply: Reply[Any] | None = None
     uploads: Uploads = ()
@@ -132,6 +135,7 @@ class Session:
         self._job_numbers = itertools.count(1)
         self._jobs: dict[int, Reply[Failure]] = {}
         self._calls: dict[str, tuple[int, float]] = {}  # each function's job, and its latest call
+        self._closed_jobs: set[int] = set()
         # Only the link's thread touches the rest.
         self._seq = 0
         self._acknowledged = 0
@@ -169,7 +173,7 @@ class Session:
         """Calls of one function share a job while they keep coming, until one of them fails."""
         now = time.monotonic()
         number, latest = self._calls.get(name, (0, -math.inf))
-        if now - latest > CALLS_GAP_SECONDS:
+        if now - latest > CALLS_GAP_SECONDS or number in self._closed_jobs:
             number = next(self._job_numbers)
             if len(self._calls) > MOST_CALLED:
                 self._calls = {}
@@ -359,6 +363,10 @@ class Session:
             self.holds.revive(message.keys)
         elif isinstance(message, JobFailed):
             self._fail_job(message.job, message.failure)
+        elif isinstance(message, CloseJob):
+            self._closed_jobs.add(message.job)
+            self._unsent.appendleft(Outgoing(message, 0))  # its canceller waits for this
+            self._wake()
         elif isinstance(message, Refused):
             self._on_refused(message)
         elif isinstance(message, Stalled):

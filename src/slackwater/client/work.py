@@ -39,14 +39,11 @@ UPLOAD_WINDOW_BYTES = 64 * MIB
 class Job:
     """Sends a job's batches. On leaving, releases all that it held, except through futures."""
 
-    def __init__(
-        self, session: Session, number: int, name: str = "", continues: bool = False
-    ) -> None:
+    def __init__(self, session: Session, number: int, name: str = "") -> None:
         self.session = session
         self.name, self.steps = name, 0
         self.began = time.monotonic()
         self._number = number
-        self._continues = continues
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
@@ -104,9 +101,7 @@ class Job:
             hold,
             batch.release,
             age=time.monotonic() - self.began,
-            continues=self._continues,
         )
-        self._continues = True
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
             self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))
@@ -181,8 +176,8 @@ def submit_map(
     session.end_calls(name)
     futures = []
     with session.job() as (number, _):
-        for place, (calls, options) in enumerate(parts):
-            job = Job(session, number, name, continues=place > 0)
+        for calls, options in parts:
+            job = Job(session, number, name)
             futures += _submit_in(job, client, function, calls, options)
     return futures
 

@@ -112,7 +112,6 @@ class Submit(Change):
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
     format: int = 4  # of the state folder that first had it. Up to 3, its row does not say
     by_token: bool = False  # set by the scheduler: its user's own token is behind it
-    continues: bool = False  # it is not the first batch of its `map` or graph
 
 
 class Want(Change):
@@ -285,6 +284,12 @@ class JobFailed(Message):
     failure: Failure
 
 
+class CloseJob(Message):
+    """The job is being cancelled, so no new call may join it. The client says this back."""
+
+    job: int
+
+
 class Value(Record):
     key: int
     size: int
@@ -315,10 +320,10 @@ _Tasks = (
 )
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
 FromClient = (ClientHello | _Tasks | _Names | Abandon | Contain) | (
-    Ask | Goodbye | Ping | Confirmed | Unreadable | Part
+    Ask | Goodbye | Ping | Confirmed | Unreadable | Part | CloseJob
 )
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
-    Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried
+    Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried | CloseJob
 )
 
 

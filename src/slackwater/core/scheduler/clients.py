@@ -135,7 +135,9 @@ class Clients:
         self._heard_at = self._cluster.now
         held_back = bool(connection.inbox)
         for message in messages:
-            if not isinstance(message, Part):
+            if isinstance(message, link.CloseJob):  # which nothing may hold back
+                session.closing.discard(message.job)
+            elif not isinstance(message, Part):
                 connection.inbox.append(message)
             elif frame := connection.parts.add(message):
                 connection.inbox.extend(link.FROM_CLIENT.decode(frame))

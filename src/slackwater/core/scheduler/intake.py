@@ -45,11 +45,7 @@ class Intake:
             return
         stored = self._durable.sessions[session.number]
         if isinstance(change, link.Submit) and (why := stored.cancelled.get(change.job)):
-            if change.job_steps or change.continues:
-                return self.refuse(session, change, Failure(Cause.CANCELLED, why))
-            # These calls were made afterwards, and only share the job.
-            others = {job: text for job, text in stored.cancelled.items() if job != change.job}
-            self._durable.commit(Shelf.SESSION, session.number, replace(stored, cancelled=others))
+            return self.refuse(session, change, Failure(Cause.CANCELLED, why))
         try:
             self._commit(session, change)
         except _Refusal as refusal:

@@ -15,13 +15,13 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.reports import Reports
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.records import DONE, RUNNING, Session, Task, Worker
+from slackwater.core.state.records import DONE, RUNNING, Job, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
 from slackwater.core.state.unclaimed import delete_unclaimed, unclaimed_bytes
 from slackwater.core.state.users import User
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.clients import Answer, Ask, ToClient
+from slackwater.protocol.clients import Answer, Ask, CloseJob, ToClient
 from slackwater.protocol.parts import in_parts
 
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
@@ -36,6 +36,7 @@ _FOR_OPERATORS = {
     q.SetUser: "change users",
     q.DeleteUnclaimed: "delete unclaimed results",
 }
+CLOSING_SECONDS = 3.0  # for which a cancellation waits for its job's client to answer
 _JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.SetUser)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
@@ -312,7 +313,19 @@ class Questions:
                     self._engine.lifecycle.cancel(task.result, failure)
 
         self._engine.states.strays.cancel(job)
-        return self._reports.scan(cancel)
+        return self._close_job(job, self._reports.scan(cancel))
+
+    def _close_job(self, job: Job, cancelling: Order) -> Order:
+        """Waits for its client to hear, so that calls made after the answer start another job."""
+        session, deadline = job.session, self._cluster.now + CLOSING_SECONDS
+        if session.connected and not job.declared:
+            session.closing.add(job.number)
+            self._cluster.reply(session, CloseJob(job.number))
+        yield from cancelling
+        while job.number in session.closing and session.connected and self._cluster.now < deadline:
+            yield
+        session.closing.discard(job.number)
+        return None
 
     def _set_user(self, question: q.SetUser) -> bool:
         """Returns whether the user had a token."""

@@ -310,6 +310,7 @@ class Session:
     wanted: KeyMap[Result] = field(default_factory=KeyMap)
     jobs: dict[int, Job] = field(default_factory=dict)
     latest_groups: dict[str, Group] = field(default_factory=dict)
+    closing: set[int] = field(default_factory=set)  # jobs whose CloseJob it has yet to answer
     tasks: int = 0
     reset_at: int = 0  # its last key before its latest Reset, or that of a client above it
     parent: int = 0  # the session whose task it is in, once it has submitted something
