@@ -2,9 +2,9 @@
 
 Status: open
 
-- **Found by:** the fix of a related bug. It has been shown on the scheduler's state machine only.
+- **Found by:** the fix of a related bug. An independent test then showed it on the real system.
 - **Showed as:** a result's worker is given up, and a task that it was made from starts again. The scheduler restarts, and both workers come back. The result is ready at once, though that run may have its files half written.
 - **Cause:** the journal has neither which results were lost nor which second runs are unfinished.
 - **Fix:** not tried. Holding up all that follows from a second run would also run again the inputs of results that were never lost.
 - **Cost:** none
-- **Test:** `tests/core/test_rerun_across_restart.py::test_an_original_waits_for_the_second_run_of_its_input`
+- **Test:** `tests/core/test_rerun_across_restart.py::test_an_original_waits_for_the_second_run_of_its_input`, `tests/found/test_restart_uses_held_up_original.py`
