@@ -6,12 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from slackwater import ResultDiverged
+from slackwater.runtime.catalogue import is_leaving
 from tests.deploy.processes import eventually
-
-STRANDED = pytest.mark.xfail(
-    strict=True, raises=ResultDiverged, reason="it makes a new file, as its own is still locked"
-)
 
 
 def has_looked(fleet, process):
@@ -23,7 +19,7 @@ def has_looked(fleet, process):
     return bool(fleet.log("successor"))
 
 
-@pytest.mark.parametrize("is_early", [False, pytest.param(True, marks=STRANDED)])
+@pytest.mark.parametrize("is_early", [False, True])
 def test_the_successor_offers_what_its_predecessor_wrote(fleet, is_early):
     with fleet.start(1, flags=["--drain-timeout=1"]) as client:
         value = (part := client.submit(os.urandom, 1 << 20, pure=False)).result(60)
@@ -39,4 +35,21 @@ def test_the_successor_offers_what_its_predecessor_wrote(fleet, is_early):
     if not is_early or successor.poll() is not None:
         fleet.spawn("successor", *words)
     fleet.restart("scheduler")
+    assert fleet.client().get_dataset("part").result(120) == value
+
+
+def test_a_successor_without_a_name_waits_too(fleet):
+    fleet.scheduler()
+    words = "worker", fleet.address, "--spill-dir=spill-w0", "--memory-limit=256MiB"
+    fleet.spawn("w0", *words, "--drain-timeout=600")
+    with fleet.client() as client:
+        value = (part := client.submit(os.urandom, 1 << 20, pure=False)).result(60)
+        client.publish_dataset(part=part)
+    fleet.kill("scheduler")
+    fleet.processes["w0"].terminate()
+    eventually(lambda: is_leaving(fleet.folder / "spill-w0" / "catalogue-of-spill-0"))
+    successor = fleet.spawn("successor", *words)
+    eventually(lambda: has_looked(fleet, successor))
+    fleet.restart("scheduler")
+    assert fleet.processes["w0"].wait(120) == 0
     assert fleet.client().get_dataset("part").result(120) == value

@@ -9,6 +9,7 @@ it has the `Recorders`.
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import logging
 import os
 import struct
@@ -46,6 +47,16 @@ _HEAD = MARK.ljust(_ROW_BYTES, b"\0")
 
 def _sealed(fields: bytes) -> bytes:
     return fields + xxh3_64_intdigest(fields).to_bytes(8, "little")
+
+
+def is_leaving(path: Path) -> bool:
+    """Whether the worker that has this catalogue is about to exit."""
+    try:
+        with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
 
 
 class Catalogue:
@@ -172,6 +183,9 @@ class Catalogue:
             log.error(
                 "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
             )
+
+    def note_leaving(self) -> None:
+        fcntl.flock(self._descriptor, fcntl.LOCK_SH)
 
     def delete(self) -> None:
         self._path.unlink()

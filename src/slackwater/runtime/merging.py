@@ -5,14 +5,15 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import os
+import time
 from pathlib import Path
 
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
-from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.catalogue import Catalogue, is_leaving
 from slackwater.runtime.owners import note_owner
-from slackwater.runtime.spill import catalogue_of, claim
+from slackwater.runtime.spill import LOOK_SECONDS, catalogue_of, claim
 
 
 def merge(source: Path, folder: Path, name: str) -> None:
@@ -20,6 +21,10 @@ def merge(source: Path, folder: Path, name: str) -> None:
 
     The source goes last, so a failure at any step loses nothing: a result may only come twice.
     """
+    while is_leaving(catalogue_of(source)):
+        time.sleep(LOOK_SECONDS)
+    if not source.exists():
+        return
     with contextlib.ExitStack() as stack:
         old = stack.enter_context(source.open("rb")).fileno()
         try:

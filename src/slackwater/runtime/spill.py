@@ -33,7 +33,7 @@ from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, 
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
-from slackwater.runtime.catalogue import Catalogue
+from slackwater.runtime.catalogue import Catalogue, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
 from slackwater.runtime.owners import note_owner, owner_of
 from slackwater.runtime.rates import Rate
@@ -44,6 +44,8 @@ from slackwater.system.ranges import punch_hole
 log = logging.getLogger(__name__)
 
 COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
+NAMESAKE_SECONDS = 20.0  # for one that is not leaving, and may be another cluster's
+LOOK_SECONDS = 0.05
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
 BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
@@ -68,18 +70,36 @@ def catalogue_of(spill_file: Path) -> Path:
 
 
 def claim(folder: Path, name: str) -> tuple[Path, int]:
-    """Opens a spill file that no live worker has locked: its own, else another, else a new one."""
-    found = [path for path in sorted(folder.glob("spill-*")) if path.name[6:].isdecimal()]
-    found = sorted(filter(Path.is_file, found), key=lambda path: owner_of(path) != name)
-    paths = chain(found, (folder / f"spill-{number}" for number in count()))
+    """Opens a spill file that no live worker has locked: its own, else another, else a new one.
+
+    It waits for a predecessor that still has its own, or what that writes would never be read.
+    """
+    patient_until, has_said = time.monotonic() + (NAMESAKE_SECONDS if name else 0), False
     while True:
-        descriptor = os.open(path := next(paths), os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
-        with contextlib.suppress(BlockingIOError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            if os.fstat(descriptor).st_nlink:  # or else its worker has just left
+        found = [path for path in sorted(folder.glob("spill-*")) if path.name[6:].isdecimal()]
+        found = list(filter(Path.is_file, found))
+        own = [path for path in found if owner_of(path) == name]
+        # This comes first, as a predecessor may exit at any moment.
+        waits = any(time.monotonic() < patient_until or is_leaving(catalogue_of(p)) for p in own)
+        others = () if waits else chain(found, (folder / f"spill-{n}" for n in count()))
+        for path in chain(own, others):
+            if (descriptor := _lock(path)) is not None:
                 note_owner(path, name)
                 return path, descriptor
-        os.close(descriptor)
+        if not has_said:
+            log.warning("waiting for the worker that still has %s to exit", own[0])
+        has_said = True
+        time.sleep(LOOK_SECONDS)
+
+
+def _lock(path: Path) -> int | None:
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
+    with contextlib.suppress(BlockingIOError):
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if os.fstat(descriptor).st_nlink:  # or else its worker has just left
+            return descriptor
+    os.close(descriptor)
+    return None
 
 
 def new_buffer() -> memoryview:

@@ -122,7 +122,7 @@ class Worker:
         settings, loop = self._settings, self._loop
         stop_on_error(self._stopped)
         loop.add_signal_handler(signal.SIGINT, self._stop)
-        loop.add_signal_handler(signal.SIGTERM, self._act_on, events.Signal.TERMINATED)
+        loop.add_signal_handler(signal.SIGTERM, self._terminate)
         try:
             self._bound = _resolve(settings)  # once, as a later look-up may fail for a while
             peers = count_links(settings.memory_limit) + COPY_LINKS
@@ -143,6 +143,10 @@ class Worker:
             self._spill.catalogue.recorders = self._machine.recorders
             self._spill.close()
             await self._slots.close()
+
+    def _terminate(self) -> None:
+        self._spill.catalogue.note_leaving()
+        self._act_on(events.Signal.TERMINATED)
 
     def _stop(self) -> None:
         end(self._stopped, self._ending)
