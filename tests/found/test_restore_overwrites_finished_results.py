@@ -6,16 +6,14 @@ import time
 import dask
 import pytest
 
-from slackwater import ResultDiverged, wait
+from slackwater import wait
 from tests.found.backing_up import back_up, restore
 
-OVERWRITTEN = pytest.mark.xfail(
-    strict=True, raises=ResultDiverged, reason="a new result replaces an unclaimed one of its key"
+
+@pytest.mark.parametrize(
+    ("restores", "then"), [(False, ""), (True, ""), (True, "restart"), (True, "retire")]
 )
-
-
-@pytest.mark.parametrize("restores", [False, pytest.param(True, marks=OVERWRITTEN)])
-def test_the_newer_folder_still_finds_its_results(fleet, restores):
+def test_the_newer_folder_still_finds_its_results(fleet, restores, then):
     gate = fleet.folder / "gate"
 
     def draw(_):
@@ -37,6 +35,14 @@ def test_the_newer_folder_still_finds_its_results(fleet, restores):
     fleet.restart("w0")
     with fleet.client() as client:
         wait(client.get_dataset("total"), timeout=60)
+        if then == "restart":
+            assert fleet.stop("w0") == 0
+            fleet.restart("w0")
+        elif then == "retire":
+            for name in ("w1", "w2"):
+                fleet.worker(name)
+            client.wait_for_workers(3, timeout=60)
+            assert fleet.command("retire", "w0").returncode == 0
     fleet.kill("scheduler")
     fleet.scheduler(state=next(fleet.folder.glob("state.before-*"), None))
     assert fleet.client().get_dataset("total").result(120) == value

@@ -76,7 +76,8 @@ class Bequests:
         estate.deadline = cluster.now + ORDER_SECONDS / 2
         self.may_have(heir)
         for wanted in page.copies:
-            if self._coming.setdefault((heir, wanted.key), worker) is worker:
+            if (heir, wanted.key) not in self._coming:
+                self._coming[heir, wanted.key] = worker
                 estate.moving[wanted.key] = wanted.checksum
                 cluster.tell(heir, wanted)
 

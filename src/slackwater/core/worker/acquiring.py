@@ -51,6 +51,9 @@ class Acquiring:
             if not (copy.number or copy.assembled):
                 store.announce(copy)  # struck from the record, but still here
                 return True
+        elif copy is not None and copy in store.unclaimed and copy.key not in store.uses:
+            store.displace(copy)
+            copy = None
         fits = size < (ledger.usable if acquire.to_disk else -self._pausing.excess_to_spill)
         if copy is not None or not fits or store.now > deadline:
             self._store.outbox.append(link.Declined(acquire.key))

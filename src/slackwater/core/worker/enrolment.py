@@ -50,14 +50,19 @@ class Enrolment:
         that a smaller cap has no room to list stay in the file, for a later start.
         """
         store, end, self.noted = self._store, 0, found.recorders
+        for copy in found.copies:
+            copy.recorded_by = self.noted.heirs.get(copy.recorded_by, copy.recorded_by)
         newest = {copy.key: copy for copy in reversed(found.copies)}
         taken: list[Copy] = []
         for copy in sorted(found.copies, key=lambda each: each.disk):
-            if copy.disk < end or newest[copy.key] is not copy:
+            first = newest[copy.key]
+            is_rival = first.checksum != copy.checksum and first.recorded_by != copy.recorded_by
+            if copy.disk < end or not (first is copy or is_rival):
                 store.effects.append(Uncatalogue(copy.disk))
                 continue
             end = copy.disk + (whole_pages(copy.size) if copy.size > MOST_PACKED else copy.size)
-            copy.recorded_by = self.noted.heirs.get(copy.recorded_by, copy.recorded_by)
+            if (rival := store.copies.get(copy.key)) is not None:  # of another state folder
+                store.displace(rival)
             store.insert(copy)
             store.number(copy)
             taken.append(copy)
@@ -135,7 +140,7 @@ class Enrolment:
             store.unclaimed.discard(copy)
             store.unclaimed.add(copy)
             if not copy.stays:
-                facts = copy.key, copy.size, copy.checksum
+                facts = store.true_key(copy), copy.size, copy.checksum
                 page.copies.append(link.Acquire(*facts, False, True, copy.recorded_by))
         store.outbox.append(page)
 
@@ -146,8 +151,8 @@ class Enrolment:
 
     def handed_over(self, news: link.Inherited) -> None:
         store = self._store
-        copy = store.copies.get(news.key)
-        if copy is not None and copy in store.unclaimed and copy.checksum == news.checksum:
+        copy = store.find(news.key, news.checksum)
+        if copy is not None and copy in store.unclaimed:
             store.unclaimed.discard(copy)
             store.rest(copy)
 

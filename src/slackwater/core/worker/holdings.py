@@ -63,6 +63,10 @@ class Holdings:
         self.uses: dict[int, int] = {}  # by tasks that are queued or running here
         self.eviction = Eviction()  # the copies on record that could leave memory now
         self.unclaimed = Unclaimed()
+        # Other generations than the one in `copies`, which another state folder may want.
+        self.displaced: dict[int, list[Copy]] = {}
+        self._true_keys: dict[int, int] = {}  # by the negative key that each has meanwhile
+        self._last_alias = 0
         self.newly_written: list[int] = []  # keys, since the scheduler was last told
         self._moved: dict[int, None] = {}  # likewise those that have left memory or come back
         self.offers: dict[Copy, float] = {}  # with the time by which each must be answered
@@ -84,9 +88,53 @@ class Holdings:
 
     def insert(self, copy: Copy) -> None:
         if (old := self.copies.get(copy.key)) is not None:
-            self.delete(old)
+            if old.checksum == copy.checksum:
+                copy.recorded_by = copy.recorded_by or old.recorded_by
+                self.delete(old)
+            else:
+                self.make_way(old)
         self.copies[copy.key] = copy
         self.ledger.charge(heap=heap_of(copy))
+
+    def true_key(self, copy: Copy) -> int:
+        return self._true_keys.get(copy.key, copy.key)
+
+    def make_way(self, copy: Copy) -> None:
+        """For another generation of its result."""
+        if copy in self.unclaimed:
+            self.displace(copy)
+        else:
+            self.delete(copy)
+
+    def displace(self, copy: Copy) -> None:
+        """Keeps it like any other copy, but under a key that nothing asks for."""
+        self._last_alias -= 1
+        self._true_keys[self._last_alias] = copy.key
+        self.displaced.setdefault(copy.key, []).append(copy)
+        self._rekey(copy, self._last_alias)
+
+    def reinstate(self, key: int) -> None:
+        """A displaced copy that is on record takes the place of one that is not."""
+        wanted = next((each for each in self.displaced.get(key, ()) if each.number), None)
+        present = self.copies.get(key)
+        if wanted is not None and not (present is not None and present.number):
+            if present is not None:
+                self.make_way(present)
+            self._forget_alias(wanted)
+            self._rekey(wanted, key)
+
+    def _forget_alias(self, copy: Copy) -> None:
+        if (key := self._true_keys.pop(copy.key, None)) is not None:
+            self.displaced[key].remove(copy)
+            if not self.displaced[key]:
+                del self.displaced[key]
+
+    def _rekey(self, copy: Copy, key: int) -> None:
+        self.eviction.discard(copy)
+        self.losses += copy.key in self.uses
+        del self.copies[copy.key]
+        copy.key, self.copies[key] = key, copy
+        self.rest(copy, used=False)
 
     def number(self, copy: Copy) -> None:
         """Names a copy as it goes on record. No two have the same number."""
@@ -122,6 +170,7 @@ class Holdings:
         copy.number = 0
         if self.has(copy):
             del self.copies[copy.key]
+            self._forget_alias(copy)
             self.eviction.discard(copy)
             self.unclaimed.discard(copy)
             self.ledger.charge(heap=-heap_of(copy))

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 from collections.abc import Container
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import KIB
 from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.effects import Busy, Catalogue, Copy, Write
@@ -116,9 +118,10 @@ class Spilling(Holdings):
     def is_on_disk(self, copy: Copy) -> None:
         """Records a write that has succeeded."""
         self.spilled += copy.size
-        self.newly_written.append(copy.key)
+        self.newly_written.append(self.true_key(copy))
         if not copy.stays:  # a later worker would have the stub, but not its value
-            self.effects.append(Catalogue(copy, copy.disk, copy.recorded_by or self.scheduler))
+            listed = replace(copy, key=self.true_key(copy)) if copy.key < 0 else copy
+            self.effects.append(Catalogue(listed, copy.disk, copy.recorded_by or self.scheduler))
 
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """A lack of space counts as the disk's failure only if the copy is `needed`."""

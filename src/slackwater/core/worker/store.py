@@ -62,7 +62,7 @@ class Store(Spilling):
         if copy.checksum != wanted.checksum:
             if copy.number:
                 return False
-            self.delete(copy)
+            self.make_way(copy)
             return True
         self.eviction.discard(copy)
         copy.hot |= wanted.hot
@@ -190,6 +190,8 @@ class Store(Spilling):
     def find(self, key: int, checksum: int) -> Copy | None:
         """A copy that can be read now: from memory if it is `ready`, or else from disk."""
         copy = self.copies.get(key)
+        if key in self.displaced:
+            copy = next((each for each in self.displaced[key] if each.checksum == checksum), copy)
         if copy is None or copy.checksum != checksum or copy.busy >= Busy.LOCATING:
             return None
         return None if copy.assembled else copy
@@ -229,6 +231,8 @@ class Store(Spilling):
     def free(self, key: int, number: int) -> None:
         """Only the very copy that the scheduler struck: a later one has another number."""
         copy = self.copies.get(key)
+        if key in self.displaced:
+            copy = next((each for each in self.displaced[key] if each.number == number), copy)
         if copy is not None and copy.number == number:
             copy.number = 0
             if copy.busy is Busy.OFFERED:
@@ -237,6 +241,8 @@ class Store(Spilling):
                 self.eviction.discard(copy)
                 self.unclaimed.add(copy)
             self.rest(copy)
+            if key in self.displaced:
+                self.reinstate(key)
 
     def keep(self, key: int) -> None:
         if (copy := self.copies.get(key)) is not None and copy.busy is Busy.OFFERED:
@@ -253,5 +259,7 @@ class Store(Spilling):
                 self.number(copy)
                 if unclaimed:
                     self.rest(copy, used=False)
-                facts = copy.key, copy.number, copy.size, copy.checksum, copy.basis
+                facts = self.true_key(copy), copy.number, copy.size, copy.checksum, copy.basis
                 yield link.Held(*facts, not copy.ready, copy.stays, copy.meaning)
+        for key in list(self.displaced):
+            self.reinstate(key)
