@@ -1,0 +1,12 @@
+# A second run that differs clears a job's folder, and nothing fills it again
+
+Status: open
+
+- **Found by:** an independent test of a fix
+- **Showed as:** One task clears a folder and returns the time, and 40 take it and write a file each.
+  The output's worker is frozen for 6 s. The output is delivered, and the folder is empty.
+- **Cause:** `Trials` discards the differing run and awaits the output's original. When that is
+  back it is used, so the writers never follow the run that has removed their files.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_discarded_run_leaves_files_deleted.py::test_a_folder_that_a_differing_run_cleared_is_filled_again`
