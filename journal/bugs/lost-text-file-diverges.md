@@ -1,0 +1,10 @@
+# A returned text file that is open for reading and writing can't be made again
+
+Status: open
+
+- **Found by:** an independent test of the fix for [lost writes](returned-text-file-loses-writes.md)
+- **Showed as:** A task returns `open(path, "r+")` or `TemporaryFile("w+")`, a reader's result is fetched, and the worker is killed. The next reader fails with `ResultDiverged`. Before that fix it answered.
+- **Cause:** The file now stays in its process, and no two stubs of such results are equal.
+- **Fix:** not tried. Undoing that fix would silently lose writes, which is worse.
+- **Cost:** none
+- **Test:** `tests/found/test_lost_text_file_diverges.py`
