@@ -11,7 +11,7 @@ Status: fixed
   stamp. And a drain moved only what the scheduler had on record.
 - **Fix:** A small file beside the spill catalogue notes the newest stamp from each scheduler, and
   which scheduler took over from which. A leaving worker lists its unclaimed copies, others fetch
-  them, and it counts as drained only once it has none (`core/replicas/bequests.py`). Accepted
+  them, and it counts as drained only once each has an heir (`core/replicas/bequests.py`). Accepted
   work gets a stamp at most every 2 s, so a scheduler that is killed within that time of the last
   one may leave work unnoticed.
 - **Cost:** `retire` fails if no other worker can take them, until `slackwater unclaimed --delete`.

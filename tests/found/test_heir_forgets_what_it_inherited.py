@@ -4,12 +4,7 @@ import os
 
 import pytest
 
-from slackwater import ResultDiverged
 from tests.found.backing_up import back_up, restore
-
-DELETED = pytest.mark.xfail(
-    strict=True, raises=ResultDiverged, reason="the heir can't show that the backup is an old copy"
-)
 
 
 def await_judgement(fleet, workers):
@@ -18,7 +13,7 @@ def await_judgement(fleet, workers):
         assert client.submit(abs, -1).result(60) == 1
 
 
-@pytest.mark.parametrize("restores_again", [False, pytest.param(True, marks=DELETED)])
+@pytest.mark.parametrize("restores_again", [False, True])
 def test_the_heir_keeps_them(fleet, restores_again):
     with fleet.start(1, "--recovery-wait=2") as client:
         back_up(fleet, "backup")

@@ -5,16 +5,11 @@ import signal
 
 import pytest
 
-from slackwater import ResultDiverged
 from tests.cluster.fleet import Fleet
 from tests.deploy.processes import eventually
 
-GIVEN_AWAY = pytest.mark.xfail(
-    strict=True, raises=ResultDiverged, reason="it hands them to the other cluster's workers"
-)
 
-
-@pytest.mark.parametrize("number", [signal.SIGINT, pytest.param(signal.SIGTERM, marks=GIVEN_AWAY)])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
 def test_it_comes_back_with_its_results(fleet, number):
     with fleet.start(1) as client:
         value = (part := client.submit(os.urandom, 1 << 20, pure=False)).result(60)

@@ -180,6 +180,7 @@ class Acquire(Message):
     hot: bool
     to_disk: bool  # take it even if that means spilling
     recorded_by: int = 0  # if it is unclaimed: the scheduler whose folder may want it
+    heard: int = 0  # and the newest stamp that its giver heard from that one
 
 
 class Vouch(Message):

@@ -24,7 +24,7 @@ class _Estate:
 
 
 class Bequests:
-    """A worker lists them a page at a time, and deletes each once its heir has said it has it."""
+    """A worker lists them a page at a time, until it has been told of an heir for each."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster

@@ -36,6 +36,7 @@ class Enrolment:
     def __init__(self, settings: WorkerSettings, store: Store, tasks: Tasks, files: Files) -> None:
         self.stamps, self.held_locks = Stamps(), HeldLocks()
         self.noted = Recorders()
+        self._handed_over: set[Copy] = set()  # on this link
         self._settings = settings
         self._store = store
         self._tasks = tasks
@@ -115,6 +116,7 @@ class Enrolment:
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
         """From here on, freeing a copy that a stranger recorded only makes it unclaimed."""
         store, strangers = self._store, welcome.strangers
+        self._handed_over.clear()
         self._files.keep_plugins(welcome.plugins)
         if welcome.instance not in self._schedulers:
             self._schedulers.append(welcome.instance)
@@ -135,26 +137,30 @@ class Enrolment:
 
     def bequeath(self) -> None:
         """Those that are listed go to the back, as they may be unable to move."""
-        store, page = self._store, link.Bequest([], bool(self._store.unclaimed))
-        for copy in list(islice(store.unclaimed, BEQUEST_PAGE)):
+        store = self._store
+        left = (each for each in store.unclaimed if each not in self._handed_over)
+        listed = list(islice(left, BEQUEST_PAGE))
+        page = link.Bequest([], bool(listed))
+        for copy in listed:
             store.unclaimed.discard(copy)
             store.unclaimed.add(copy)
             if not copy.stays:
                 facts = store.true_key(copy), copy.size, copy.checksum
-                page.copies.append(link.Acquire(*facts, False, True, copy.recorded_by))
+                origin = copy.recorded_by, self.noted.stamps.get(copy.recorded_by, 0)
+                page.copies.append(link.Acquire(*facts, False, True, *origin))
         store.outbox.append(page)
 
-    def expect(self, recorder: int) -> None:
+    def expect(self, recorder: int, stamp: int) -> None:
         """Another worker's unclaimed copy is coming."""
+        if stamp > self.noted.stamps.get(recorder, 0):
+            self.noted = self.noted.heard(recorder, stamp)
         if recorder not in self._recorders:
             self._recorders.insert(0, recorder)
 
     def handed_over(self, news: link.Inherited) -> None:
-        store = self._store
-        copy = store.find(news.key, news.checksum)
-        if copy is not None and copy in store.unclaimed:
-            store.unclaimed.discard(copy)
-            store.rest(copy)
+        """It is kept here too, since its heir may belong to another cluster."""
+        if (copy := self._store.find(news.key, news.checksum)) is not None:
+            self._handed_over.add(copy)
 
     def delete_unclaimed(self) -> None:
         """An operator vouches for the state folder, so what it frees later is deleted too."""

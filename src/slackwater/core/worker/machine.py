@@ -156,7 +156,7 @@ class WorkerMachine:
 
     def _acquire(self, acquire: link.Acquire) -> None:
         if acquire.recorded_by:
-            self._enrolment.expect(acquire.recorded_by)
+            self._enrolment.expect(acquire.recorded_by, acquire.heard)
         self._acquiring.ask(acquire)
 
     def _handle_other(self, event: events.Event) -> None:
