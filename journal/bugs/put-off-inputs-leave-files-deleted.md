@@ -1,12 +1,12 @@
 # A short pause has a job's folder cleared again, and not filled again
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of a fix
 - **Showed as:** One task clears a folder, and 40 take it and another input, and write a file each.
   The output's worker is frozen for just over 4 s. The output is delivered, and 2 files remain.
 - **Cause:** `Reruns._only_for_originals` puts off the writers' other inputs, though the writers
   follow from a second run that has begun. With no run unfinished, the original is then used.
-- **Fix:** not tried
+- **Fix:** Only tasks whose whole ancestry is unbegun are put off, and only if no task that may follow from a begun run needs them.
 - **Cost:** none
 - **Test:** `tests/found/test_put_off_inputs_leave_files_deleted.py::test_a_cleared_folder_is_filled_again`

@@ -4,7 +4,6 @@ import shutil
 import time
 
 import dask
-import pytest
 
 from slackwater import wait
 from tests.cluster.fleet import holders
@@ -13,7 +12,6 @@ from tests.deploy.processes import eventually
 SOURCES = 20
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="put-off-inputs-leave-files-deleted")
 def test_a_cleared_folder_is_filled_again(fleet):
     client = fleet.start(2)
     out, gate, began = (fleet.folder / name for name in ("out", "gate", "began"))

@@ -415,12 +415,25 @@ def test_a_stopped_task_goes_on_when_its_guard_has_been_replaced(worker):
     assert isinstance(end, Result)
 
 
-def test_a_fork_that_is_terminated_at_once_ends(worker):
+def compiled(source, folder):
+    library = str(folder / "libdriver.so")
+    command = ["cc", "-shared", "-fPIC", "-pthread", "-x", "c", "-", "-o", library]
+    subprocess.run(command, input=source, text=True, check=True)
+    return library
+
+
+def test_a_fork_that_is_terminated_at_once_ends(worker, tmp_path):
+    # This runs in the child before it is told to obey: the worst moment for the signal.
+    # Python can't run there, as it might wait for ever to hand the GIL to a thread that is gone.
+    source = """#include <pthread.h>
+        #include <signal.h>
+        #include <unistd.h>
+        static void terminate(void) { kill(getpid(), SIGTERM); }
+        void start(void) { pthread_atfork(0, 0, terminate); }"""
+    library = compiled(source, tmp_path)
+
     def task():
-        # This runs in the child before it is told to obey: the worst moment for the signal.
-        libc = ctypes.CDLL(None)
-        terminate = ctypes.CFUNCTYPE(None)(lambda: libc.kill(os.getpid(), signal.SIGTERM) and None)
-        libc["__register_atfork"](None, None, terminate, None)
+        ctypes.CDLL(library).start()
         if (child := os.fork()) == 0:
             os._exit(0)
         return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
@@ -433,9 +446,7 @@ def test_threads_of_an_unknown_library_forbid_forking_and_numpys_do_not(worker, 
         int pause(void);
         static void *idle(void *unused) { for (;;) pause(); }
         void start(void) { pthread_t thread; pthread_create(&thread, 0, idle, 0); }"""
-    library = str(tmp_path / "libdriver.so")
-    command = ["cc", "-shared", "-fPIC", "-pthread", "-x", "c", "-", "-o", library]
-    subprocess.run(command, input=source, text=True, check=True)
+    library = compiled(source, tmp_path)
 
     def task():
         from slackwater.task.forking import foreign_pool

@@ -24,7 +24,7 @@ REASON_CHARACTERS = 150  # so that a stub is tiny
 class _Kept(NamedTuple):
     mark: bytes
     value: Any
-    files: list[tuple[Any, dict[int, int]]]  # that are updated, and where each task began in them
+    files: list[tuple[Any, dict[int, int]]]  # that are updated, and where their latest task began
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
@@ -75,25 +75,24 @@ def _iterators(value: Any) -> Iterator[Any]:
 
 def _use(iterator: Any) -> Literal["read", "update", "other"]:
     """A file that is updated is never opened again, which might empty it."""
-    if not issubclass(type(iterator), io.IOBase):
-        return "read"
     with contextlib.suppress(Exception):  # it may be closed
+        if hasattr(type(iterator), "fetchone") and getattr(iterator, "description", ()) is None:
+            return "other"  # a database's cursor, with no rows in it
+        if not issubclass(type(iterator), io.IOBase):
+            return "read"
         if iterator.readable():
             return "update" if iterator.writable() and iterator.seekable() else "read"
     return "other"
 
 
-def _rewind(file: Any, starts: dict[int, int], task: worker.Task) -> None:
-    """A second run begins where the first did, and leaves the file no earlier than it found it."""
-    position = None
-    with contextlib.suppress(OSError, ValueError):  # `next` hides a text file's, or it is closed
-        position = file.tell()
-    if (start := starts.get(task.key)) is not None and not file.closed:
-        file.seek(start)
-        if position is not None:
-            task.at_end.append(lambda: file.seek(max(file.tell(), position)))
-    elif position is not None:
-        starts[task.key] = position
+def _rewind(file: Any, latest: dict[int, int], key: int) -> None:
+    """A second run begins where the first did, unless other tasks have used the file since."""
+    with contextlib.suppress(OSError, ValueError):  # `next` hides a text file's place
+        if key in latest:
+            file.seek(latest[key])
+        else:
+            latest.clear()
+            latest[key] = file.tell()
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
@@ -112,6 +111,6 @@ def _find(key: int, mark: bytes, reason: str) -> Any:
         )
     if worker.task is not None and key not in worker.task.taken:
         worker.task.taken.add(key)
-        for file, starts in found.files:
-            _rewind(file, starts, worker.task)
+        for file, latest in found.files:
+            _rewind(file, latest, worker.task.key)
     return found.value

@@ -78,7 +78,7 @@ class Reruns:
 
     def puts_off(self, task: Task) -> bool:
         """Whether it would begin a needless second run. If so, it is listed until `resumed`."""
-        if not (self._originals and all(dep.literal or dep.holds for dep in task.deps)):
+        if not (self._originals and all(dep.literal for dep in task.deps)):
             return False
         if is_needless := task in self._only_for_originals():
             self._put_off.append(task)
@@ -126,22 +126,32 @@ class Reruns:
         return self._cluster.now + RERUN_SECONDS + allowance(task)
 
     def _only_for_originals(self) -> set[Task]:
-        """The tasks that have not begun again, and that only originals which are back need."""
+        """The tasks that only originals which are back need, and no run that has to go on."""
         if self._needless is None:
             self._needless, uses = set(), Counter[Result]()
             stack = [each for each in self._originals if each.active and self.is_spared(each)]
-            met = set(stack)
+            untouched = self._untouched(stack)
             while stack:
                 for dep in stack.pop().deps:
                     uses[dep] += 1
-                    task = dep.task
-                    is_free = uses[dep] == dep.refs and task.exchange is None
-                    if is_free and task.active and not (task in self._sent or task in met):
-                        met.add(task)
-                        self._needless.add(task)
-                        stack.append(task)
-            self._walked = uses.total()
+                    if uses[dep] == dep.refs and dep.task in untouched:
+                        self._needless.add(dep.task)
+                        stack.append(dep.task)
         return self._needless
+
+    def _untouched(self, originals: list[Task]) -> set[Task]:
+        """Those of their ancestors that can't follow from a second run that has begun."""
+        ancestors, stack = set[Task](), originals.copy()
+        while stack:
+            found = {dep.task for dep in stack.pop().deps if dep.task.active} - ancestors
+            ancestors |= found
+            stack += found
+        self._walked, untouched = len(ancestors), set[Task]()
+        for task in sorted(ancestors.difference(originals), key=lambda each: each.key):
+            is_unbegun = task.exchange is None and task not in self._sent
+            if is_unbegun and all(dep.literal or dep.task in untouched for dep in task.deps):
+                untouched.add(task)
+        return untouched
 
     def _behind_runs(self) -> set[Task]:
         """The tasks being made again that wait for a run which is unfinished, and not overdue."""

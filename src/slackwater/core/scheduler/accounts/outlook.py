@@ -16,7 +16,7 @@ from slackwater.protocol.views import JobView, Obstacle, Straggler, TaskTime
 STRAGGLING = 4  # times as long as the tasks like it
 STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
 MOST_DEMANDS = 32  # of one job, that are looked at for one that can't be met
-LEAST_LOOKS = 2
+LEAST_LOOKS = 12  # the first few may find processes that are only starting
 
 
 class Outlook:
