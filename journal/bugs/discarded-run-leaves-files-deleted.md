@@ -7,6 +7,9 @@ Status: open
   The output's worker is frozen for 6 s. The output is delivered, and the folder is empty.
 - **Cause:** `Trials` discards the differing run and awaits the output's original. When that is
   back it is used, so the writers never follow the run that has removed their files.
-- **Fix:** not tried
+- **Fix:** It came with [the wait for originals](pause-replaces-released-input.md), which is kept, as
+  without it a short pause destroys results that users hold, with no clearing step. The writers could
+  follow the new run only by giving those originals up, and the scheduler can't tell a task that
+  clears a folder from one that loads a file which has since changed.
 - **Cost:** none
 - **Test:** `tests/found/test_discarded_run_leaves_files_deleted.py::test_a_folder_that_a_differing_run_cleared_is_filled_again`

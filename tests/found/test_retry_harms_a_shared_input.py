@@ -4,13 +4,10 @@ import sqlite3
 
 import pytest
 
-from slackwater import ResultDiverged, wait
-
-OVERWRITES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is put back")
-GIVEN_UP = pytest.mark.xfail(strict=True, raises=ResultDiverged, reason="it holds an iterator")
+from slackwater import wait
 
 
-@pytest.mark.parametrize("mode", ["wb", pytest.param("w+b", marks=OVERWRITES)])
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
 def test_a_retry_keeps_what_a_later_task_wrote(fleet, mode):
     client, path, failed = fleet.start(1), fleet.folder / "log", fleet.folder / "failed"
 
@@ -30,7 +27,7 @@ def test_a_retry_keeps_what_a_later_task_wrote(fleet, mode):
     assert path.read_bytes() == b"acb"
 
 
-@pytest.mark.parametrize("has_cursor", [False, pytest.param(True, marks=GIVEN_UP)])
+@pytest.mark.parametrize("has_cursor", [False, True])
 def test_a_retry_keeps_a_connection(fleet, has_cursor):
     client, failed = fleet.start(1), fleet.folder / "failed"
 
@@ -54,7 +51,7 @@ def test_a_retry_keeps_a_connection(fleet, has_cursor):
     assert added.done()
 
 
-@pytest.mark.parametrize("mode", ["r+b", pytest.param("rb", marks=GIVEN_UP)])
+@pytest.mark.parametrize("mode", ["r+b", "rb"])
 def test_a_retry_keeps_a_file_that_tasks_seek_in(fleet, mode):
     client, path, failed = fleet.start(1), fleet.folder / "rows", fleet.folder / "failed"
     path.write_bytes(b"abc")

@@ -38,8 +38,9 @@ def test_after_its_result_was_let_go(fleet):
     listed = client.submit(list, rows)
     large = client.submit(lambda items: items * 1000, listed, workers=["w1"])
     wait(large, timeout=60)
+    assert "list-" in str(client.has_what())
     del listed
-    eventually(lambda: sum(each["results"] for each in client.ask("workers")) == 2)
+    eventually(lambda: "list-" not in str(client.has_what()))
     fleet.restart("w1")
     assert large.result(60) == [0, 1, 2, 3, 4] * 1000
 

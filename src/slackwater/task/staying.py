@@ -12,6 +12,7 @@ import os
 import pickle
 from collections import deque
 from collections.abc import Iterator
+from functools import partial
 from typing import Any, Literal, NamedTuple
 
 from slackwater.serialization import Serialized, describe_exception, deserialize, serialize
@@ -24,7 +25,7 @@ REASON_CHARACTERS = 150  # so that a stub is tiny
 class _Kept(NamedTuple):
     mark: bytes
     value: Any
-    files: list[tuple[Any, dict[int, int]]]  # that are updated, and where their latest task began
+    files: list[tuple[Any, dict[int, int]]]  # to rewind, and where each task began in them
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
@@ -45,7 +46,8 @@ def keep_original(key: int, value: Any, stored: Serialized) -> Serialized:
 def _hold(key: int, value: Any) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    kept[key] = _Kept(mark, value, [(f, {}) for f in _iterators(value) if _use(f) == "update"])
+    files = (each for each in _iterators(value) if _second_run_needs(each) == "rewinding")
+    kept[key] = _Kept(mark, value, [(each, {}) for each in files])
     return mark
 
 
@@ -59,7 +61,7 @@ def keep_referents(key: int) -> None:
 
 def is_used_up(value: Any) -> bool:
     """Whether reading it changes it, so that it must be made again for a task's second run."""
-    return any(_use(each) == "read" for each in _iterators(value))
+    return any(_second_run_needs(each) == "remaking" for each in _iterators(value))
 
 
 def _iterators(value: Any) -> Iterator[Any]:
@@ -73,26 +75,31 @@ def _iterators(value: Any) -> Iterator[Any]:
             stack += gc.get_referents(each)
 
 
-def _use(iterator: Any) -> Literal["read", "update", "other"]:
-    """A file that is updated is never opened again, which might empty it."""
+def _second_run_needs(iterator: Any) -> Literal["remaking", "rewinding", "nothing"]:
+    """A file that is written too is never opened again, which might empty it."""
     with contextlib.suppress(Exception):  # it may be closed
         if hasattr(type(iterator), "fetchone") and getattr(iterator, "description", ()) is None:
-            return "other"  # a database's cursor, with no rows in it
+            return "nothing"  # a database's cursor, with no rows in it
         if not issubclass(type(iterator), io.IOBase):
-            return "read"
+            return "remaking"
         if iterator.readable():
-            return "update" if iterator.writable() and iterator.seekable() else "read"
-    return "other"
+            is_text = isinstance(iterator, io.TextIOBase)  # whose place `next` hides
+            may_rewind = iterator.seekable() and (iterator.writable() or not is_text)
+            return "rewinding" if may_rewind else "remaking"
+    return "nothing"
 
 
-def _rewind(file: Any, latest: dict[int, int], key: int) -> None:
-    """A second run begins where the first did, unless other tasks have used the file since."""
-    with contextlib.suppress(OSError, ValueError):  # `next` hides a text file's place
-        if key in latest:
-            file.seek(latest[key])
-        else:
-            latest.clear()
-            latest[key] = file.tell()
+def _rewind(file: Any, starts: dict[int, int], task: worker.Task) -> None:
+    """A second run begins where the first did, unless it might overwrite what later tasks wrote."""
+    with contextlib.suppress(OSError, ValueError):  # its place is hidden, or it is closed
+        if task.key not in starts:
+            if file.writable():
+                starts.clear()
+            starts[task.key] = file.tell()
+            return
+        if task.key != next(reversed(starts)):  # the next task goes on from the latest one
+            task.at_end.append(partial(file.seek, file.tell()))
+        file.seek(starts[task.key])
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
@@ -111,6 +118,6 @@ def _find(key: int, mark: bytes, reason: str) -> Any:
         )
     if worker.task is not None and key not in worker.task.taken:
         worker.task.taken.add(key)
-        for file, latest in found.files:
-            _rewind(file, latest, worker.task.key)
+        for file, starts in found.files:
+            _rewind(file, starts, worker.task)
     return found.value
