@@ -33,6 +33,59 @@ future.result()
 assert (Node.count, next(Node.ids), len(Node.names)) == (6, 6, 6)
 assert Node.by_name["f"] is later
 """,
+    "a result finds its object in a registry that has grown": """
+class Unit:
+    known, order, by_size = {}, [], collections.defaultdict(list)
+    def __init__(self, name):
+        self.name, Unit.known[name] = name, self
+        Unit.order.append(self)
+        Unit.by_size[len(name)].append(self)
+Unit("m")
+future = client.submit(lambda: [Unit.known["m"]])
+later = Unit("s")
+[unit] = future.result()
+assert Unit.known == {"m": unit, "s": later}
+assert Unit.order == Unit.by_size[1] == [unit, later]
+""",
+    "a constant stays in a registry that has grown": """
+class Unit:
+    known = {}
+Unit.METRE = Unit.known["m"] = Unit()
+future = client.submit(Unit)
+Unit.known["s"] = Unit()
+future.result()
+assert Unit.METRE is Unit.known["m"] and "s" in Unit.known
+""",
+    "a registry keeps an object that has changed or has other holders": """
+class Unit:
+    known = {}
+metre = Unit.known["m"] = Unit()
+future = sent(metre)
+metre.size = 2
+future.result()
+assert Unit.known["m"] is metre
+Unit.factors = {metre: 1}
+future = sent(metre)
+Unit.factors[Unit.known.setdefault("s", Unit())] = 2
+future.result()
+assert Unit.factors[Unit.known["m"]] == 1
+""",
+    "classes with only special methods share a global": """
+SEEN, COUNT = {}, [0]
+class Adder:
+    def __call__(self, key):
+        COUNT[0] += 1
+        SEEN[key] = 1
+class Reader:
+    def __call__(self, key): return key in SEEN
+def make():
+    Adder()("x")
+    SEEN.clear()
+    return Adder(), Reader()
+adder, reader = client.submit(make).result()
+adder("y")
+assert reader("y")
+""",
     "a setting between submits holds": """
 class Model:
     scale = 1
@@ -190,6 +243,14 @@ class Model:
 earlier = sent(Model())
 Model.scale = 2
 assert client.submit(lambda model: model.scale, earlier).result() == 2
+""",
+    "a result is not in a set that has grown": """
+class Unit:
+    known = set()
+    def __init__(self): Unit.known.add(self)
+future = sent(Unit())
+Unit()
+assert future.result() in Unit.known
 """,
     "an object is in its own set": """
 class Node:

@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
-from slackwater.serialization import contents
+from slackwater.serialization import contents, registries
 from slackwater.serialization.tables import SCALARS
 
 Stamp = dict[str, bytes]
@@ -31,6 +31,7 @@ class Returned(NamedTuple):
 
     kind: type
     methods: dict[str, Any]  # copies that came back as they left, and have not been set
+    data: dict[str, Any]  # likewise
     others: list[Any]  # attributes that have been
 
 
@@ -81,8 +82,9 @@ def set_attributes(usual: Setter, stamp: Stamp, kind: type, state: Any) -> None:
     }
     usual(kind, (news, slots))
     if returned is not None:
+        data = {name: attributes[name] for name in attributes.keys() - news.keys() - methods.keys()}
         others = [each for name, each in news.items() if not _is_declaration(name)]
-        returned.append(Returned(kind, methods, others))
+        returned.append(Returned(kind, methods, data, [*others, *_methods(news).values()]))
 
 
 @contextlib.contextmanager
@@ -96,16 +98,30 @@ def loading() -> Iterator[list[Returned]]:
 
 
 def settle(returned: list[Returned], value: Any) -> None:
+    """Sees to the objects that `value` shares with attributes that have not been set."""
+    roots = [value, *[each.others for each in returned]]
+    _settle_methods(returned, roots)
+    _settle_data(returned, roots)
+
+
+def _settle_data(returned: list[Returned], roots: list[Any]) -> None:
+    kept = [(vars(one.kind).get(name), each) for one in returned for name, each in one.data.items()]
+    if entries := [entry for own, copy in kept for entry in registries.entries(own, copy)]:
+        loaded = {id(each.copy) for each in entries}.intersection(map(id, contents.within(roots)))
+        if shared := [each for each in entries if id(each.copy) in loaded]:
+            registries.adopt(shared, [own for own, _ in kept])
+
+
+def _settle_methods(returned: list[Returned], roots: list[Any]) -> None:
     """Sets the copies of methods after all if they share an object, such as a sentinel, with what
     was loaded. The originals would not know it."""
     copies = [method for each in returned for method in each.methods.values()]
     if not (brought := _objects_in(copies)):
         return
-    originals = [method for each in returned for method in _methods(vars(each.kind)).values()]
+    originals = [vars(each.kind).get(name) for each in returned for name in each.methods]
     shared = brought.keys() - map(id, contents.within(originals))
-    roots = [value, *[each.others for each in returned]]
     if shared and not shared.isdisjoint(map(id, contents.within(roots))):
-        for kind, methods, _ in returned:
+        for kind, methods, *_ in returned:
             for name, method in methods.items():
                 setattr(kind, name, method)
 
