@@ -4,12 +4,8 @@ import pytest
 
 from tests.found.operating import make_counted, runs
 
-STRANDED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only files whose owner is noted are taken over"
-)
 
-
-@pytest.mark.parametrize("has_notes", [True, pytest.param(False, marks=STRANDED)])
+@pytest.mark.parametrize("has_notes", [True, False])
 def test_the_surplus_folder_is_taken_over(fleet, has_notes):
     fleet.scheduler()
     words = "nodes", fleet.address, "--name=n", "--spill-dir=spill", "--memory-limit=256MiB"

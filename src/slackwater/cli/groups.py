@@ -164,7 +164,10 @@ def _take_over_surplus(
     """
     kept = {}
     for file in sorted(Path(settings.spill_dir).absolute().glob("*-*/spill-*")):
-        own = re.fullmatch(rf"{prefixes}-(\d+)", owner_of(file))
+        if owner := owner_of(file):
+            own = re.fullmatch(rf"{prefixes}-(\d+)", owner)
+        else:  # version 0.3 noted none, and named its folders after the host
+            own = re.fullmatch(rf"{re.escape(os.uname().nodename)}-(\d+)", file.parent.name)
         if own and int(own[1]) >= len(folders) and file.parent.name.endswith(f"-{own[1]}"):
             heir = int(own[1]) % len(folders)
             try:
