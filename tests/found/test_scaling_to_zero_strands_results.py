@@ -4,17 +4,13 @@ import os
 
 import pytest
 
-from slackwater import Client, LocalCluster, ResultDiverged
-
-STRANDED = pytest.mark.xfail(
-    strict=True, raises=ResultDiverged, reason="new workers get new spill folders"
-)
+from slackwater import Client, LocalCluster
 
 
-@pytest.mark.parametrize("least", [1, pytest.param(0, marks=STRANDED)])
-def test_the_next_workers_offer_them(least):
+@pytest.mark.parametrize(("least", "then"), [(1, 2), (0, 1), (0, 3)])
+def test_the_next_workers_offer_them(least, then):
     with LocalCluster(n_workers=2, memory_limit="256MiB") as cluster, Client(cluster) as client:
         values = client.gather(parts := client.map(os.urandom, [1 << 20] * 4, pure=False))
         cluster.scale(least)
-        cluster.scale(2)
+        cluster.scale(then)
         assert client.submit(b"".join, parts).result(120) == b"".join(values)

@@ -6,6 +6,7 @@ import asyncio
 import atexit
 import itertools
 import os
+import threading
 import time
 from collections.abc import Callable, Generator, Mapping
 from dataclasses import replace
@@ -88,6 +89,7 @@ class LocalCluster:
         self._adaptive: Adaptive | None = None
         self._adapting_client: Client | None = None
         self._indexes = itertools.count()
+        self._growing = threading.Lock()
         self._environment = nodes.child_environment(
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
         )
@@ -164,9 +166,12 @@ class LocalCluster:
     def _names(self) -> list[str]:
         return [name for name in self._supervisor.names() if name != SCHEDULER]
 
-    def _grow(self, count: int) -> None:
-        for _ in range(count):
-            self._start_worker()
+    def _grow(self, count: int) -> set[str]:
+        """Workers that left results on disk are the first to start again."""
+        with self._growing:
+            indexes = nodes.to_resume(self._supervisor, self.worker_settings, count)
+            indexes += itertools.islice(self._indexes, count - len(indexes))
+            return set(map(self._start_worker, indexes))
 
     def scale(self, n: int) -> None:
         """Starts or drains workers, and returns when there are `n`. It ends any `adapt`."""
@@ -180,7 +185,7 @@ class LocalCluster:
             "workers to drain",
             self.worker_settings.drain_timeout + nodes.EXIT_SECONDS,
         )
-        added = {self._start_worker() for _ in range(n - len(present))}
+        added = self._grow(max(n - len(present), 0))
 
         def have_joined(names: set[str]) -> bool:
             if failing := [name for name in added - names if self._supervisor.is_failing(name)]:
@@ -237,12 +242,12 @@ class LocalCluster:
         self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, outcome.port)}"
         self.dashboard_link = dashboard_link(host, outcome.dashboard_port, token)
 
-    def _start_worker(self) -> str:
+    def _start_worker(self, index: int) -> str:
         return nodes.start_node(
             self._supervisor,
             self.scheduler_address,
             self.worker_settings,
-            next(self._indexes),
+            index,
             self._environment | {TOKEN_VARIABLE: self.token},
             self._restart,
         )

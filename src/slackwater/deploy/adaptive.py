@@ -23,7 +23,7 @@ class Adaptive:
         self,
         client: Any,
         names: Callable[[], list[str]],
-        grow: Callable[[int], None],
+        grow: Callable[[int], object],
         minimum: int,
         maximum: float,
         interval: float,

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import logging
 import os
 import sys
 from collections.abc import Mapping
 from dataclasses import replace
+from itertools import cycle
 from pathlib import Path
 
 from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
@@ -14,6 +16,9 @@ from slackwater.deploy import machine
 from slackwater.deploy.dask_settings import with_dask_settings
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
+from slackwater.runtime.merging import merge
+
+log = logging.getLogger(__name__)
 
 WORKERS_SHARE = 0.8  # of the machine; the rest is for the system, a scheduler and clients
 COMFORTABLE_MEMORY = 512 * MIB
@@ -63,13 +68,40 @@ def start_node(
     """Starts worker number `index`, and returns its name. Its folder is temporary by default."""
     own = replace(
         settings,
-        name=f"{settings.name}-{index}" if settings.name else str(index),
+        name=_name(settings, index),
         port=settings.port and settings.port + index,
-        spill_dir=str(folder or supervisor.folder / f"spill-{index}"),
+        spill_dir=str(folder or _temporary_folder(supervisor, index)),
     )
     arguments = ["worker", *filter(None, [address]), *as_flags(own)]
     supervisor.start(own.name, arguments, environment, restart)
     return own.name
+
+
+def to_resume(supervisor: Supervisor, settings: WorkerSettings, most: int) -> list[int]:
+    """The indexes of stopped workers that have results in their temporary folders.
+
+    If there are more than `most`, the results of the others are dealt out among these.
+    """
+    running, left = set(supervisor.names()), dict[int, list[Path]]()
+    for file in supervisor.folder.glob("spill-*/spill-*"):
+        if _name(settings, index := int(file.parent.name.removeprefix("spill-"))) not in running:
+            left.setdefault(index, []).append(file)
+    heirs, others = sorted(left)[:most], sorted(left)[most:]
+    for index, heir in zip(others, cycle(heirs)):
+        for file in left[index]:
+            try:
+                merge(file, _temporary_folder(supervisor, heir), _name(settings, heir))
+            except OSError as error:
+                log.error("%s waits for a further worker, as it can't be moved: %s", file, error)
+    return heirs
+
+
+def _name(settings: WorkerSettings, index: int) -> str:
+    return f"{settings.name}-{index}" if settings.name else str(index)
+
+
+def _temporary_folder(supervisor: Supervisor, index: int) -> Path:
+    return supervisor.folder / f"spill-{index}"
 
 
 def _memory_for_workers() -> int:
