@@ -1,10 +1,10 @@
 # Threads that share one `Semaphore` object can leave a lease held
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to clients
 - **Showed as:** Four threads ran `with semaphore:` in a loop, with `sys.setswitchinterval(1e-6)`. Up to one release in 130 raised "released too often", and its lease stayed held. At the default interval it did not show in 37,000 rounds.
-- **Cause:** `_acquire` (`client/coordination.py`) lists a lease in `_leases` before it enters it in `_held`. Another thread's `release` in between takes it for one that ended with its task, and drops it.
-- **Fix:** not tried. Enter it in `_held` first.
+- **Cause:** `_acquire` (`client/coordination.py`) listed a lease in `_leases` before it entered it in `_held`. Another thread's `release` in between took it for one that ended with its task, and dropped it. `release` could also look at one lease and drop the next.
+- **Fix:** A lease enters `_held` first, and `release` takes a lease off the list before it looks at it.
 - **Cost:** none
 - **Test:** `tests/found/test_threads_sharing_a_semaphore_leak_leases.py::test_no_lease_is_left`

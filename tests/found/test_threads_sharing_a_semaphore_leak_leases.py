@@ -1,6 +1,5 @@
 """Threads take and release leases through one object, and Python switches between them often."""
 
-import contextlib
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,12 +8,9 @@ import pytest
 from slackwater import Semaphore
 
 THREADS, ROUNDS = 4, 500
-LEAKS = pytest.mark.xfail(
-    strict=False, reason="a lease is listed before it counts as held", raises=AssertionError
-)
 
 
-@pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=LEAKS)])
+@pytest.mark.parametrize("is_shared", [False, True])
 def test_no_lease_is_left(fleet, is_shared):
     client = fleet.start(workers=0)
     shared = Semaphore(THREADS * ROUNDS, "many", client)
@@ -22,7 +18,7 @@ def test_no_lease_is_left(fleet, is_shared):
     def take_turns(_):
         semaphore = shared if is_shared else Semaphore(shared.max_leases, shared.name, client)
         for _ in range(ROUNDS):
-            with contextlib.suppress(RuntimeError), semaphore:
+            with semaphore:
                 pass
 
     interval = sys.getswitchinterval()

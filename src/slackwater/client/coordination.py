@@ -202,8 +202,8 @@ class _Leased(_Shared):
         step = steps.Acquire(self._labels, needed, limit, process)
         lease = self._do_until_kept(step, timeout, blocking)
         if lease.done:
+            _held[lease] = threading.current_thread()  # before another thread can release it
             self._leases.append(lease)
-            _held[lease] = threading.current_thread()
             when_returned(lambda claimed: None if claimed else self._give_up(lease))
         return lease.done
 
@@ -215,16 +215,15 @@ class _Leased(_Shared):
         raise NotImplementedError
 
     def release(self) -> bool:
-        while len(self._leases) > 1 and self._leases[0] not in _held:  # ended with its task
-            self._leases.popleft()
-        try:
-            lease = self._leases.popleft()
-        except IndexError:
-            raise _NotHeld(
-                f"released too often: {self!r} is not held through this object"
-            ) from None
-        if _held.pop(lease, None):
-            lease.settle(undo=True, wait=True)
+        found = False
+        with suppress(IndexError):
+            while True:
+                lease, found = self._leases.popleft(), True
+                if _held.pop(lease, None):  # or else it ended with its task
+                    lease.settle(undo=True, wait=True)
+                    break
+        if not found:
+            raise _NotHeld(f"released too often: {self!r} is not held through this object")
         return True
 
     def reset(self) -> None:
