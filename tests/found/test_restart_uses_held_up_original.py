@@ -4,7 +4,6 @@ import contextlib
 import time
 
 import dask
-import pytest
 
 from slackwater import wait
 from tests.cluster.fleet import holders
@@ -14,7 +13,6 @@ PARTS, ROWS = 2, 100
 PATIENCE = 10  # seconds for which a faulty scheduler is given the chance to answer early
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="restart-forgets-a-second-run")
 def test_a_reader_finds_every_row_after_a_restart(fleet):
     client = fleet.start(2, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"

@@ -163,27 +163,32 @@ class Claims:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []
         copied = {held.key for worker, held in postponed if worker.alive}
-        for worker, keys in self._running.items():
-            for result in self._cluster.results(sorted(copied.intersection(keys))):
-                if worker.alive and not self._strays.superseded(result.task, worker):
-                    self._states.reruns.sent(result.task)
-        for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
-            if worker.alive:
-                self._judge(worker, held, needs_known=False)
+        running = {
+            result.key
+            for worker, keys in self._running.items()
+            for result in self._cluster.results(keys)
+            if worker.alive and not self._strays.superseded(result.task, worker)
+        }
+        with self._states.reruns.restoring(running, copied):
+            for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
+                if worker.alive:
+                    self._judge(worker, held, needs_known=False)
 
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}
         for worker, keys in running.items():
             for key in keys:
-                self._judge_run(worker, key)
+                self._judge_run(worker, key, is_counted=True)
         self._seceded.clear()
 
-    def _judge_run(self, worker: Worker, key: int, earlier: Stray | None = None) -> None:
+    def _judge_run(
+        self, worker: Worker, key: int, earlier: Stray | None = None, is_counted: bool = False
+    ) -> None:
         task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
         may_go_on = worker.alive and not (earlier and earlier.stopped)
         is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
         if task and is_to_do and may_go_on and not self._strays.superseded(task, worker):
-            if has_original := self._states.reruns.has_original(task):
+            if (has_original := self._states.reruns.has_original(task)) or is_counted:
                 self._states.reruns.handed_back(task)  # or this run would be counted twice
             self._states.adopt(task, worker)
             if has_original:

@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts, Remaking
 from slackwater.core.state.records import FAILED, MISSING, Result, Task, Worker
 
 RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
@@ -18,10 +21,6 @@ def allowance(task: Task) -> float:
     return RERUN_TIMES * (task.group.longest or UNTIMED_SECONDS)
 
 
-def _is_under_way(task: Task) -> bool:
-    return task.active and task.state != MISSING and bool(task.result.checksum)
-
-
 class Reruns:
     """A task that has finished once may write its files again when its result is lost. They are
     whole only when a run has got to its end, so until then the original is kept but not ready.
@@ -31,10 +30,15 @@ class Reruns:
 
     The same goes for the runs of tasks that it was made from, whose files it may stand for.
     What follows from those runs goes on, as it may put back what they remove. No other begins.
+
+    The journal says which tasks are being made again, so that after a restart the results that
+    had been lost are held up, and no others.
     """
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
+        self._facts = Facts(cluster)
+        self._is_restoring = False
         self._sent: Counter[Task] = Counter()  # runs since it last finished, that may have begun
         self._due: dict[Task, float] = {}  # for the latest of those runs to end
         self._behind: tuple[float, set[Task]] | None = None  # as of when
@@ -44,8 +48,28 @@ class Reruns:
         self._walked = 0  # tasks, to find those
         self._put_off: list[Task] = []
 
+    @contextmanager
+    def restoring(self, running: set[int], copied: set[int]) -> Iterator[None]:
+        """Surrounds the judging of copies after a restart, when no task is active yet.
+
+        A task that has a copy and no run may have finished while there was no scheduler.
+        """
+        remaking = self._cluster.remaking
+        sent = {key for key, stage in remaking.items() if stage == Remaking.SENT}
+        begun = (running & (copied | remaking.keys())) | (sent - copied)
+        for result in self._cluster.results(sorted(begun)):
+            self.sent(result.task)
+        self._is_restoring, self._behind = True, None
+        yield
+        self._is_restoring, self._behind = False, None
+
+    def needed(self, task: Task) -> None:
+        if task.result.checksum and task.key not in self._cluster.remaking:
+            self._note(task, Remaking.NEEDED)
+
     def sent(self, task: Task) -> None:
         if task.result.checksum:
+            self._note(task, Remaking.SENT)
             self._sent[task] += 1
             self._due[task], self._behind = self._deadline(task), None
 
@@ -53,9 +77,14 @@ class Reruns:
         """Its latest run had not begun."""
         if self._sent[task] > 1:
             self._sent[task] -= 1
-        else:
-            self._sent.pop(task, None)
-            self._due.pop(task, None)
+        elif self._sent.pop(task, None):
+            del self._due[task]
+            self._note(task, Remaking.NEEDED)
+
+    def finished(self, task: Task) -> None:
+        if self._cluster.remaking:
+            self._note(task, Remaking.OVER)
+        self.end(task)
 
     def end(self, task: Task) -> None:
         """It has finished, or is forgotten."""
@@ -122,6 +151,17 @@ class Reruns:
             del self._originals[task]
         return [task for task in due if task.active and task.result.holders]
 
+    def _note(self, task: Task, stage: Remaking) -> None:
+        if stage != self._cluster.remaking.get(task.key, Remaking.OVER):
+            self._facts.record(task.result, Fact.REMAKING, stage.value)
+
+    def _is_under_way(self, task: Task) -> bool:
+        if not task.result.checksum:
+            return False
+        if self._is_restoring:
+            return task.state != FAILED and task.key in self._cluster.remaking
+        return task.active and task.state != MISSING
+
     def _deadline(self, task: Task) -> float:
         return self._cluster.now + RERUN_SECONDS + allowance(task)
 
@@ -158,11 +198,11 @@ class Reruns:
         now = self._cluster.now
         if self._behind is None or self._behind[0] != now:
             behind = set[Task]()
-            stack = [t for t, due in self._due.items() if now < due and _is_under_way(t)]
+            stack = [t for t, due in self._due.items() if now < due and self._is_under_way(t)]
             while stack:
                 for result in stack.pop().results:
                     for task in result.dependents or ():
-                        if task not in behind and task.deps and _is_under_way(task):
+                        if task not in behind and task.deps and self._is_under_way(task):
                             behind.add(task)
                             stack.append(task)
             self._behind = now, behind

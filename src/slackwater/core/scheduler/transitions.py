@@ -112,6 +112,8 @@ class Transitions:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
         task.state = _TO[WAITING][task.state]
         _activate(task)
+        if task.made:
+            self.reruns.needed(task)
         task.unchecked = len(task.deps)
         awaited, doomed = None, False
         for dep in task.deps:
@@ -141,6 +143,7 @@ class Transitions:
         """A task that keeps its inputs starts over, by having them checked."""
         if task.state == DONE:
             _activate(task)
+            self.reruns.needed(task)
         self.set_aside(task, WAITING)
         task.unchecked = len(task.deps)
         self.unchecked.append(task)
@@ -204,7 +207,7 @@ class Transitions:
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
         state, exchange = task.state, task.exchange
-        self.reruns.end(task)
+        self.reruns.finished(task)
         if IDLE < state < DONE:
             self._deactivate(task)
             if exchange is None:

@@ -49,6 +49,7 @@ class Cluster:
         self.steered: dict[int, list[str]] = {}  # to these workers, as others had no room
         self.retries_used: dict[int, int] = {}
         self.crashes: dict[int, int] = {}  # of tasks that were given back afterwards
+        self.remaking: dict[int, int] = {}  # see Fact.REMAKING
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
@@ -117,8 +118,14 @@ class Cluster:
                 self.requested_copies.pop(result.key, None)
             if self.guest_copies:
                 self.guest_copies.pop(result.key, None)
-        if self.meanings or self.steered or self.retries_used or self.crashes:
-            for notes in self.meanings, self.steered, self.retries_used, self.crashes:
+        if self.meanings or self.steered or self.retries_used or self.crashes or self.remaking:
+            for notes in (
+                self.meanings,
+                self.steered,
+                self.retries_used,
+                self.crashes,
+                self.remaking,
+            ):
                 notes.pop(task.key, None)
         if task.options is not None and (siblings := self.offspring.get(task.options.parent)):
             siblings.pop(task, None)

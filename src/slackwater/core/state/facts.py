@@ -34,6 +34,15 @@ class Fact(IntEnum):
     GUEST_COPIES = 18  # that another user asked for, with its session's number as in a key
     RETRIES = 19  # that it has used
     CRASHES = 20  # of its process, in runs that were given back afterwards
+    REMAKING = 21  # how far it is with being made again: a `Remaking`
+
+
+class Remaking(IntEnum):
+    """These numbers are stored too."""
+
+    OVER = 0
+    NEEDED = 1
+    SENT = 2  # a run may have begun
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -77,6 +86,11 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         cluster.retries_used[task.key] = value
     elif fact == Fact.CRASHES:
         cluster.crashes[task.key] = value
+    elif fact == Fact.REMAKING:
+        if value:
+            cluster.remaking[task.key] = value
+        else:
+            cluster.remaking.pop(task.key, None)
     elif fact == Fact.CLEARED:
         task.failure = None
         _take_back_error(cluster, task.group.job)
