@@ -1,0 +1,13 @@
+# A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd
+
+Status: open
+
+- **Found by:** a reading of a fix
+- **Showed as:** etcd is restored from a backup, and the folders are upgraded. The standby is started
+  first, and serves a dataset that was replaced after it stopped, even with `--former-schedulers 2`.
+  The last leader then exits, and says that it has work that the standby lacks.
+- **Cause:** Such a folder names no rivals, and `Candidacy.obstacle` waits for unnamed ones only if
+  etcd has no mark. A restored etcd has an old one, which the standby has reached.
+- **Fix:** not tried. `former_schedulers` could count whenever it is given.
+- **Cost:** none
+- **Test:** `tests/found/test_upgraded_standby_leads_on_restored_etcd.py::test_the_standby_waits_for_the_last_leader`
