@@ -95,8 +95,9 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
             await_ends(found)
             found = [future for future in found if future.status == "finished"]
         leases: dict[int, Lease] = {future.id: usable(future, session) for future in found}
-        for lease in leases.values():
-            lease.hold.check()
+        with defaults.fetched_through(self.link):
+            for lease in leases.values():
+                lease.hold.check()
         with seceded(any(lease.hold.status == "pending" for lease in leases.values())):
             values = collect(self.link, session, list(leases))
         if errors == "skip" and isinstance(futures, list):

@@ -138,7 +138,8 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def _result(self, timeout: Timeout = None) -> T:
         lease = self.lease
-        lease.hold.check()
+        with defaults.fetched_through(self.client.link):
+            lease.hold.check()
         with seceded(lease.hold.status == "pending"):
             values = collect(self.client.link, self.session, [self.id], seconds(timeout))
         return values[self.id]  # type: ignore[no-any-return]
@@ -149,7 +150,8 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def _exception(self) -> BaseException | None:
         failure = self.lease.hold.failure
-        return None if failure is None else as_exception(failure)
+        with defaults.fetched_through(self.client.link):
+            return None if failure is None else as_exception(failure)
 
     def _traceback(self) -> TracebackType | None:
         error = self._exception()

@@ -60,7 +60,8 @@ def collect(
         if answer.failure is not None:
             if len(ids) == 1:
                 session.holds.end(ids, answer.failure)
-            raise as_exception(answer.failure)
+            with fetched_through(link):
+                raise as_exception(answer.failure)
         values = answer.values
         if len(ids) > 1 and sum(value.size for value in values) > most_bytes:
             sizes = {value.key: value.size for value in values}

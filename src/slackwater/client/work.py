@@ -18,6 +18,7 @@ from dask.utils import funcname
 from msgspec.structs import replace
 
 from slackwater.client.connection import Connection
+from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
@@ -257,7 +258,8 @@ def run_graph(
     client: Connection, graph: Any, keys: list[Hashable], options: Options | None, name: str | None
 ) -> dict[Hashable, Any]:
     with _graph_job(client, graph, keys, options, name, gather=True) as (job, compiled, failed):
-        ids = job.hold(compiled.batches(), failed)
+        with fetched_through(client.link):  # it may raise a task's exception
+            ids = job.hold(compiled.batches(), failed)
         existing = _existing(compiled, job.session)
         ids |= {key: lease.hold.id for key, lease in existing.items()}
         with seceded():
