@@ -1,0 +1,10 @@
+# A short pause empties a job's folder, if the tasks that fill it are its outputs
+
+Status: open
+
+- **Found by:** an independent test of the fix for [put-off inputs](put-off-inputs-leave-files-deleted.md)
+- **Showed as:** One task clears a folder, and 20 take it and write a file each. A client holds their results. Their worker is frozen until the first task has begun again elsewhere. All results are delivered, and the folder is empty. If the worker is killed instead, it is full.
+- **Cause:** A task whose original is back, and which has no run of its own to finish, is never sent (`Reruns.is_spared`, in `core/scheduler/outcomes.py`), though it follows from a second run that has begun.
+- **Fix:** not tried
+- **Cost:** none
+- **Test:** `tests/found/test_returned_writers_are_not_run_again.py::test_a_cleared_folder_is_filled_again`
