@@ -9,10 +9,8 @@ import pytest
 
 from slackwater import wait
 
-BUG = pytest.mark.xfail(strict=False, reason="second-persist-counts-as-delivery")
 
-
-@pytest.mark.parametrize("is_persisted_again", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_persisted_again", [False, True])
 def test_an_unseeded_frame_outlives_a_worker(fleet, is_persisted_again):
     client = fleet.start(2, cap="1GiB")
 

@@ -135,6 +135,15 @@ class Calling(Connection):
 
         return ClientExecutor(submit)
 
+    def _map_incidental(
+        self, func: Callable[..., T], rows: list[tuple[Any, ...]], key: str = "", pure: bool = True
+    ) -> list[Future[T]]:
+        """Calls whose results no user sees, so fetching them makes nothing count as delivered."""
+        keys = self._call_keys(key or funcname(func), func, rows, {}, pure)
+        calls: list[Any] = [(key, row, {}) for key, row in zip(keys, rows, strict=True)]
+        with collector_paused():
+            return work.submit_map(self, func, [(calls, Options(incidental=True))])
+
     def _call_keys(
         self,
         prefix: str,

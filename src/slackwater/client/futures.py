@@ -6,7 +6,6 @@ import asyncio
 import builtins
 import itertools
 import logging
-import secrets
 from collections.abc import Callable, Generator, Hashable, Iterator, Mapping, Sequence, ValuesView
 from concurrent.futures import CancelledError, InvalidStateError
 from concurrent.futures import Future as Reply
@@ -168,19 +167,20 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def normal_forms(self, values: list[Any]) -> list[str]:
         client: Any = self.client
-        asked = client.map(normal_form, values)
+        asked = client._map_incidental(normal_form, [(each,) for each in values])
         await_ends(asked)
         forms = collect(client.link, client.session, [*{each.id for each in asked}], None)
         return [forms[each.id] for each in asked]
 
     def from_normal_forms(self, function: Callable[..., str], values: list[Any]) -> Awaited:
         client: Any = self.client
-        asked = iter(client.map(normal_form, [each for each in values if isinstance(each, Future)]))
+        rows = [(each,) for each in values if isinstance(each, Future)]
+        asked = iter(client._map_incidental(normal_form, rows))
         forms = (
             next(asked) if isinstance(each, Future) else each if type(each) is str else each.held
             for each in values
         )
-        return Awaited(client.submit(function, *forms, key=f"seed-{secrets.token_hex(16)}"))
+        return Awaited(client._map_incidental(function, [tuple(forms)], "seed", pure=False)[0])
 
     def as_reference(self) -> Any:
         if worker.task is not None and REDUCE_HANDLE.get() is None:  # it may be in the result

@@ -61,6 +61,7 @@ class Options(Record):
     source_group: Count = 0  # of a wide exchange, from 1. One site makes all of its sources
     regroups: bool = False  # `team` is then a part of the site that made the group
     parent: Key = 0  # the task that submitted it
+    incidental: bool = False  # for the client's own use: no user sees what it makes or does
 
 
 class Literal(Record):

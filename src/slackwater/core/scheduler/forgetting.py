@@ -97,7 +97,7 @@ class Forgetting:
             seen = any(result.delivered for result in task.results)
         if task.active or (task.exchange is not None and task.result.ready):
             self._states.idle(task)
-        for dep in task.deps if seen else ():
+        for dep in task.deps if seen and not task.is_incidental else ():
             self._facts.deliver(dep)
         self.cut(task)
         self._remove(task)

@@ -186,7 +186,7 @@ class Saving:
             self._chosen.append(result)
 
     def _is_candidate(self, result: Result) -> bool:
-        wanted = result.watched and result.refs > 0
+        wanted = result.watched and result.refs > 0 and not result.task.is_incidental
         return wanted and result not in self._held and self._can_be_saved(result)
 
     def _can_be_saved(self, result: Result) -> bool:

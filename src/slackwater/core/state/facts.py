@@ -124,6 +124,6 @@ class Facts:
 
     def deliver(self, result: Result) -> None:
         """A user has this result, or something that was made from it."""
-        if not result.delivered:
+        if not (result.delivered or result.task.is_incidental):
             self.record(result, Fact.DELIVERED, 1)
             result.delivered = self._journal.taken + 1

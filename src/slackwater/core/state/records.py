@@ -141,6 +141,10 @@ class Task(Struct, gc=False, eq=False):
         return self.made or self.key in self.group.job.finished_once
 
     @property
+    def is_incidental(self) -> bool:
+        return self.options is not None and self.options.incidental
+
+    @property
     def in_gang(self) -> bool:
         return self.options is not None and self.options.gang is not None
 
