@@ -1,10 +1,10 @@
 # A worker that is killed just after an upgrade loses results that 0.3 had on disk
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** A job of 0.3 has its results in bundles. After the upgrade, a worker is killed as recovery ends, and restarted with its spill folder. Results are missing, and unseeded ones give `ResultDiverged`. A kill 2 s later loses none.
 - **Cause:** A bundle's space is freed, and used again, as soon as its members are written (`core/worker/unbundling.py`, `ended`). Their rows reach the catalogue up to a heartbeat later, so until then it lists destroyed bundles and lacks their members.
-- **Fix:** not tried
-- **Cost:** none
+- **Fix:** A bundle is freed, and its members are reported, only once the catalogue has their rows. Recovery waits its 30 s for a worker that was lost in the middle, too.
+- **Cost:** One more write of the catalogue for each bundle, once.
 - **Test:** `tests/found/test_kill_while_unbundling_loses_results.py::test_its_next_start_has_the_bundles_or_their_members`

@@ -6,12 +6,8 @@ import pytest
 
 from tests.deploy.processes import eventually
 
-STRANDED = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="it waits only for a file that has its own name"
-)
 
-
-@pytest.mark.parametrize("is_early", [False, pytest.param(True, marks=STRANDED)])
+@pytest.mark.parametrize("is_early", [False, True])
 def test_its_worker_opens_the_file_that_the_last_one_wrote(fleet, is_early):
     fleet.scheduler()
     words = "nodes", fleet.address, "--nodes=1", "--spill-dir=spill", "--memory-limit=256MiB"

@@ -8,14 +8,8 @@ from slackwater import wait
 from tests.cluster.fleet import given_up
 from tests.deploy.processes import eventually
 
-BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a restart forgets that the absent worker had nothing",
-)
 
-
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_lost_result_does_not_wait_for_it(fleet, restarts):
     client = fleet.start(2, "--policies=none")
     only = client.submit(os.urandom, 1 << 20, workers=["w0"], allow_other_workers=True, pure=False)

@@ -22,12 +22,9 @@ def pwrite(descriptor, data, position, real=os.pwrite):
 
 os.pwrite = pwrite
 """
-LOST = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a bundle is freed before its members are listed"
-)
 
 
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=LOST)])
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_its_next_start_has_the_bundles_or_their_members(fleet, is_killed):
     with tarfile.open(Path(old_webs.__file__).with_name("format-3-tiles.tar.xz")) as archive:
         archive.extractall(fleet.folder, filter="data")

@@ -4,13 +4,8 @@ import pytest
 
 from slackwater import wait
 
-READS_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is put back")
-OVERWRITES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each result has its own list of the file's users"
-)
 
-
-@pytest.mark.parametrize("is_overtaken", [False, pytest.param(True, marks=READS_TWICE)])
+@pytest.mark.parametrize("is_overtaken", [False, True])
 def test_no_record_is_read_twice(fleet, is_overtaken):
     client, path, failed = fleet.start(1), fleet.folder / "rows", fleet.folder / "failed"
     path.write_bytes(b"abc")
@@ -33,7 +28,7 @@ def test_no_record_is_read_twice(fleet, is_overtaken):
     assert sorted(each.result(60) for each in (first, second, third)) == [b"a", b"b", b"c"]
 
 
-@pytest.mark.parametrize("mode", ["wb", pytest.param("w+b", marks=OVERWRITES)])
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
 def test_a_retry_keeps_what_was_written_through_another_future(fleet, mode):
     client, path, failed = fleet.start(1), fleet.folder / "log", fleet.folder / "failed"
 

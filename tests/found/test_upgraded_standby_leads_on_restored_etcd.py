@@ -3,14 +3,11 @@
 import asyncio
 import shutil
 
-import pytest
-
 from tests.deploy.processes import eventually
 from tests.found.operating import Schedulers, joins, run
 from tests.found.test_upgraded_standby_leads_on_new_etcd import forget_rivals
 
 
-@pytest.mark.xfail(strict=False, reason="former_schedulers counts only if etcd has no mark")
 def test_the_standby_waits_for_the_last_leader(fleet):
     (schedulers := Schedulers(fleet)).start("a")
     etcd, backup = fleet.folder / "etcd", fleet.folder / "etcd-backup"

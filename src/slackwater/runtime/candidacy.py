@@ -90,7 +90,8 @@ class Candidacy:
             await asyncio.to_thread(etcd.answer, own)
         if ahead := roll_call.ahead(own, answers, mark):
             return f"no scheduler leads, and {named(ahead)} has work that this lacks. {GIVING_UP}"
-        if mark is None and folder.head.cluster and not self.standing.cluster_name:
+        is_from_03 = folder.head.cluster and not self.standing.cluster_name
+        if is_from_03 and (mark is None or self._former_schedulers):
             return self._unnamed_rivals(roll_call.count_folders(own, answers))
         if is_asking:
             return "asking workers which schedulers there have been"
@@ -112,7 +113,7 @@ class Candidacy:
         return ""
 
     def _unnamed_rivals(self, answered: int) -> str:
-        """A folder from 0.3 names none, and this etcd has never heard of its cluster."""
+        """A folder from 0.3 names none, and this etcd may not know of its latest work."""
         if not self._former_schedulers:
             return (
                 f"no scheduler leads: {self._folder_name} is from 0.3 or earlier, and this etcd "

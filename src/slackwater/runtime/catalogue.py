@@ -8,6 +8,7 @@ it has the `Recorders`.
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import fcntl
 import logging
@@ -165,6 +166,16 @@ class Catalogue:
         if self._changes or (is_idle and (self._error or self._has_news)):
             self._flushing = self._writer.submit(self._write, self._changes)
             self._changes = {}
+
+    async def written(self) -> None:
+        """Returns once the file has every change so far."""
+        while True:
+            self.flush()
+            if self._flushing is not None:
+                await asyncio.shield(asyncio.wrap_future(self._flushing))
+            if not self._error:
+                return
+            await asyncio.sleep(RETRY_SECONDS)
 
     def close(self, keep: bool, patience: float = 0.0) -> None:
         """Waits for a disk that refuses rows, for up to `patience` seconds."""

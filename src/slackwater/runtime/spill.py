@@ -73,6 +73,7 @@ def claim(folder: Path, name: str) -> tuple[Path, int]:
     """Opens a spill file that no live worker has locked: its own, else another, else a new one.
 
     It waits for a predecessor that still has its own, or what that writes would never be read.
+    Names may have changed, so it also waits for any that is leaving before it makes a new one.
     """
     patient_until, has_said = time.monotonic() + (NAMESAKE_SECONDS if name else 0), False
     while True:
@@ -81,13 +82,14 @@ def claim(folder: Path, name: str) -> tuple[Path, int]:
         own = [path for path in found if owner_of(path) == name]
         # This comes first, as a predecessor may exit at any moment.
         waits = any(time.monotonic() < patient_until or is_leaving(catalogue_of(p)) for p in own)
-        others = () if waits else chain(found, (folder / f"spill-{n}" for n in count()))
-        for path in chain(own, others):
+        leaving = [path for path in found if is_leaving(catalogue_of(path))]
+        new = () if leaving else (folder / f"spill-{n}" for n in count())
+        for path in own if waits else chain(own, found, new):
             if (descriptor := _lock(path)) is not None:
                 note_owner(path, name)
                 return path, descriptor
         if not has_said:
-            log.warning("waiting for the worker that still has %s to exit", own[0])
+            log.warning("waiting for the worker that still has %s to exit", (own + leaving)[0])
         has_said = True
         time.sleep(LOOK_SECONDS)
 

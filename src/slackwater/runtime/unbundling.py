@@ -66,14 +66,20 @@ class Unbundler:
                 async for _ in pieces:
                     pass
         except Damaged:
-            self._act(TakenApart(bundle, members, intact=False))
+            await self._end(TakenApart(bundle, members, intact=False))
         except OSError as error:  # which says nothing of its bytes
             log.debug("can't take a bundle apart yet: %s", error)
             await asyncio.sleep(RETRY_SECONDS)
             self._machine.put_off(members)
             self._act(Signal.TICK)
         else:
-            self._act(TakenApart(bundle, members, intact=True))
+            await self._end(TakenApart(bundle, members, intact=True))
+
+    async def _end(self, end: TakenApart) -> None:
+        self._act(end)
+        await self._spill.catalogue.written()
+        self._machine.listed(end.members)
+        self._act(Signal.TICK)
 
     async def _stream(self, bundle: Copy) -> AsyncGenerator[memoryview, None]:
         """Goes on from where it was, after a read that failed or hung."""

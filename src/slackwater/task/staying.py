@@ -22,10 +22,13 @@ from slackwater.task import worker
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
 
+_Spans = dict[int, tuple[int | None, int | None]]  # where each task began and ended in a file
+
+
 class _Kept(NamedTuple):
     mark: bytes
     value: Any
-    files: list[tuple[Any, dict[int, int]]]  # to rewind, and where each task began in them
+    files: list[tuple[Any, _Spans]]  # to rewind
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
@@ -89,17 +92,22 @@ def _second_run_needs(iterator: Any) -> Literal["remaking", "rewinding", "nothin
     return "nothing"
 
 
-def _rewind(file: Any, starts: dict[int, int], task: worker.Task) -> None:
-    """A second run begins where the first did, unless it might overwrite what later tasks wrote."""
-    with contextlib.suppress(OSError, ValueError):  # its place is hidden, or it is closed
-        if task.key not in starts:
-            if file.writable():
-                starts.clear()
-            starts[task.key] = file.tell()
-            return
-        if task.key != next(reversed(starts)):  # the next task goes on from the latest one
-            task.at_end.append(partial(file.seek, file.tell()))
-        file.seek(starts[task.key])
+def _place(file: Any) -> int | None:
+    """None if it is closed, or is a text file whose place `next` has hidden."""
+    with contextlib.suppress(OSError, ValueError):
+        return int(file.tell())
+    return None
+
+
+def _rewind(file: Any, spans: _Spans, task: worker.Task) -> None:
+    """A second run takes up what the first had, unless it might overwrite later tasks' rows."""
+    start = found = _place(file)
+    began, ended = spans.get(task.key, (None, None))
+    if began not in (None, ended) and not file.closed and (ended == found or not file.writable()):
+        file.seek(start := began)
+        if ended != found:  # so the next task goes on from where the latest one stopped
+            task.at_end.append(partial(file.seek, found))
+    task.at_end.append(lambda: spans.update({task.key: (start, _place(file))}))
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
@@ -118,6 +126,6 @@ def _find(key: int, mark: bytes, reason: str) -> Any:
         )
     if worker.task is not None and key not in worker.task.taken:
         worker.task.taken.add(key)
-        for file, starts in found.files:
-            _rewind(file, starts, worker.task)
+        for file, spans in found.files:
+            _rewind(file, spans, worker.task)
     return found.value

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 from itertools import chain
 
 import xxhash
+from msgspec.structs import replace
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.scheduler.tuning import RETURN_SECONDS, SILENT_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
@@ -99,7 +100,9 @@ class Absences:
             results = (task.result for task in cluster.tasks.values())
             copies = {each.key: each.checksum for each in results if each.checksum and each.refs}
             for worker in away:
-                self._absent[worker.name] = Absence(worker, copies, self._listened)
+                absence = self._absent[worker.name] = Absence(worker, copies, self._listened)
+                if worker.is_empty:
+                    absence.copies, absence.awaited_until = {}, self._listened + SILENT_SECONDS
 
     def holder(self, result: Result, last: Absence | None = None) -> Absence | None:
         """A worker that may be back with this result. `last` is the previous answer."""
@@ -162,6 +165,9 @@ class Absences:
             is_awaited = absence.is_peer and self._listened < absence.awaited_until
             if not (copies or is_missed or is_awaited):
                 self._end(absence)
+            elif not (copies or absence.worker.is_empty):
+                absence.worker = replace(absence.worker, is_empty=True)
+                self._store(absence.worker.name, absence.worker)
 
     def _end(self, absence: Absence) -> None:
         del self._absent[absence.worker.name]

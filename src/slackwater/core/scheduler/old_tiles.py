@@ -53,7 +53,7 @@ class OldTiles:
         self._facts = facts
         self._whole: dict[int, _Tile] = {}  # those that still have several members, by first key
         self._bundles: dict[int, int] = {}  # their checksums, by the same
-        self._asked: dict[Worker, set[int]] = {}  # to take these bundles apart
+        self._asked: dict[str, set[int]] = {}  # workers by name, to take these bundles apart
         self._patient_until = 0.0
 
     # As the journal is read.
@@ -133,24 +133,23 @@ class OldTiles:
 
     @property
     def are_awaited(self) -> bool:
-        """Whether more members' results are about to turn up."""
-        is_due = self._cluster.now < self._patient_until
-        return is_due and any(keys and worker.alive for worker, keys in self._asked.items())
+        """Whether more members' results are about to turn up. Their worker may be restarting."""
+        return self._cluster.now < self._patient_until and bool(self._asked)
 
     def takes_apart(self, worker: Worker, held: link.Held) -> bool:
         """Whether this copy is a bundle, which its worker has then been told to unbundle."""
         if is_bundle := self._bundles.get(held.key) == held.checksum:
             self._cluster.tell(worker, link.Unbundle(held.key, held.copy))
-            self._asked.setdefault(worker, set()).add(held.key)
+            self._asked.setdefault(worker.name, set()).add(held.key)
             self._patient_until = self._cluster.now + UNBUNDLING_SECONDS
         return is_bundle
 
     def taken_apart(self, worker: Worker, news: link.Unbundled) -> None:
         """The bundle was the one on record, so it gives members' checksums that were missed."""
         self._patient_until = self._cluster.now + UNBUNDLING_SECONDS
-        self._asked.get(worker, set()).discard(news.key)
-        if not self._asked.get(worker):
-            self._asked.pop(worker, None)
+        self._asked.get(worker.name, set()).discard(news.key)
+        if not self._asked.get(worker.name):
+            self._asked.pop(worker.name, None)
         for held in news.members:
             result = self._cluster.result(held.key)
             if result is not None and result.checksum == news.checksum:

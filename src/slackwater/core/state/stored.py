@@ -131,6 +131,7 @@ class StoredWorker(Struct, array_like=True):
     address: str
     process: Process | None
     memory_limit: int = 0
+    is_empty: bool = False  # it is absent, and has no result that is needed
 
 
 class StoredLease(Struct, array_like=True):

@@ -43,7 +43,8 @@ class Unbundling:
         self._store.effects.append(TakeApart(self._queue[0]))
 
     def ended(self, end: TakenApart) -> None:
-        store, bundle, held = self._store, self._queue.popleft(), []
+        """`listed` must follow, once the catalogue has their rows."""
+        store, bundle = self._store, self._queue[0]
         for member in reversed(end.members):  # the first one's row hides the bundle's
             if not end.intact or member.key in store.copies:
                 store.free_disk(member)
@@ -54,10 +55,12 @@ class Unbundling:
             store.effects.append(
                 Catalogue(member, member.disk, member.recorded_by or store.scheduler)
             )
-            held.append(
-                link.Held(member.key, member.number, member.size, member.checksum, -1, True)
-            )
-        store.outbox.append(link.Unbundled(bundle.key, bundle.checksum, held[::-1]))
+
+    def listed(self, members: list[Copy]) -> None:
+        store, bundle = self._store, self._queue.popleft()
+        kept = (each for each in members if store.has(each) and each.number)
+        held = [link.Held(e.key, e.number, e.size, e.checksum, -1, True) for e in kept]
+        store.outbox.append(link.Unbundled(bundle.key, bundle.checksum, held))
         store.unpin(bundle)
         if self._queue:
             store.effects.append(TakeApart(self._queue[0]))
