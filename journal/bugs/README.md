@@ -7,8 +7,15 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
+- [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
+- [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
+- [Dask's writers that append repeat rows when their task runs again](appending-writers-repeat-rows.md)
+- [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
+- [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
+- [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
+- [A fetched instance stops sharing an object with its class, or with another class](fetched-instance-loses-shared-objects.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
@@ -18,32 +25,40 @@ Worst first.
 - [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
+- [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
+- [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
+- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
+- [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
-- [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
+- [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
-- [Cancelling a loop of `submit` or `scatter` calls misses those that have not arrived](cancel-misses-calls-on-their-way.md)
+- [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 
 ## Fixed
 
+- [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
+- [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
+- [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
 - [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
+- [A bag's `frequencies`, `distinct` and `groupby` count NaN once for each partition or item](bag-counts-each-nan-apart.md)
 - [A delayed iterator that a bag's function took as an argument was listed](bag-drains-its-arguments.md)
 - [A `StringIO` came back empty from any graph that had a bag](bag-graph-empties-buffers.md)
 - [A bag's items were copied at the moment when they were yielded](bag-items-are-deep-copied.md)
@@ -54,19 +69,24 @@ Worst first.
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
+- [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
+- [Cancelling a loop of `submit` or `scatter` calls misses those that have not arrived](cancel-misses-calls-on-their-way.md)
 - [Cancelling a `map` with a `batch_size` misses the batches that have not arrived](cancel-misses-later-batches-of-map.md)
 - [`slackwater cancel` misses the part of a graph that has not arrived](cancel-misses-rest-of-graph.md)
 - [Cancelling a `map` that is still being sent misses the rest of it](cancel-misses-rest-of-map.md)
+- [Cancelling a future that a task has returned does not stop it](cancel-misses-returned-future.md)
 - [A run on a returned worker could not be cancelled](cancel-misses-returned-workers-run.md)
 - [After a restart or a pause, a cancellation leaves some tasks running](cancel-misses-stray-runs.md)
 - [Cancelling did not stop the inner tasks of a job that had failed](cancel-of-failed-job-stops-nothing.md)
+- [Cancelling an output that has failed leaves its inner tasks running](cancel-of-failed-output-stops-nothing.md)
 - [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
+- [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
@@ -92,10 +112,13 @@ Worst first.
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
+- [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
+- [After a scheduler's restart, a lost result waits for a silent worker that never had any](empty-worker-is-awaited-after-restart.md)
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
 - [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
@@ -104,15 +127,18 @@ Worst first.
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
+- [One failed future makes `as_completed` drop the other results of its batch](failed-future-loses-its-batch.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
+- [A test of forks hung now and then](fork-test-hangs.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
 - [A task that fits is refused now and then, for heap that it had freed](free-heap-refuses-a-task.md)
 - [A frozen scheduler makes running tasks start again](frozen-scheduler-restarts-tasks.md)
@@ -129,9 +155,12 @@ Worst first.
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
+- [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
 - [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
 - [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
+- [An original that is back is deleted if an input's second run takes over 30 s](held-up-original-is-replaced.md)
+- [`history` searches the wrong day for a time that has a zone but no date](history-puts-zoned-time-on-wrong-day.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
@@ -145,8 +174,10 @@ Worst first.
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
+- [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
+- [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
@@ -155,9 +186,11 @@ Worst first.
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
+- [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
@@ -168,6 +201,7 @@ Worst first.
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
+- [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
@@ -189,6 +223,7 @@ Worst first.
 - [`nodes` lost its spill folders when the host's name changed](nodes-in-new-container-strands-spill.md)
 - [Killing `nodes`, or Ctrl-C, deleted all that its workers had spilled](nodes-kill-wipes-spill.md)
 - [A refused start of `nodes` deleted its other workers' spill files](nodes-mistake-wipes-spill.md)
+- [On a full disk, `nodes` does not start, or leaves a former worker's results unused](nodes-on-a-full-disk.md)
 - [`nodes` never exits after SIGTERM if a worker is frozen](nodes-waits-for-a-frozen-worker.md)
 - [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
 - [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
@@ -199,33 +234,45 @@ Worst first.
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
+- [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
+- [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
+- [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
+- [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
+- [A short pause swaps what a task had loaded for what its source has now](pause-replaces-a-snapshot.md)
+- [A short pause loses a result that was made from two unseeded inputs](pause-replaces-one-of-two-inputs.md)
+- [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
+- [A short pause has all of a result's inputs made again, though the result is back](pause-reruns-whole-lineage.md)
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
+- [A short pause has a job's folder cleared again, and not filled again](put-off-inputs-leave-files-deleted.md)
 - [One malformed upload could replace anyone's literal, or stop the scheduler](put-replaces-anyones-literal.md)
 - [After a change of Python, stored functions crashed the processes that ran them](python-upgrade-runs-old-bytecode.md)
 - [Tasks began after their input had been cancelled](queued-tile-ignores-cancel.md)
 - [A user's quota fails the recomputation of her published results, for good](quota-fails-lost-dataset.md)
 - [`--kept-quota 0` meant `auto`, and `1e30` gave a traceback](quota-of-zero-means-auto.md)
+- [A future inside a task's exception goes to a client of another cluster](raised-future-goes-to-another-client.md)
 - [A tile's raising member released the futures that earlier members had returned](raising-member-frees-others-futures.md)
 - [Work that a leader's folder acknowledged without etcd was overwritten](ran-alone-then-overwritten.md)
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
+- [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
 - [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
@@ -234,22 +281,41 @@ Worst first.
 - [Waits for a released future never ended](released-while-awaited.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
+- [A brief reconnection restarts a waiting task and all its children](reset-link-restarts-a-parent.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
+- [After a scheduler's restart, a result that returns is used while its inputs are rewriting files](restart-forgets-a-second-run.md)
 - [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
+- [A scheduler's restart forgets used retries, and which tasks drew the same random numbers](restart-forgets-retries-and-draws.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
+- [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
+- [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
+- [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
+- [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
+- [A fetched instance does not find its objects in its class's registry](result-is-not-in-its-registry.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
+- [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
+- [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
+- [A retry deletes a shared cursor or file, and gives `ResultDiverged`](retry-gives-up-a-shared-input.md)
+- [Retried futures keep their first error for good if the client's connection is reset](retry-is-lost-on-a-reset-link.md)
+- [A task's second run overwrites what other tasks wrote to a returned file](retry-overwrites-later-rows.md)
+- [A retry overwrites what was written to its file through another future](retry-overwrites-through-another-future.md)
+- [A retry reads the same part of a shared binary file as another task](retry-reads-a-record-twice.md)
+- [A future that a task returns goes to a client of another cluster](returned-future-goes-to-another-client.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
 - [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
+- [Writes to a returned text file that is also open for reading never reach it](returned-text-file-loses-writes.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
@@ -260,15 +326,20 @@ Worst first.
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
 - [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
+- [`scatter` fails if the scheduler is out of reach for 30 s, though other calls wait ten minutes](scatter-does-not-wait-for-the-scheduler.md)
 - [A worker can't reconnect while the disk with its scheduler file hangs](scheduler-file-blocks-reconnection.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
+- [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
+- [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
+- [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A seek past the end of a set-up's file is forgotten when the next task starts](seek-past-the-end-is-forgotten.md)
@@ -287,10 +358,12 @@ Worst first.
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
+- [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A skewed merge of two indexes had to fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
+- [A report says that the cores are the limit of tasks that only sleep](sleeping-tasks-blamed-on-cores.md)
 - [A sliced merge differed from Dask's if a key was -0.0](sliced-merge-differs-on-negative-zero.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
@@ -323,17 +396,20 @@ Worst first.
 - [After a restart, two tasks use a resource that there is one of](stray-run-holds-no-resources.md)
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
+- [A scheduler restart or a reset connection ends an Optuna study that is kept in a database](study-in-a-database-fails-mid-call.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
 - [A task's `sys.exit` ended the user's program](task-exits.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
+- [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
+- [Threads that share one `Semaphore` object can leave a lease held](threads-sharing-a-semaphore-leak-leases.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
 - [A put that had timed out was sent when the scheduler came back](timed-out-put-is-delivered.md)
 - [A `set` that had timed out overwrote a newer value](timed-out-set-overwrites-newer.md)
@@ -355,6 +431,8 @@ Worst first.
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
+- [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
+- [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
@@ -364,6 +442,7 @@ Worst first.
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
+- [A worker that has joined the wrong cluster leaves its results there](wrong-cluster-takes-results.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
 - [XGBoost trained on only one of each repeated partition](xgboost-drops-repeated-partitions.md)
