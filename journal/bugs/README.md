@@ -15,7 +15,6 @@ Worst first.
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
-- [A fetched instance stops sharing an object with its class, or with another class](fetched-instance-loses-shared-objects.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
@@ -35,6 +34,7 @@ Worst first.
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
+- [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
 - [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)

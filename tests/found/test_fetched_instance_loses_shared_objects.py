@@ -32,14 +32,12 @@ add("a")
 assert has("a")
 """
 
-PARTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one side is a copy")
 
-
-@pytest.mark.parametrize("changes", [False, pytest.param(True, marks=PARTED)])
+@pytest.mark.parametrize("changes", [False, True])
 def test_an_instance_is_in_its_registry(cluster, changes):
     run(cluster, f"CHANGES = {changes}{REGISTRY}")
 
 
-@pytest.mark.parametrize("changes", [False, pytest.param(True, marks=PARTED)])
+@pytest.mark.parametrize("changes", [False, True])
 def test_two_classes_share_a_global(cluster, changes):
     run(cluster, f"CHANGES = {changes}{GLOBAL}")

@@ -6,6 +6,8 @@ import threading
 
 import pytest
 
+from slackwater import ClusterError
+
 optuna = pytest.importorskip("optuna")
 storages = pytest.importorskip("optuna_integration.dask")
 
@@ -42,3 +44,23 @@ def test_a_study_goes_on(fleet, fault):
 
         study.optimize(objective, n_trials=1)
         assert study.best_value >= 1
+
+
+@pytest.mark.xfail(strict=False, raises=ClusterError, reason="the call may have taken effect")
+def test_a_study_is_made_though_the_scheduler_restarts(fleet):
+    fleet.start(workers=0)
+    path = fleet.folder / "studies.db"
+    with (
+        fleet.client(set_as_default=True),
+        contextlib.closing(sqlite3.connect(path, check_same_thread=False)) as database,
+    ):
+        storage = storages.DaskStorage(f"sqlite:///{path}?timeout=120")
+        assert optuna.get_all_study_names(storage) == []
+        database.execute("BEGIN EXCLUSIVE")
+        timer = threading.Timer(2, lambda: (fleet.restart("scheduler"), database.rollback()))
+        timer.start()
+        try:
+            optuna.create_study(storage=storage, study_name="search")
+        finally:
+            timer.join()
+        assert optuna.get_all_study_names(storage) == ["search"]
