@@ -5,6 +5,6 @@ Status: fixed
 - **Found by:** the fix of a related bug. An independent test then showed it on the real system.
 - **Showed as:** a result's worker is given up, and a task that it was made from starts again. The scheduler restarts, and both workers come back. The result is ready at once, though that run may have its files half written.
 - **Cause:** the journal has neither which results were lost nor which second runs are unfinished.
-- **Fix:** The journal says of each task whether it is being made again, and whether a run of that was sent (`Fact.REMAKING`). A restart holds up the lost results that follow from such runs. Holding up all that follows from a second run would also run again the inputs of results that were never lost.
+- **Fix:** The journal says of each task whether it is being made again, and to which process a run of that was sent (`Fact.REMAKING`). A restart holds up the lost results that follow from such runs. Holding up all that follows from a second run would also run again the inputs of results that were never lost.
 - **Cost:** three small journal entries for each task that is made again
 - **Test:** `tests/core/test_rerun_across_restart.py::test_an_original_waits_for_the_second_run_of_its_input`, `tests/found/test_restart_uses_held_up_original.py`

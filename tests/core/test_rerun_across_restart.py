@@ -55,3 +55,34 @@ def test_a_result_that_was_never_lost_is_ready_after_a_restart():
     desk.client(1)
     desk.wait(3)
     assert desk.cluster.result(manifest).ready
+
+
+AT_HOLDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="killed-second-run-is-skipped-at-the-holder"
+)
+
+
+@pytest.mark.parametrize(
+    ("has_finished", "place"),
+    [(True, "b"), (False, "b"), pytest.param(False, "a", marks=AT_HOLDER)],
+)
+def test_an_original_waits_if_its_second_run_was_cut_off_with_the_scheduler(has_finished, place):
+    desk = Desk()
+    desk.worker("a")
+    options = clients.Options(workers=[place], allow_other_workers=True)
+    writer = desk.client(1).submit(options=options)
+    desk.handle(WorkerSpoke("a", [workers.Done(writer, writer, MIB, writer, 0, 0.1)]))
+    desk.worker("b", process=2)
+    desk.wait(1)
+    desk.handle(Closed("a"))
+    desk.wait(1)
+    assert [run.key for run in desk.heard("b", workers.Run)] == [writer]
+    desk = desk.restarted()
+    copies = [workers.Held(writer, 1, MIB, writer, 0, False)]
+    desk.worker("a", inventory=copies)
+    desk.worker("b", process=2 if has_finished else 3, inventory=copies if has_finished else [])
+    desk.client(1)
+    desk.wait(3)
+    assert desk.cluster.result(writer).ready == has_finished
+    runs = [run.key for name in "ab" for run in desk.heard(name, workers.Run)]
+    assert runs == ([] if has_finished else [writer])

@@ -162,14 +162,14 @@ class Claims:
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []
-        copied = {held.key for worker, held in postponed if worker.alive}
+        copies = {(held.key, worker.process) for worker, held in postponed if worker.alive}
         running = {
             result.key
             for worker, keys in self._running.items()
             for result in self._cluster.results(keys)
             if worker.alive and not self._strays.superseded(result.task, worker)
         }
-        with self._states.reruns.restoring(running, copied):
+        with self._states.reruns.restoring(running, copies):
             for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
                 if worker.alive:
                     self._judge(worker, held, needs_known=False)

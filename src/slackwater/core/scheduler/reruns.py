@@ -21,6 +21,10 @@ def allowance(task: Task) -> float:
     return RERUN_TIMES * (task.group.longest or UNTIMED_SECONDS)
 
 
+def _sent_to(process: int) -> int:
+    return Remaking.SENT + process % (1 << 62)
+
+
 class Reruns:
     """A task that has finished once may write its files again when its result is lost. They are
     whole only when a run has got to its end, so until then the original is kept but not ready.
@@ -49,14 +53,16 @@ class Reruns:
         self._put_off: list[Task] = []
 
     @contextmanager
-    def restoring(self, running: set[int], copied: set[int]) -> Iterator[None]:
+    def restoring(self, running: set[int], copies: set[tuple[int, int]]) -> Iterator[None]:
         """Surrounds the judging of copies after a restart, when no task is active yet.
 
-        A task that has a copy and no run may have finished while there was no scheduler.
+        `copies` are keys, with their holders' processes. A run has finished while there was no
+        scheduler if the process that it was sent to has a copy.
         """
         remaking = self._cluster.remaking
-        sent = {key for key, stage in remaking.items() if stage == Remaking.SENT}
-        begun = (running & (copied | remaking.keys())) | (sent - copied)
+        sent = {key for key, stage in remaking.items() if stage >= Remaking.SENT}
+        sent -= {key for key, process in copies if remaking.get(key) == _sent_to(process)}
+        begun = sent | (running & (remaking.keys() | {key for key, _ in copies}))
         for result in self._cluster.results(sorted(begun)):
             self.sent(result.task)
         self._is_restoring, self._behind = True, None
@@ -69,7 +75,8 @@ class Reruns:
 
     def sent(self, task: Task) -> None:
         if task.result.checksum:
-            self._note(task, Remaking.SENT)
+            if task.sent_to is not None:  # or else an earlier scheduler sent it
+                self._note(task, _sent_to(task.sent_to))
             self._sent[task] += 1
             self._due[task], self._behind = self._deadline(task), None
 
@@ -151,15 +158,17 @@ class Reruns:
             del self._originals[task]
         return [task for task in due if task.active and task.result.holders]
 
-    def _note(self, task: Task, stage: Remaking) -> None:
+    def _note(self, task: Task, stage: int) -> None:
         if stage != self._cluster.remaking.get(task.key, Remaking.OVER):
-            self._facts.record(task.result, Fact.REMAKING, stage.value)
+            self._facts.record(task.result, Fact.REMAKING, int(stage))
 
     def _is_under_way(self, task: Task) -> bool:
         if not task.result.checksum:
             return False
         if self._is_restoring:
-            return task.state != FAILED and task.key in self._cluster.remaking
+            return task.state != FAILED and (
+                task in self._sent or task.key in self._cluster.remaking
+            )
         return task.active and task.state != MISSING
 
     def _deadline(self, task: Task) -> float:

@@ -42,7 +42,7 @@ class Remaking(IntEnum):
 
     OVER = 0
     NEEDED = 1
-    SENT = 2  # a run may have begun
+    SENT = 2  # a run may have begun. Its worker's process is added to this
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
