@@ -306,6 +306,7 @@ Worst first.
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
+- [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
 - [A retry deletes a shared cursor or file, and gives `ResultDiverged`](retry-gives-up-a-shared-input.md)
 - [Retried futures keep their first error for good if the client's connection is reset](retry-is-lost-on-a-reset-link.md)

@@ -5,9 +5,6 @@ import os
 
 import pytest
 
-CLOSED = pytest.mark.xfail(strict=True, raises=ValueError, reason="it is not opened again")
-NO_SEEK = pytest.mark.xfail(strict=True, raises=OSError, reason="gzip always says that it can seek")
-
 
 def read_with_a_retry(fleet, opener, closes=False):
     client, failed = fleet.start(1), fleet.folder / "failed"
@@ -24,13 +21,13 @@ def read_with_a_retry(fleet, opener, closes=False):
     return client.submit(read, client.submit(opener), retries=1).result(60)
 
 
-@pytest.mark.parametrize("closes", [False, pytest.param(True, marks=CLOSED)])
+@pytest.mark.parametrize("closes", [False, True])
 def test_after_the_first_run_closed_it(fleet, closes):
     (path := fleet.folder / "rows").write_bytes(b"abc")
     assert read_with_a_retry(fleet, lambda: path.open("rb"), closes) == b"abc"
 
 
-@pytest.mark.parametrize("is_streamed", [False, pytest.param(True, marks=NO_SEEK)])
+@pytest.mark.parametrize("is_streamed", [False, True])
 def test_when_it_is_decompressed(fleet, is_streamed):
     (path := fleet.folder / "rows.gz").write_bytes(gzip.compress(b"abc"))
 

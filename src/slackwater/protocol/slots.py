@@ -172,6 +172,7 @@ class Raising(Message):
 class Raised(Message):
     failure: Failure
     tainted: bool = False  # as in Result, or the task was interrupted
+    spent: list[int] = []  # inputs that stay, and must be made again if it runs a second time
 
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close

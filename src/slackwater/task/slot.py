@@ -221,6 +221,8 @@ class Slot:
         outcome.tainted = tainted
         if isinstance(outcome, Result):
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
+        else:
+            outcome.spent = staying.closed(task.taken)
         self._send_at_rest(outcome)
         self._kept.check()
         if self._kept.must_end:

@@ -11,7 +11,7 @@ import io
 import os
 import pickle
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import Any, Literal, NamedTuple
 
@@ -29,6 +29,7 @@ class _Kept(NamedTuple):
     mark: bytes
     value: Any
     files: list[tuple[Any, _Spans]]  # to rewind
+    only_read: list[Any]  # those of them that may be opened again, once they are closed
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
@@ -49,8 +50,8 @@ def keep_original(key: int, value: Any, stored: Serialized) -> Serialized:
 def _hold(key: int, value: Any) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    files = (each for each in _iterators(value) if _second_run_needs(each) == "rewinding")
-    kept[key] = _Kept(mark, value, [(each, {}) for each in files])
+    files = [each for each in _iterators(value) if _second_run_needs(each) == "rewinding"]
+    kept[key] = _Kept(mark, value, [(f, {}) for f in files], [f for f in files if not f.writable()])
     return mark
 
 
@@ -65,6 +66,11 @@ def keep_referents(key: int) -> None:
 def is_used_up(value: Any) -> bool:
     """Whether reading it changes it, so that it must be made again for a task's second run."""
     return any(_second_run_needs(each) == "remaking" for each in _iterators(value))
+
+
+def closed(keys: Iterable[int]) -> list[int]:
+    """Those of these results that have a file to read which can no longer be rewound."""
+    return [key for key in keys if key in kept and any(f.closed for f in kept[key].only_read)]
 
 
 def _iterators(value: Any) -> Iterator[Any]:
@@ -87,7 +93,8 @@ def _second_run_needs(iterator: Any) -> Literal["remaking", "rewinding", "nothin
             return "remaking"
         if iterator.readable():
             is_text = isinstance(iterator, io.TextIOBase)  # whose place `next` hides
-            may_rewind = iterator.seekable() and (iterator.writable() or not is_text)
+            source = getattr(iterator, "fileobj", None) or iterator  # gzip always claims to seek
+            may_rewind = source.seekable() and (iterator.writable() or not is_text)
             return "rewinding" if may_rewind else "remaking"
     return "nothing"
 

@@ -207,6 +207,8 @@ class Tasks:
     def raised(self, slot: Process, raised: process.Raised) -> None:
         task = slot.task
         assert task is not None
+        for stub in filter(None, map(self._store.copies.get, raised.spent)):
+            stub.readers = {task.run.key, *(stub.readers or ())}
         self._leave(slot, raised.tainted)
         self._fail(slot, task, raised.failure)
 
