@@ -26,6 +26,7 @@ Worst first.
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
+- [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
 - [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
@@ -313,6 +314,8 @@ Worst first.
 - [A task's second run overwrites what other tasks wrote to a returned file](retry-overwrites-later-rows.md)
 - [A retry overwrites what was written to its file through another future](retry-overwrites-through-another-future.md)
 - [A retry reads the same part of a shared binary file as another task](retry-reads-a-record-twice.md)
+- [A retry reads nothing from a stream that can't say whether it seeks](retry-reads-nothing-from-a-stream.md)
+- [A retry empties a returned file, if an earlier task closed another in the same result](retry-reopens-files-beside-a-closed-one.md)
 - [A future that a task returns goes to a client of another cluster](returned-future-goes-to-another-client.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)

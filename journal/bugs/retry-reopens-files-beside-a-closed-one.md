@@ -1,10 +1,10 @@
 # A retry empties a returned file, if an earlier task closed another in the same result
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fix for [files that can't be rewound](retry-cannot-rewind-its-file.md)
 - **Showed as:** A task returns a file to read and a file opened with `w+b`. A second copies one to the other, and closes the first. A third raises and is retried. The output is left empty, and the retry gives `ResultDiverged`. Before that fix, it answered.
 - **Cause:** `closed` in `task/staying.py` has the whole result made again, whichever task closed the file, and whatever else the result holds.
-- **Fix:** not tried
-- **Cost:** none
+- **Fix:** Only a file that the task itself closed counts, and a result that holds a file open for writing is never made again for a second run.
+- **Cost:** An iterator in such a result [stays spent](retry-reads-spent-pipe.md), as in 0.3.
 - **Test:** `tests/found/test_retry_after_an_earlier_task_closed_a_file.py`

@@ -3,10 +3,8 @@ the second."""
 
 import pytest
 
-REMADE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both are opened again")
 
-
-@pytest.mark.parametrize("closes", [False, pytest.param(True, marks=REMADE)])
+@pytest.mark.parametrize("closes", [False, True])
 def test_the_output_keeps_its_rows(fleet, closes):
     client, failed = fleet.start(1), fleet.folder / "failed"
     (source := fleet.folder / "source").write_bytes(b"head ")

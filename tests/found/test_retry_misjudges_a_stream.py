@@ -11,7 +11,6 @@ from slackwater import wait
 from tests.cluster.fleet import given_up
 from tests.deploy.processes import eventually
 
-EMPTY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="`seekable` raises")
 NO_SEEK = pytest.mark.xfail(strict=True, raises=OSError, reason="gzip always says that it can seek")
 CLOSED = pytest.mark.xfail(strict=True, raises=ValueError, reason="it is not opened again")
 
@@ -31,7 +30,7 @@ def read_with_a_retry(fleet, opener, raises, closes=False):
     return client.submit(read, client.submit(opener), retries=1).result(60)
 
 
-@pytest.mark.parametrize("raises", [False, pytest.param(True, marks=EMPTY)])
+@pytest.mark.parametrize("raises", [False, True])
 def test_a_member_of_a_streamed_archive(fleet, raises):
     (rows := fleet.folder / "rows").write_bytes(b"abc")
     with tarfile.open(path := fleet.folder / "rows.tar.gz", "w:gz") as archive:
@@ -44,7 +43,7 @@ def test_a_member_of_a_streamed_archive(fleet, raises):
     assert read_with_a_retry(fleet, opener, raises) == b"abc"
 
 
-@pytest.mark.parametrize("raises", [False, pytest.param(True, marks=EMPTY)])
+@pytest.mark.parametrize("raises", [False, True])
 def test_gzip_of_what_can_only_read(fleet, raises):
     (path := fleet.folder / "rows.gz").write_bytes(gzip.compress(b"abc"))
 

@@ -222,7 +222,7 @@ class Slot:
         if isinstance(outcome, Result):
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
-            outcome.spent = staying.closed(task.taken)
+            outcome.spent = staying.closed_by(task)
         self._send_at_rest(outcome)
         self._kept.check()
         if self._kept.must_end:

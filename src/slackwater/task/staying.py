@@ -11,7 +11,7 @@ import io
 import os
 import pickle
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from typing import Any, Literal, NamedTuple
 
@@ -29,7 +29,7 @@ class _Kept(NamedTuple):
     mark: bytes
     value: Any
     files: list[tuple[Any, _Spans]]  # to rewind
-    only_read: list[Any]  # those of them that may be opened again, once they are closed
+    has_output: bool
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
@@ -51,7 +51,7 @@ def _hold(key: int, value: Any) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
     files = [each for each in _iterators(value) if _second_run_needs(each) == "rewinding"]
-    kept[key] = _Kept(mark, value, [(f, {}) for f in files], [f for f in files if not f.writable()])
+    kept[key] = _Kept(mark, value, [(f, {}) for f in files], _has_output(value))
     return mark
 
 
@@ -65,12 +65,18 @@ def keep_referents(key: int) -> None:
 
 def is_used_up(value: Any) -> bool:
     """Whether reading it changes it, so that it must be made again for a task's second run."""
-    return any(_second_run_needs(each) == "remaking" for each in _iterators(value))
+    needs = set(map(_second_run_needs, _iterators(value)))
+    return "remaking" in needs and not _has_output(value)
 
 
-def closed(keys: Iterable[int]) -> list[int]:
-    """Those of these results that have a file to read which can no longer be rewound."""
-    return [key for key in keys if key in kept and any(f.closed for f in kept[key].only_read)]
+def closed_by(task: worker.Task) -> list[int]:
+    """Its inputs that have a file to read which it has closed, and so can't be rewound."""
+    inputs = {key: kept[key] for key in task.taken if key in kept and not kept[key].has_output}
+    return [
+        key
+        for key, each in inputs.items()
+        if any(f.closed and spans.get(task.key, (None,))[0] is not None for f, spans in each.files)
+    ]
 
 
 def _iterators(value: Any) -> Iterator[Any]:
@@ -84,19 +90,30 @@ def _iterators(value: Any) -> Iterator[Any]:
             stack += gc.get_referents(each)
 
 
+def _can(file: Any, ability: str) -> bool:
+    """Some wrappers raise, as what they wrap lacks the method."""
+    with contextlib.suppress(Exception):
+        return bool(getattr(file, ability)())
+    return False
+
+
+def _has_output(value: Any) -> bool:
+    """Such a value is never made again for a second run, which might empty that file."""
+    return any(isinstance(each, io.IOBase) and _can(each, "writable") for each in _iterators(value))
+
+
 def _second_run_needs(iterator: Any) -> Literal["remaking", "rewinding", "nothing"]:
-    """A file that is written too is never opened again, which might empty it."""
-    with contextlib.suppress(Exception):  # it may be closed
+    with contextlib.suppress(Exception):
         if hasattr(type(iterator), "fetchone") and getattr(iterator, "description", ()) is None:
             return "nothing"  # a database's cursor, with no rows in it
-        if not issubclass(type(iterator), io.IOBase):
-            return "remaking"
-        if iterator.readable():
-            is_text = isinstance(iterator, io.TextIOBase)  # whose place `next` hides
-            source = getattr(iterator, "fileobj", None) or iterator  # gzip always claims to seek
-            may_rewind = source.seekable() and (iterator.writable() or not is_text)
-            return "rewinding" if may_rewind else "remaking"
-    return "nothing"
+    if not issubclass(type(iterator), io.IOBase):
+        return "remaking"
+    if not _can(iterator, "readable"):
+        return "nothing"
+    is_text = isinstance(iterator, io.TextIOBase)  # whose place `next` hides
+    source = getattr(iterator, "fileobj", None) or iterator  # gzip always claims to seek
+    may_rewind = _can(source, "seekable") and (_can(iterator, "writable") or not is_text)
+    return "rewinding" if may_rewind else "remaking"
 
 
 def _place(file: Any) -> int | None:
