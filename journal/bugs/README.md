@@ -15,6 +15,7 @@ Worst first.
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
+- [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)

@@ -6,5 +6,5 @@ Status: fixed
 - **Showed as:** A task returns a file to read and a file opened with `w+b`. A second copies one to the other, and closes the first. A third raises and is retried. The output is left empty, and the retry gives `ResultDiverged`. Before that fix, it answered.
 - **Cause:** `closed` in `task/staying.py` has the whole result made again, whichever task closed the file, and whatever else the result holds.
 - **Fix:** Only a file that the task itself closed counts, and a result that holds a file open for writing is never made again for a second run.
-- **Cost:** An iterator in such a result [stays spent](retry-reads-spent-pipe.md), as in 0.3.
+- **Cost:** An iterator in such a result [stays spent](retry-skips-rows-beside-an-output.md), as in 0.3.
 - **Test:** `tests/found/test_retry_after_an_earlier_task_closed_a_file.py`
