@@ -2,6 +2,7 @@
 
 import asyncio
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from core.node import Node
@@ -29,6 +30,7 @@ class Disk:
     def __init__(self, reads, writes):
         self.bytes = bytearray(BUNDLE.tobytes()).ljust(16 * MIB)
         self._reads, self._writes = iter(reads), iter(writes)
+        self.catalogue = SimpleNamespace(written=lambda: asyncio.sleep(0))
 
     async def stream(self, copy):
         error = next(self._reads, None)
