@@ -62,6 +62,9 @@ class Options(Record):
     regroups: bool = False  # `team` is then a part of the site that made the group
     parent: Key = 0  # the task that submitted it
     incidental: bool = False  # for the client's own use: no user sees what it makes or does
+    once: bool = False  # never started again once it may have begun: it fails instead
+    repeatable: bool = False  # may be run again at will, whatever it is seen to do
+    writes: bool = False  # has an effect: not repeated once finished, but may start again before
 
 
 class Literal(Record):
