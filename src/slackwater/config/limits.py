@@ -6,7 +6,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 PAGE = mmap.PAGESIZE
 # The arena's address space is sparse, and this many caps wide so that it never fragments.
 ARENA_SPAN = 64

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-_RELEASES = {1: "0.1", 2: "0.2", 3: "0.3", 4: "0.4"}  # by protocol; add one whenever that changes
+_RELEASES = {1: "0.1", 2: "0.2", 3: "0.3", 4: "0.4", 5: "0.5"}  # by protocol; add one as it changes
 
 
 def release_of(protocol: int) -> str:

@@ -34,7 +34,7 @@ log = logging.getLogger(__name__)
 
 Entry = tuple[int, int, bytes | None]
 
-FORMAT_VERSION = 4  # only adds to formats 1 to 3, whose rows are read as they are
+FORMAT_VERSION = 5
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
 _STATEMENT_ROWS = 4_000  # or as many as this build of SQLite takes

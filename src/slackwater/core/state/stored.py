@@ -1,4 +1,4 @@
-"""What the scheduler writes down so that it can restart: format version 4.
+"""What the scheduler writes down so that it can restart: format version 5.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
 stored as arrays, so a field may only be added at the end, with a default. That, and adding
