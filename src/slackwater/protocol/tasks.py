@@ -103,6 +103,7 @@ class Done(Message):
     meaning: int = 0  # see Serialized.meaning
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
     drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
+    had_effect: bool = False  # it was seen to write, remove, send or start a program
 
 
 def same_numbers(step: str, earlier: str) -> str:

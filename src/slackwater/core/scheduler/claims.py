@@ -67,9 +67,8 @@ class Claims:
         """These tasks outlived a broken link. Those that are still to do may finish there."""
         cluster, earlier = self._cluster, self._strays.returned(worker)
         self._seceded.update(seceded)
-        if keys:  # under an earlier scheduler's lease, perhaps
-            inherited = cluster.started + cluster.settings.worker_timeout
-            worker.lease_ends = max(worker.lease_ends, inherited)
+        if keys:
+            self._strays.leases.inherit(worker)
         if cluster.recovering:
             self._running = {w: k for w, k in self._running.items() if w.address != worker.address}
             self._running[worker] = keys

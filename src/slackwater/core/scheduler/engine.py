@@ -77,6 +77,7 @@ class Engine:
         self.facts = facts = Facts(cluster)
         self.reservations = reservations = Reservations(cluster, placement)
         self.states = states = Transitions(cluster, placement, reservations, transfers.gone)
+        self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states)
         forgetting = Forgetting(cluster, facts, states)
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
@@ -140,7 +141,7 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
-            Renew: states.strays.renew,
+            Renew: self.leases.renew,
             workers.Spilled: claims.spilled,
             workers.Damaged: claims.damaged,
             workers.Declined: self._declined,

@@ -1,17 +1,15 @@
-"""Keeps account of runs whose tasks have moved on, and grants the leases that fence them."""
+"""Keeps account of runs whose tasks have moved on."""
 
 from __future__ import annotations
 
 from collections.abc import Callable
 from functools import partial
-from math import inf
 
+from slackwater.core.scheduler.leases import Leases
 from slackwater.core.scheduler.reruns import allowance
 from slackwater.core.scheduler.tuning import (
-    LEASE_SHARE,
     LINGERING_SECONDS,
     LOCKED_SECONDS,
-    LONGEST_LEASE_SECONDS,
     REMEMBERED_PROCESSES,
     REST_SECONDS_AN_INPUT,
     WIDE_TASK,
@@ -21,7 +19,7 @@ from slackwater.core.state.records import RUNNING, Job, Stray, Task, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
-from slackwater.protocol.tasks import Lease, Recall, Renew
+from slackwater.protocol.tasks import Recall
 
 DESERTED_SECONDS = 10.0  # beside `allowance`
 
@@ -42,6 +40,7 @@ class Strays:
     ) -> None:
         """`cleared` is told of a task whose last stray has ended, and `freed` of each's worker."""
         self._cluster = cluster
+        self.leases = Leases(cluster)
         self._cleared = cleared
         self._freed = freed
         self._workers: dict[Worker, None] = {}  # that have any
@@ -50,16 +49,6 @@ class Strays:
         self._back: list[Worker] = []  # that are still noted so
         self._locked: dict[int, float] = {}  # by key: until when a held run may have locks
         self._resting: dict[int, float] = {}  # by key: until when a task does not start
-
-    def renew(self, worker: Worker, renew: Renew) -> None:
-        """Not while recovering: the worker must first be told which of its runs may go on."""
-        cluster = self._cluster
-        worker.renewal = renew
-        if not cluster.recovering:
-            usual = LEASE_SHARE * cluster.settings.worker_timeout
-            seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
-            worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
-            cluster.tell(worker, Lease(renew.asked, seconds))
 
     def add(self, worker: Worker, key: int, task: Task | None, takes_slot: bool) -> Stray:
         stray = Stray(task, task.result if task else None, self._cluster.now, takes_slot)
@@ -95,9 +84,9 @@ class Strays:
     def left(self, worker: Worker) -> None:
         """Its tasks have just been taken from it."""
         history = self._cluster.history
-        if not worker.strays or worker.lease_ends > self._cluster.now:
+        if not worker.strays or not self.leases.has_run_out(worker):
             return
-        if worker.lease_ends == -inf:  # so none of them has begun
+        if not self.leases.was_granted(worker):
             self._end_all(worker)
         elif worker not in self._noted:
             self._noted.add(worker)
@@ -151,7 +140,7 @@ class Strays:
         for each in [each for each in self._workers if each.address == worker.address]:
             if each.process == worker.process:
                 earlier.update(each.strays)
-                worker.lease_ends = max(worker.lease_ends, each.lease_ends)
+                self.leases.carry_over(each, worker)
             self._end_all(each)
         if worker.name in cluster.given_up:
             self._back.append(worker)
