@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_abandon` (`client/coordination.py`) ends the lease but leaves it in the object's `_leases`, so `release` takes that one off in place of the live one. The live one is then abandoned in its turn, so the process never recovers.
 - **Fix:** `release` passes over leases that have ended with their tasks.
 - **Cost:** none
-- **Test:** `tests/found/test_abandoned_lease_is_released_again.py::test_a_release_frees_the_lock`
+- **Test:** `tests/client/test_lock_leases.py::test_a_release_frees_the_lock`

@@ -10,4 +10,4 @@ Status: fixed
   expects only `OSError` from `connect`.
 - **Fix:** A worker whose address is not known counts as one that does not answer.
 - **Cost:** None.
-- **Test:** `tests/found/test_adopted_name_crashes_roll_call.py`
+- **Test:** `tests/upgrade/test_late_workers.py::test_a_standby_is_given_up_after_an_upgrade`

@@ -10,4 +10,4 @@ Status: open
 - **Fix:** Giving each partition a position, as for [a new file](single-csv-repeats-rows.md), was
   rejected: two jobs that append to one file at once would overwrite each other's rows.
 - **Cost:** none
-- **Test:** `tests/found/test_single_csv_repeats_rows.py::test_a_killed_writer_repeats_no_rows[a]`
+- **Test:** `tests/libraries/test_single_csv.py::test_a_killed_writer_repeats_no_rows[a]`

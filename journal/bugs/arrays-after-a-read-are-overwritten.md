@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** A process with its own position that seeks to the file's size moves the shared position
   there too.
 - **Cost:** None.
-- **Test:** `tests/found/test_arrays_after_a_read_are_overwritten.py`
+- **Test:** `tests/cluster/test_set_up_files.py::test_arrays_that_tasks_add_after_a_read_are_kept`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Dask makes the path absolute only through fsspec's own local filesystem, and `dask_compat/relative_paths.py` does not cover this case.
 - **Fix:** `read_parquet` and `to_parquet` make the path absolute if the file system is Arrow's local one. So does a Zarr `ZipStore` when it is sent.
 - **Cost:** none
-- **Test:** `tests/found/test_relative_path_of_an_arrow_filesystem.py::test_read_parquet_reads_where_the_client_means`
+- **Test:** `tests/libraries/test_arrow_paths.py::test_read_parquet_reads_where_the_client_means`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Datasets.__setitem__` (`client/datasets.py`) drops the coroutine that `publish_dataset` gives.
 - **Fix:** It raises `TypeError`, as Dask does.
 - **Cost:** none
-- **Test:** `tests/found/test_async_datasets_store_nothing.py::test_an_assignment_publishes_or_raises`
+- **Test:** `tests/client/test_callbacks.py::test_an_assignment_publishes_or_raises`

@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** The commands copy and move the folder's contents, each try has a new folder, and the
   first step that fails ends them.
 - **Cost:** none
-- **Test:** `tests/found/test_backup_commands_copy_the_wrong_thing.py`
+- **Test:** `tests/cluster/test_restoring.py`

@@ -8,4 +8,4 @@ Status: fixed
 - **Cause:** Every task in a bag's graph was taken to make a partition.
 - **Fix:** A delayed call counts only if `from_delayed` takes it (`graph/bags.py`).
 - **Cost:** Such a generator stays in its process, as any other task's does.
-- **Test:** `tests/found/test_bag_drains_its_arguments.py`
+- **Test:** `tests/client/test_bag_values.py`

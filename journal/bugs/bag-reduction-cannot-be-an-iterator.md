@@ -10,4 +10,4 @@ Status: fixed
   collections.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_bag_reduction_cannot_be_an_iterator.py::test_a_reduction_that_yields_can_be_fetched`
+  `tests/client/test_bag_values.py::test_a_reduction_that_yields_can_be_fetched`

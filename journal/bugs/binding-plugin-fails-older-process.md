@@ -7,4 +7,4 @@ Status: open
 - **Cause:** The process that keeps the result is older than the plugin, so `Plugins._apply` in task/plugins.py finds nothing in `_repeated`, and counts the failed repeat as a failed set-up, which is an obstacle to its owner's tasks.
 - **Fix:** Built, and not kept: the base noted that its set-up had succeeded, and an older process whose own failed went on without the plugin. The test passed, but a task that read a global which the set-up assigns after it binds got the old value, with no error. The error is the lesser harm. That process can't give way to a fork of the base, as the result would go with it. Registering the plugin first avoids this.
 - **Cost:** none
-- **Test:** `tests/found/test_binding_plugin_fails_older_process.py`
+- **Test:** `tests/cluster/test_repeated_set_up.py::test_a_task_takes_a_result_that_cannot_be_pickled`

@@ -12,4 +12,4 @@ Status: fixed
   exits with results unsaved logs how many, and why.
 - **Cost:** A worker whose disk stays full takes all of `drain_timeout` to stop.
 - **Test:**
-  `tests/found/test_brief_disk_fault_abandons_save.py::test_a_stopping_worker_waits_for_its_disk`
+  `tests/cluster/test_sick_disks.py::test_a_stopping_worker_waits_for_its_disk`

@@ -14,4 +14,4 @@ Status: fixed
 - **Cost:** One that is too large for a disk which others have filled fails only when that is full,
   after `full_timeout`.
 - **Test:**
-  `tests/found/test_brief_shortage_fails_exchange.py::test_an_exchange_outlasts_the_pause_of_the_worker_with_most_room`
+  `tests/cluster/test_sick_disks.py::test_an_exchange_outlasts_the_pause_of_the_worker_with_most_room`

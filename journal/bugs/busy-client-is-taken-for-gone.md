@@ -13,4 +13,4 @@ Status: fixed
   A scheduler that restarts meanwhile has no such socket, and waits only for `client_grace`.
 - **Cost:** A suspended client keeps its work until it ends. So does one behind a proxy that keeps
   the connection open.
-- **Test:** `tests/found/test_busy_client_is_taken_for_gone.py`
+- **Test:** `tests/client/test_broken_links.py`

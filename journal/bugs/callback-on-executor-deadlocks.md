@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** An executor delivers its results on a thread of its own.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_callback_on_executor_deadlocks.py::test_a_callback_may_wait_for_an_executor`
+  `tests/client/test_callbacks.py::test_a_callback_may_wait_for_an_executor`

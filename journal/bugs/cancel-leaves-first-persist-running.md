@@ -11,4 +11,4 @@ Status: fixed
   the program or by an operator.
 - **Cost:** If only some partitions are cancelled before that name is known, a sort of the others
   may order equal rows differently from one machine.
-- **Test:** `tests/found/test_second_persist.py::test_cancelling_a_frame_stops_what_only_it_needs`
+- **Test:** `tests/client/test_second_persist.py::test_cancelling_a_frame_stops_what_only_it_needs`

@@ -11,4 +11,4 @@ Status: fixed
   to put new calls in another job (`CloseJob`), and is answered once the client has said so.
 - **Cost:** A cancellation waits up to 3 s for a busy client. One that has not heard by then, or is
   away, also has those calls cancelled that continue the loop before it hears.
-- **Test:** `tests/found/test_cancel_misses_calls_on_their_way.py`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_cancel_reaches_calls_that_were_made_before_it`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A `map` or `map_together` has one job to itself, and every part after its first says
   `continues`.
 - **Cost:** None.
-- **Test:** `tests/found/test_cancel_misses_later_batches_of_map.py`
+- **Test:** `tests/client/test_reach_of_cancel.py`

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** The cancellation is stored with the session, and later batches of that job are refused as
   cancelled, after a restart too.
 - **Cost:** one more field in a session's row
-- **Test:** `tests/found/test_cancel_misses_rest_of_graph.py::test_cancel_reaches_the_rest_of_a_graph`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_cancel_reaches_the_rest_of_a_graph`

@@ -9,4 +9,4 @@ Status: fixed
   job of calls declares no size.
 - **Fix:** A batch says whether it continues a `map`, and is refused if that job has been cancelled.
 - **Cost:** One more field in a batch.
-- **Test:** `tests/found/test_cancel_misses_rest_of_map.py::test_cancel_reaches_the_rest_of_a_map`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_cancel_reaches_the_rest_of_a_map`

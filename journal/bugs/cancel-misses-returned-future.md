@@ -9,4 +9,4 @@ Status: fixed
   process's client, so the user's cancellation only releases it.
 - **Fix:** A client's `cancel` and `restart` also reach what its tasks have submitted.
 - **Cost:** none
-- **Test:** `tests/found/test_cancel_misses_returned_future.py::test_a_returned_future_can_be_stopped`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_a_returned_future_can_be_stopped`

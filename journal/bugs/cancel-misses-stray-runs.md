@@ -13,4 +13,4 @@ Status: fixed
 - **Fix:** A stray of a cancelled graph is stopped unless something needs it. A job with a stray
   counts as running, and cancelling it stops that.
 - **Cost:** None.
-- **Test:** `tests/found/test_cancel_misses_stray_runs.py`
+- **Test:** `tests/client/test_reach_of_cancel.py`

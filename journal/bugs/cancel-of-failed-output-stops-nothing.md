@@ -9,4 +9,4 @@ Status: fixed
   called off.
 - **Fix:** Cancelling a failed output stops its graph's running inner tasks that nothing needs.
 - **Cost:** none
-- **Test:** `tests/found/test_cancel_of_failed_output_stops_nothing.py::test_cancelling_a_failed_output_stops_its_inner_tasks`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_cancelling_a_failed_output_stops_its_inner_tasks`

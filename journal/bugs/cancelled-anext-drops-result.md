@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** A step that is cancelled puts its future back at the front.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_cancelled_anext_drops_result.py::test_a_timed_out_step_loses_no_result`
+  `tests/client/test_callbacks.py::test_a_timed_out_step_loses_no_result`

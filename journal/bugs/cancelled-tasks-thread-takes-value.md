@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** Any other thread of a stopped task raises before it confirms, so the value goes back. A
   getter that dies after it has confirmed still has the value, as it may have used it.
 - **Cost:** none
-- **Test:** `tests/found/test_cancelled_tasks_thread_takes_value.py`
+- **Test:** `tests/client/test_queues.py::test_the_value_stays_in_the_queue`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** The table is on the page that all of a task's processes share. Opening an older file for
   writing enters its size there first, so only what the task adds is charged.
 - **Cost:** One `statx` for each file that a task opens for writing.
-- **Test:** `tests/found/test_changed_files_count_whole.py`
+- **Test:** `tests/cluster/test_shared_memory.py`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** An exact name wins. A name without its quotes is taken only if one thing has it;
   otherwise the command lists the choices.
 - **Cost:** none
-- **Test:** `tests/found/test_clear_empties_another_queue.py::test_clear_takes_the_exact_name`
+- **Test:** `tests/client/test_queues.py::test_clear_takes_the_exact_name`

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** A future whose client has been closed is not reported.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_closed_client_fails_finished_task.py::test_a_task_may_close_a_client_whose_future_it_has_pickled`
+  `tests/client/test_broken_links.py::test_a_task_may_close_a_client_whose_future_it_has_pickled`

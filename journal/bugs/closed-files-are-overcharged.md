@@ -13,4 +13,4 @@ Status: fixed
 - **Fix:** A file counts only if it has changed since the task began, and once for each process that
   closes it. One that a rename replaces stops counting.
 - **Cost:** A large file that was there before counts whole once the task has changed it.
-- **Test:** `tests/found/test_closed_files_are_overcharged.py`
+- **Test:** `tests/cluster/test_shared_memory.py`

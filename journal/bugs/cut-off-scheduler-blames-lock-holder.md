@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** Holders' silence is counted by the same rule as clients' absence: only while the
   scheduler hears from someone.
 - **Cost:** none
-- **Test:** `tests/found/test_cut_off_scheduler_blames_lock_holder.py`
+- **Test:** `tests/client/test_lock_leases.py::test_a_scheduler_that_was_cut_off_gives_a_holder_time_to_return`

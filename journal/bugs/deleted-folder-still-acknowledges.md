@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** After each commit the journal's path must still be the open file. If not, the scheduler
   exits and says why.
 - **Cost:** Two `stat` calls for each commit.
-- **Test:** `tests/found/test_deleted_folder_still_acknowledges.py`
+- **Test:** `tests/cluster/test_restoring.py::test_nothing_is_acknowledged_into_a_folder_that_is_gone`

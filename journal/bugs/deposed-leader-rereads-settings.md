@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** It started its first command line again.
 - **Fix:** It starts again with every setting as a flag, and no file.
 - **Cost:** none
-- **Test:** `tests/found/test_deposed_leader_rereads_settings.py`
+- **Test:** `tests/standby/test_handing_over.py::test_a_deposed_leader_keeps_its_settings`

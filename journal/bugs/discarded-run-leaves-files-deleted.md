@@ -12,4 +12,4 @@ Status: open
   follow the new run only by giving those originals up, and the scheduler can't tell a task that
   clears a folder from one that loads a file which has since changed.
 - **Cost:** none
-- **Test:** `tests/found/test_discarded_run_leaves_files_deleted.py::test_a_folder_that_a_differing_run_cleared_is_filled_again`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_folder_that_a_differing_run_cleared_is_filled_again`

@@ -13,4 +13,4 @@ Status: fixed
   declined goes last for 30 s.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_drain_asks_only_the_emptiest_worker.py::test_a_result_is_handed_to_the_worker_with_room`
+  `tests/cluster/test_draining.py::test_a_result_is_handed_to_the_worker_with_room`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Each tick takes a worker's oldest results, and a further page of the others in turn.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_drain_stops_at_unmovable_results.py::test_a_result_is_handed_over_from_behind_unpicklable_ones`
+  `tests/cluster/test_draining.py::test_a_result_is_handed_over_from_behind_unpicklable_ones`

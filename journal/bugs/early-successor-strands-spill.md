@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** With no scheduler, the old worker stays for `drain_timeout`. Its file is locked, so the new one makes another (`runtime/spill.py`, `claim`). The old one then writes out its results and exits, and nobody opens that file. The scheduler takes a namesake as proof that they are gone.
 - **Fix:** A worker locks its catalogue at SIGTERM. A new one of the same name, or with none as it had, waits for that worker's exit. It waits 20 s for a namesake that is not leaving, whose signal may be on its way. `nodes` also waits before it merges a file.
 - **Cost:** The new worker starts that much later, and says why. A namesake from another cluster that shares the folder costs 20 s at the start.
-- **Test:** `tests/found/test_early_successor_strands_spill.py::test_the_successor_offers_what_its_predecessor_wrote`
+- **Test:** `tests/deploy/test_nodes.py::test_the_successor_offers_what_its_predecessor_wrote`

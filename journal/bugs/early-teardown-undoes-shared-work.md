@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Such a plugin's state can't leave its process, so its teardown runs as that process ends.
 - **Fix:** Removals of files are now [withheld](early-teardown-of-what-cannot-wait.md). To a server, a commit of buffered rows and a drop look alike, so neither can be. Keeping every such process until the end would break the cap, as most are replaced for their memory.
 - **Cost:** none
-- **Test:** `tests/found/test_early_teardown_breaks_live_plugin.py::test_a_shared_table_outlives_a_process_that_repeated_its_set_up`
+- **Test:** `tests/cluster/test_teardowns.py::test_a_shared_table_outlives_a_process_that_repeated_its_set_up`

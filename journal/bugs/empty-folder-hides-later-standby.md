@@ -16,4 +16,4 @@ Status: open
   must lead again (the `lose-all` fault). No rule can tell the two apart. The log and the manual say
   to start the empty folder last.
 - **Cost:** Up to 3 s more before a scheduler leads, if an empty folder has answered.
-- **Test:** `tests/found/test_empty_folder_hides_later_standby.py::test_an_old_standby_waits_for_one_that_joined_after_it_stopped`
+- **Test:** `tests/standby/test_founding.py::test_an_old_standby_waits_for_one_that_joined_after_it_stopped`

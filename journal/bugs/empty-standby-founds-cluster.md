@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The wait for etcd counted towards the head start of a folder with data.
 - **Fix:** A vacancy is timed only while etcd answers.
 - **Cost:** none
-- **Test:** `tests/found/test_empty_standby_founds_cluster.py`
+- **Test:** `tests/standby/test_founding.py::test_the_folder_with_data_founds_the_cluster`

@@ -11,4 +11,4 @@ Status: fixed
   `Absences.restarted` takes every absent worker with a row to have every needed result.
 - **Fix:** An absent worker's row says when it has no result that is needed. After a restart it is then awaited only as a place for a stopping worker's results.
 - **Cost:** none
-- **Test:** `tests/found/test_empty_worker_is_awaited_after_restart.py::test_a_lost_result_does_not_wait_for_it`
+- **Test:** `tests/cluster/test_awaited_workers.py::test_a_lost_result_does_not_wait_for_it`

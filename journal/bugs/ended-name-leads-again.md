@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** An ended name is always refused. The default name gives no rivals up, with or without
   etcd. Any other unused name is still taken as the operator's word, as a copy needs it to be.
 - **Cost:** An ended name can't be used again on that etcd.
-- **Test:** `tests/found/test_ended_name_leads_again.py`
+- **Test:** `tests/standby/test_founding.py`

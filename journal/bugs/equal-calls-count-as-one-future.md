@@ -8,4 +8,4 @@ Status: fixed
 - **Cause:** Futures were equal if they shared a result.
 - **Fix:** A future is equal only to itself, as on Dask. Equal calls still run once.
 - **Cost:** A program that compared two futures with `==` must compare their `key`.
-- **Test:** `tests/found/test_equal_calls_count_as_one_future.py`
+- **Test:** `tests/client/test_whose_future.py`

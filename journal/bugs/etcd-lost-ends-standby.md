@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The leader founded a cluster with a new id.
 - **Fix:** A folder keeps its cluster's id.
 - **Cost:** none
-- **Test:** `tests/found/test_etcd_lost_ends_standby.py`
+- **Test:** `tests/standby/test_handing_over.py::test_the_standby_follows_its_leader_after_etcd_is_emptied`

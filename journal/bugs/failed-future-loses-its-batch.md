@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `next_batch` and `batches` take every ready future off the queue, and `_present_all` raises partway (`client/waiting.py`).
 - **Fix:** A batch ends before a future that will raise, and the rest go back to the queue. An interrupt puts them all back.
 - **Cost:** none
-- **Test:** `tests/found/test_failed_future_loses_its_batch.py::test_the_other_results_of_a_batch_are_still_given`
+- **Test:** `tests/client/test_failed_tasks.py::test_the_other_results_of_a_batch_are_still_given`

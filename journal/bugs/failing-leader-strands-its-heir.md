@@ -13,5 +13,5 @@ Status: fixed
   already names as a rival. That one then believes etcd, as after a snapshot. The leader hands over
   to no other standby that has had no snapshot.
 - **Cost:** none
-- **Test:** `tests/found/test_failing_leader_strands_its_heir.py::test_a_standby_that_has_restarted_takes_over_from_a_failing_disk`,
+- **Test:** `tests/standby/test_handing_over.py::test_a_standby_that_has_restarted_takes_over_from_a_failing_disk`,
   `tests/core/test_roll_call.py`

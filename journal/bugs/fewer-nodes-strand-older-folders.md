@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Surplus files are found by the note of their owner, which 0.3 did not write (`cli/groups.py`, `_take_over_surplus`).
 - **Fix:** A file with no such note is taken over if its folder is named after this host, as 0.3's were.
 - **Cost:** none
-- **Test:** `tests/found/test_fewer_nodes_strand_older_folders.py::test_the_surplus_folder_is_taken_over`
+- **Test:** `tests/deploy/test_nodes.py::test_the_surplus_folder_is_taken_over`

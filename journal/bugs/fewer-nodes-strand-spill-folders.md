@@ -12,4 +12,4 @@ Status: fixed
   may be another cluster's.
 - **Cost:** Such a start copies those results first, and needs the room for one file twice.
 - **Test:**
-  `tests/found/test_fewer_nodes_strand_spill_folders.py::test_results_are_found_by_a_start_with_fewer_workers`
+  `tests/deploy/test_nodes.py::test_results_are_found_by_a_start_with_fewer_workers`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `are_harmless` in task/rehearsal.py tried the finaliser in a fork, where the check failed. The result was then stored and dropped like any other.
 - **Fix:** In that fork, `os.getpid` and an imported `getpid` give the task process's id. Pinning every result that asks for the id was rejected, as it may own no file. A check made in C, or through another alias, still sees the fork's id.
 - **Cost:** none
-- **Test:** `tests/found/test_finaliser_that_checks_its_process.py`
+- **Test:** `tests/cluster/test_finalisers.py`

@@ -10,4 +10,4 @@ Status: fixed
   called can do so.
 - **Fix:** Every wrapped function is looked up when the gate is loaded.
 - **Cost:** About 45 lookups for each program that a task starts.
-- **Test:** `tests/found/test_first_wait_deadlocks_loading.py`
+- **Test:** `tests/client/test_callbacks.py::test_a_library_loads_whose_constructor_waits_for_a_thread`

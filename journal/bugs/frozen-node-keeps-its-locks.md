@@ -12,4 +12,4 @@ Status: open
 - **Fix:** Nothing outside the node can free the lock. Waiting for that worker instead would hide
   every real error of a task whose first machine has died, until an operator gives that up.
 - **Cost:** none
-- **Test:** `tests/found/test_frozen_node_keeps_its_locks.py`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_second_run_is_not_failed_by_the_lock_of_a_frozen_one`

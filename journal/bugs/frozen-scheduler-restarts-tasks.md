@@ -13,4 +13,4 @@ Status: fixed
   and ending the run frees no server's transaction if the machine is cut off from that server too.
 - **Cost:** A worker can't tell a frozen scheduler from a cut, so a task with a file lock still
   starts again after 13.5 s of either.
-- **Test:** `tests/found/test_frozen_scheduler_restarts_tasks.py`
+- **Test:** `tests/cluster/test_held_tasks.py`

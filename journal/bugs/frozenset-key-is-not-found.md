@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** Only sets whose members can't refer back to them are stored with their tables. Others are
   left to pickle.
 - **Cost:** Those [may change their order](set-of-instances-changes-order.md).
-- **Test:** `tests/found/test_frozenset_key_is_not_found.py::test_a_method_finds_the_key_that_its_task_was_given`
+- **Test:** `tests/serialization/test_stored_objects.py::test_a_method_finds_the_key_that_its_task_was_given`

@@ -9,4 +9,4 @@ Status: fixed
   `full_timeout`.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_full_disk_fails_sliced_merge.py::test_a_skewed_merge_waits_for_a_worker_with_room_on_its_disk`
+  `tests/cluster/test_sick_disks.py::test_a_skewed_merge_waits_for_a_worker_with_room_on_its_disk`

@@ -15,4 +15,4 @@ Status: fixed
   moves no rows, and reads them even if the first is missing.
 - **Cost:** 1 MiB of disk for each worker. The format is unchanged.
 - **Test:**
-  `tests/found/test_full_disk_loses_catalogue_rows.py::test_a_worker_that_started_on_a_full_disk_keeps_its_results`
+  `tests/cluster/test_sick_disks.py::test_a_worker_that_started_on_a_full_disk_keeps_its_results`

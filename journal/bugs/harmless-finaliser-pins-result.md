@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Every finaliser is now rehearsed, and `are_harmless` in task/rehearsal.py counts nearly every audit event of `os`, `shutil` and `socket`, and a time-out, as harm.
 - **Fix:** The rehearsal of every finaliser was undone. As before, only one whose code names a deletion is rehearsed. That reopens [finaliser-deletes-through-other-code](finaliser-deletes-through-other-code.md), which 0.3 had too.
 - **Cost:** none
-- **Test:** `tests/found/test_harmless_finaliser_pins_result.py`
+- **Test:** `tests/cluster/test_finalisers.py`

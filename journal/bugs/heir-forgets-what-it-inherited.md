@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A bequest names the scheduler that recorded a copy, but not the newest stamp that the giver had heard from it (`core/worker/enrolment.py`, `expect`). After a restart the heir has nothing to show that the backup lacks some of that scheduler's work.
 - **Fix:** The bequest carries that stamp, and the heir notes it with its spill file.
 - **Cost:** none
-- **Test:** `tests/found/test_heir_forgets_what_it_inherited.py::test_the_heir_keeps_them`
+- **Test:** `tests/cluster/test_restoring.py::test_the_heir_keeps_them`

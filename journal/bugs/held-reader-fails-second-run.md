@@ -11,4 +11,4 @@ Status: open
 - **Fix:** Counting shared locks too was built, and undone: it [restarted tasks that had taken no lock](idle-lock-restarts-other-tasks.md)
   whenever the scheduler stalled. Nothing shows whether a shared lock is in use.
 - **Cost:** none
-- **Test:** `tests/found/test_held_reader_fails_second_run.py`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_transaction_that_has_only_read_does_not_fail_the_next_run`

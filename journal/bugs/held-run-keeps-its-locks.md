@@ -13,5 +13,5 @@ Status: fixed
   13.5 s of those such a task starts again. A task that was on a lost machine, and raises by itself,
   runs once more and fails up to 13 s later. Locks stay if the whole node is frozen, or if a
   firewall resets the link and refuses new ones.
-- **Test:** `tests/found/test_held_tasks.py::test_a_cut_off_run_does_not_keep_its_database_locked`,
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_cut_off_run_does_not_keep_its_database_locked`,
   `::test_a_long_absence_of_the_scheduler_repeats_no_task`

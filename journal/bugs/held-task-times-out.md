@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A task that raises after it was held still starts again, unblamed, up to ten times.
 - **Cost:** Such a task repeats its side effects. One that catches its timeout sees it as after any
   long pause.
-- **Test:** `tests/found/test_held_tasks.py::test_a_scheduler_restart_does_not_run_out_a_tasks_timeout`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_scheduler_restart_does_not_run_out_a_tasks_timeout`

@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** An original whose worker retires is made ready at once, and so is handed over.
 - **Cost:** If that worker was also away just before, the result can be delivered while its file is
   still being rewritten.
-- **Test:** `tests/found/test_held_up_original_is_not_handed_over.py`
+- **Test:** `tests/cluster/test_draining.py::test_an_original_that_waits_for_a_second_run_outlives_a_sigterm`

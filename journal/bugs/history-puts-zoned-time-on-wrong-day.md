@@ -9,4 +9,4 @@ Status: fixed
   the zone that was typed. `--since` and `--until` are read by the same code.
 - **Fix:** Today is that of the typed zone, also for "yesterday" and weekdays.
 - **Cost:** none
-- **Test:** `tests/found/test_history_in_another_zone.py::test_a_job_is_found_by_the_minute_in_which_it_ran`
+- **Test:** `tests/cli/test_locales.py::test_a_job_is_found_by_the_minute_in_which_it_ran`

@@ -9,4 +9,4 @@ Status: fixed
   those return (`gate/waits.c`).
 - **Cost:** Two more system calls for each such wait. Calls that a plain SIGSTOP ends, such as
   `epoll_wait`, still give `EINTR`.
-- **Test:** `tests/found/test_held_tasks.py::test_a_stalled_scheduler_does_not_interrupt_a_tasks_system_call`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_stalled_scheduler_does_not_interrupt_a_tasks_system_call`

@@ -13,5 +13,5 @@ Status: fixed
   set aside as for a read error, and the worker stalls with that reason until the disk answers.
   Its tasks and backlog go to the others, as they do when no write has ended for as long.
 - **Cost:** 20 s of waiting, and the work that is done again.
-- **Test:** `tests/found/test_hung_disk_hangs_readers.py::test_a_job_goes_on_without_a_hung_disk`,
+- **Test:** `tests/cluster/test_sick_disks.py::test_a_job_goes_on_without_a_hung_disk`,
   and `tests/core/test_rereading.py`

@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** A hung disk, whether for reads or writes, hands back the whole queue and the tasks that
   wait for memory.
 - **Cost:** A task that had begun starts again, with a warning.
-- **Test:** `tests/found/test_hung_read_keeps_its_task.py`
+- **Test:** `tests/cluster/test_sick_disks.py::test_a_task_with_a_large_input_leaves_a_hung_disk`

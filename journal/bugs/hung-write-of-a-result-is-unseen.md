@@ -12,4 +12,4 @@ Status: fixed
   After 20 s in one, its task is handed back, and the worker stays paused until a write of its own
   has ended.
 - **Cost:** That task starts again, with a warning.
-- **Test:** `tests/found/test_hung_write_of_a_result_is_unseen.py`
+- **Test:** `tests/cluster/test_sick_disks.py::test_a_task_leaves_a_disk_that_hangs_as_it_writes_its_result`

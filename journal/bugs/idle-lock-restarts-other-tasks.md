@@ -10,4 +10,4 @@ Status: fixed
   there before the task began.
 - **Fix:** Only an exclusive lock ends a held run.
 - **Cost:** A cut-off run's shared lock stays, and can keep a writer out.
-- **Test:** `tests/found/test_idle_lock_restarts_other_tasks.py`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_connection_that_an_earlier_task_left_open_restarts_nothing`

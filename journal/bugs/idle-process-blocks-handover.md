@@ -14,4 +14,4 @@ Status: fixed
   and holders if need be.
 - **Cost:** Those processes import their libraries again.
 - **Test:**
-  `tests/found/test_idle_process_blocks_handover.py::test_a_result_is_handed_to_a_worker_whose_idle_process_has_grown`
+  `tests/cluster/test_draining.py::test_a_result_is_handed_to_a_worker_whose_idle_process_has_grown`

@@ -9,5 +9,5 @@ Status: fixed
   of its choices to take a copy, to resume, or to clear a process that leaks.
 - **Cost:** A copy that arrives while such a task runs is within its threads' reach until it is
   spilled, as a new result is.
-- **Test:** `tests/found/test_idle_threads_fill_the_cluster.py`,
+- **Test:** `tests/cluster/test_shared_memory.py::test_small_tasks_run_beside_a_task_with_many_threads`,
   `tests/core/test_admission.py::test_room_that_is_kept_clear_for_threads_counts_as_free`

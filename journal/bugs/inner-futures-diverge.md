@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A second run makes other futures. Only a result of up to 16 MiB that holds any is saved in the state folder.
 - **Fix:** Not tried. Comparing futures by name would be wrong for unseeded calls, whose names are equal and whose values are not.
 - **Cost:** none
-- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_large_value_with_futures_that_it_submitted`
+- **Test:** `tests/cluster/test_remade_values.py::test_a_large_value_with_futures_that_it_submitted`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Both calls have one `Backend`, and `abort_everything` (`client/joblib_backend.py`) cancels all of its `_running`.
 - **Fix:** An abort cancels only the futures of a `Parallel` that is aborting.
 - **Cost:** none
-- **Test:** `tests/found/test_joblib_call_cancels_another.py::test_an_error_in_one_call_spares_the_other`
+- **Test:** `tests/client/test_joblib_calls.py::test_an_error_in_one_call_spares_the_other`

@@ -14,4 +14,4 @@ Status: fixed
   another gets a read-only copy, and a write raises.
 - **Cost:** On other machines, such an argument can't be used as scratch space.
 - **Test:**
-  `tests/found/test_joblib_memmap_writes_vanish.py::test_writes_to_a_memory_map_arrive`
+  `tests/client/test_joblib_calls.py::test_writes_to_a_memory_map_arrive`

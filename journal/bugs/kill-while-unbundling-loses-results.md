@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A bundle's space is freed, and used again, as soon as its members are written (`core/worker/unbundling.py`, `ended`). Their rows reach the catalogue up to a heartbeat later, so until then it lists destroyed bundles and lacks their members.
 - **Fix:** A bundle is freed, and its members are reported, only once the catalogue has their rows. Recovery waits its 30 s for a worker that was lost in the middle, too.
 - **Cost:** One more write of the catalogue for each bundle, once.
-- **Test:** `tests/found/test_kill_while_unbundling_loses_results.py::test_its_next_start_has_the_bundles_or_their_members`
+- **Test:** `tests/upgrade/test_late_workers.py::test_its_next_start_has_the_bundles_or_their_members`

@@ -14,5 +14,5 @@ Status: fixed
 - **Cost:** One more round trip to the worker for an exception over 64 KiB. A task that has too
   little room left even to pack its exception, about five times its size, still gets
   `TaskMemoryError`, as on 0.3.
-- **Test:** `tests/found/test_large_exception_is_replaced.py`,
+- **Test:** `tests/client/test_failed_tasks.py::test_a_small_worker_passes_on_a_large_exception`,
   `tests/core/test_admission.py::test_an_exception_that_there_is_no_room_for_arrives_in_its_short_form`

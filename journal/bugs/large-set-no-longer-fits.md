@@ -12,4 +12,4 @@ Status: fixed
   if it is already right.
 - **Cost:** A byte for each slot of every set with more than 65,536 slots, and the time to read them.
 - **Test:** `tests/serialization/test_sets.py::test_a_large_set_needs_no_second_table`,
-  `tests/found/test_large_set_no_longer_fits.py`
+  `tests/serialization/test_stored_objects.py::test_a_set_of_under_half_the_cap_is_stored`

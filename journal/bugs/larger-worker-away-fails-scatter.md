@@ -11,4 +11,4 @@ Status: fixed
   it.
 - **Cost:** The call waits until that worker is back or known to be gone.
 - **Test:**
-  `tests/found/test_larger_worker_away_fails_task.py::test_a_large_value_waits_for_the_large_worker_to_return`
+  `tests/cluster/test_awaited_workers.py::test_a_large_value_waits_for_the_large_worker_to_return`

@@ -15,4 +15,4 @@ Status: fixed
 - **Cost:** Where caps differ, `TaskMemoryError` comes later while a large worker is away, and needs
   `retire --gone` if its machine has vanished.
 - **Test:**
-  `tests/found/test_larger_worker_away_fails_task.py::test_a_large_task_waits_for_the_large_worker_to_return`
+  `tests/cluster/test_awaited_workers.py::test_a_large_task_waits_for_the_large_worker_to_return`

@@ -15,5 +15,5 @@ Status: fixed
   notes it on disk and then sends what it has held back. The link stays, so no snapshot is needed.
 - **Cost:** A standby that has been silent for 3.5 s can't take over until the leader has heard it
   again, even if the cluster was idle.
-- **Test:** `tests/found/test_leader_waits_for_lost_standby.py::test_an_unprotected_leader_restarts_while_its_standby_is_silent`,
+- **Test:** `tests/standby/test_handing_over.py::test_an_unprotected_leader_restarts_while_its_standby_is_silent`,
   `tests/standby/test_order_of_starting.py::test_a_standby_that_was_silent_is_a_rival_again_before_it_can_take_over`

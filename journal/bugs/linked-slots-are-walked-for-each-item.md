@@ -12,4 +12,4 @@ Status: open
   be unchanged, gave only 33 s, and was dropped. The time stays quadratic: a generator may change any
   object between two items, and only a look at each one can tell. Returning a list avoids it.
 - **Cost:** none
-- **Test:** `tests/found/test_linked_slots_are_walked_for_each_item.py::test_a_documents_elements_pass_to_the_next_task`
+- **Test:** `tests/client/test_bag_values.py::test_a_documents_elements_pass_to_the_next_task`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A standby that listens on loopback, and whose leader is on another machine, exits and
   names the `--host` to give.
 - **Cost:** none
-- **Test:** `tests/found/test_loopback_standby_takes_over.py::test_a_standby_on_another_machines_loopback_is_refused`
+- **Test:** `tests/standby/test_handing_over.py::test_a_standby_on_another_machines_loopback_is_refused`

@@ -10,4 +10,4 @@ Status: fixed
   for its input, which needs a slot that the other ranks hold, or can't be made again.
 - **Fix:** A rank of a started gang that is waiting again counts as lost, whatever it waits for.
 - **Cost:** None.
-- **Test:** `tests/found/test_lost_rank_waits_for_its_input.py::test_a_gang_ends_when_a_rank_is_lost`
+- **Test:** `tests/cluster/test_awaited_workers.py::test_a_gang_ends_when_a_rank_is_lost`

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** The file now stays in its process, and no two stubs of such results are equal.
 - **Fix:** not tried. Undoing that fix would silently lose writes, which is worse.
 - **Cost:** none
-- **Test:** `tests/found/test_lost_text_file_diverges.py`
+- **Test:** `tests/cluster/test_used_values.py::test_it_is_opened_again`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A folder notes its own address beside its rivals, and a worker's word of that address is
   passed over.
 - **Cost:** none
-- **Test:** `tests/found/test_moved_scheduler_waits_for_itself.py`
+- **Test:** `tests/standby/test_founding.py::test_the_last_leader_and_an_empty_standby_go_on`

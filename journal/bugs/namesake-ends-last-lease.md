@@ -8,4 +8,4 @@ Status: fixed
 - **Cause:** `Parting.joining` took the name for proof that the first process had given up its lease.
 - **Fix:** Only the same process does that.
 - **Cost:** The tasks of a worker that was replaced unseen wait until its last lease has run out.
-- **Test:** `tests/found/test_namesake_ends_last_lease.py`
+- **Test:** `tests/cluster/test_held_tasks.py::test_two_runs_do_not_overlap_when_a_cut_off_worker_is_replaced`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `serialization/values.py` kept the order of axes only if no stride was 0, and an axis added with `None` has that stride.
 - **Fix:** Axes of length 1 are left out of that check. Tasks of earlier releases store as they did.
 - **Cost:** none
-- **Test:** `tests/found/test_new_axis_changes_order.py::test_a_transposed_array_is_added_as_on_one_machine`
+- **Test:** `tests/exchange/test_layouts.py::test_a_transposed_array_is_added_as_on_one_machine`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Workers are asked under a new name too. With no worker left running nothing knows of that
   standby, as in [the empty folder's case](empty-folder-hides-later-standby.md).
 - **Cost:** Up to 3 s before a scheduler leads under a new name, if a worker is silent.
-- **Test:** `tests/found/test_new_name_drops_a_standby_it_never_met.py`
+- **Test:** `tests/standby/test_founding.py::test_the_rest_are_started_under_a_new_name_in_any_order`

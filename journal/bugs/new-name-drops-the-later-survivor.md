@@ -10,4 +10,4 @@ Status: fixed
   that number.
 - **Cost:** Going on without two or more schedulers takes `--give-up N` as well, which the log says.
 - **Test:**
-  `tests/found/test_new_name_drops_the_later_survivor.py::test_the_rest_are_started_under_a_new_name`
+  `tests/standby/test_founding.py::test_the_rest_are_started_under_a_new_name`

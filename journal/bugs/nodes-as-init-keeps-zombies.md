@@ -9,4 +9,4 @@ Status: fixed
 - **Cause:** `deploy/supervisor.py` waits only for the children that it started.
 - **Fix:** `nodes` and `up` reap every child that has ended.
 - **Cost:** none
-- **Test:** `tests/found/test_nodes_as_init_keeps_zombies.py::test_nodes_reaps_the_orphans_that_it_is_given`
+- **Test:** `tests/deploy/test_nodes.py::test_nodes_reaps_the_orphans_that_it_is_given`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** `nodes` waits for its workers. Each gives up by itself on a disk that makes no progress.
 - **Cost:** `nodes` also waits for a worker that is frozen. Ctrl-C still ends all at once.
 - **Test:**
-  `tests/found/test_nodes_cuts_the_last_writes_short.py::test_nodes_waits_for_a_worker_that_is_still_writing`
+  `tests/deploy/test_nodes.py::test_nodes_waits_for_a_worker_that_is_still_writing`

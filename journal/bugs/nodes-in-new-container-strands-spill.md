@@ -8,4 +8,4 @@ Status: fixed
 - **Cause:** The folders were found by the host's name alone.
 - **Fix:** A folder whose file names the worker comes first.
 - **Cost:** none
-- **Test:** `tests/found/test_nodes_in_new_container_strands_spill.py`
+- **Test:** `tests/deploy/test_nodes.py::test_nodes_finds_its_results_by_its_name`

@@ -11,4 +11,4 @@ Status: fixed
   is left out. A file that can't be moved gets its worker again, and the partial copy is removed.
 - **Cost:** Such a start has more or fewer workers than were asked for, and says so. With a given
   `memory_limit`, each further worker adds that much.
-- **Test:** `tests/found/test_nodes_on_a_full_disk.py::test_results_are_found_with_fewer_or_more_workers`
+- **Test:** `tests/deploy/test_nodes.py::test_results_are_found_with_fewer_or_more_workers`

@@ -9,4 +9,4 @@ Status: fixed
   frozen one can't.
 - **Fix:** Past `drain_timeout`, `nodes` ends its workers once none of them has run at all for 10 s.
 - **Cost:** None.
-- **Test:** `tests/found/test_nodes_waits_for_a_frozen_worker.py`
+- **Test:** `tests/deploy/test_nodes.py::test_nodes_exits_after_sigterm`

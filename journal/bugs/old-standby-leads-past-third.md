@@ -13,4 +13,4 @@ Status: fixed
   each change, and they note those as rivals too. One that joins after a standby has stopped is
   still unknown to it: see [empty-folder-hides-later-standby](empty-folder-hides-later-standby.md).
 - **Cost:** One more message on a standby's link.
-- **Test:** `tests/found/test_old_standby_leads_past_third.py::test_an_old_standby_waits_for_the_other_though_their_leader_lost_its_disk`
+- **Test:** `tests/standby/test_founding.py::test_an_old_standby_waits_for_the_other_though_their_leader_lost_its_disk`

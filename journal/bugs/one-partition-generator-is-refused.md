@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Naming.name_of` in serialization/generators.py takes any new key that is a string for a new delayed call. A task that is fused with its reduction has such a key too.
 - **Fix:** A bag's tasks are never taken for delayed calls.
 - **Cost:** None.
-- **Test:** `tests/found/test_one_partition_generator_is_refused.py`
+- **Test:** `tests/client/test_bag_values.py::test_a_bag_of_spawned_generators_can_be_reduced_twice`

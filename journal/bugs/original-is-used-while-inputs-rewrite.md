@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** An original is also held up while any task that it waits for has an unfinished second
   run, with the same bound for each of those. Its own task is then not run again.
 - **Cost:** The inputs that had begun again, and what follows from them, are finished first.
-- **Test:** `tests/found/test_original_is_used_while_inputs_rewrite.py::test_a_reader_of_a_jobs_files_finds_every_row`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_reader_of_a_jobs_files_finds_every_row`

@@ -15,4 +15,4 @@ Status: open
   `test_an_original_is_ready_once_the_second_run_has_finished`. The scheduler can't tell the two
   kinds of task apart. Once a user has the first result, no choice makes it agree with the file.
 - **Cost:** none
-- **Test:** `tests/found/test_original_outlives_its_file.py::test_a_saved_model_is_the_one_that_is_returned`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_saved_model_is_the_one_that_is_returned`

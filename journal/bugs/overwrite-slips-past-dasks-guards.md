@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** [The fix of relative paths](arrow-filesystem-reads-workers-folder.md) made the path absolute, and Dask's checks compare paths as they were typed.
 - **Fix:** Both checks are made first, on the resolved paths.
 - **Cost:** none
-- **Test:** `tests/found/test_relative_path_of_an_arrow_filesystem.py`
+- **Test:** `tests/libraries/test_arrow_paths.py`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** There was one set of owed tasks for the whole cluster, and new generations waited until it was empty.
 - **Fix:** A new generation waits only for the owed tasks that follow from it, and for those of results that it has since been combined with (scheduler/debts.py).
 - **Cost:** none
-- **Test:** `tests/found/test_owed_task_holds_up_other_clients.py`, `tests/core/test_redoing.py`
+- **Test:** `tests/cluster/test_held_results.py::test_a_remade_result_is_delivered_while_a_stranger_has_a_task_to_redo`, `tests/core/test_redoing.py`

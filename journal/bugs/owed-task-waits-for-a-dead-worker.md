@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** Nothing waits for an owed task that no worker could run for 5 to 10 s, unless one that
   could is only silent. It stays owed while its client lasts, and runs if such a worker joins.
 - **Cost:** Until then, files that it wrote are of the old generation.
-- **Test:** `tests/found/test_owed_task_waits_for_a_dead_worker.py::test_a_result_is_delivered_though_an_earlier_user_cannot_run`
+- **Test:** `tests/cluster/test_held_results.py::test_a_result_is_delivered_though_an_earlier_user_cannot_run`

@@ -12,4 +12,4 @@ Status: no bug
   A second tester let the old run go on, and it overwrote the finished file. The test now demands
   that the file stays, and the manual says that such a run is lost with its worker.
 - **Cost:** none
-- **Test:** `tests/found/test_pause_kills_released_task.py`
+- **Test:** `tests/cluster/test_held_results.py::test_a_dropped_task_on_a_paused_worker_leaves_its_successors_file_alone`

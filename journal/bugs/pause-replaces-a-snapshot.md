@@ -9,4 +9,4 @@ Status: fixed
   if a user holds a descendant of the result, and not if one holds the result itself.
 - **Fix:** The user's hold on the differing result itself makes it wait for its holder too.
 - **Cost:** Up to 30 s and one more run, unless the lost worker is seen to have ended.
-- **Test:** `tests/found/test_pause_replaces_a_snapshot.py::test_what_was_loaded_outlives_its_source_and_a_short_pause`
+- **Test:** `tests/cluster/test_held_results.py::test_what_was_loaded_outlives_its_source_and_a_short_pause`

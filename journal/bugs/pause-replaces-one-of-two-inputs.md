@@ -9,4 +9,4 @@ Status: fixed
   input is replaced with no trial of the other, and the returning original is deleted.
 - **Fix:** A needed result is at stake while a worker that may be back has it.
 - **Cost:** Its other inputs are made once more, on trial.
-- **Test:** `tests/found/test_pause_replaces_one_of_two_inputs.py::test_a_result_of_two_released_samples_outlives_a_short_pause`
+- **Test:** `tests/cluster/test_held_results.py::test_a_result_of_two_released_samples_outlives_a_short_pause`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** If a user holds any result that a replacement would undo, the absent holder of any
   needed one among them is awaited. A result that differs and is no longer needed replaces nothing.
 - **Cost:** Up to 30 s and one more run, unless the lost worker is seen to have ended.
-- **Test:** `tests/found/test_pause_replaces_released_input.py`
+- **Test:** `tests/cluster/test_held_results.py`

@@ -9,4 +9,4 @@ Status: fixed
   Each second run that ends is followed by another, which holds it up anew.
 - **Fix:** Once the original is back, a task that only it needs does not begin again, unless it takes an input that has been made again, and so may have to put back what that run removed.
 - **Cost:** What follows from the runs that had begun is still run again, and so is what takes a result that is still there. So a graph with one shared first step, or on persisted data, may be run whole.
-- **Test:** `tests/found/test_returned_original_is_held_up.py::test_inputs_that_had_not_begun_again_are_left_alone`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_inputs_that_had_not_begun_again_are_left_alone`

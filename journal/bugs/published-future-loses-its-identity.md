@@ -9,4 +9,4 @@ Status: fixed
   revived as its own object. That did no harm until futures became equal only to themselves.
 - **Fix:** A future that a value has twice is listed once.
 - **Cost:** None.
-- **Test:** `tests/found/test_published_future_loses_its_identity.py::test_futures_are_found_in_the_dict_that_came_with_them`
+- **Test:** `tests/client/test_whose_future.py::test_futures_are_found_in_the_dict_that_came_with_them`

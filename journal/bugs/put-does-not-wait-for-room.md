@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Any lack of room, in a quota or on the disk, now holds the step for 10 s from when it was
   first met. It then fails with `ClusterFull`.
 - **Cost:** A put past a user's quota fails after 10 s, and not at once.
-- **Test:** `tests/found/test_put_does_not_wait_for_room.py`
+- **Test:** `tests/client/test_queues.py::test_a_put_with_no_room_ends_in_cluster_full`

@@ -9,4 +9,4 @@ Status: fixed
   follow from a second run that has begun. With no run unfinished, the original is then used.
 - **Fix:** Only tasks whose whole ancestry is unbegun are put off, and only if no task that may follow from a begun run needs them.
 - **Cost:** none
-- **Test:** `tests/found/test_put_off_inputs_leave_files_deleted.py::test_a_cleared_folder_is_filled_again`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_cleared_folder_is_filled_again`

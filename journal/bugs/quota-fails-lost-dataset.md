@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** No quota holds back a task that has been made before. It still waits if the workers have
   no room.
 - **Cost:** A user may pass a quota while lost results are made again.
-- **Test:** `tests/found/test_quota_fails_lost_dataset.py::test_a_lost_dataset_is_made_again_past_a_lowered_quota`
+- **Test:** `tests/cluster/test_kept_for_users.py::test_a_lost_dataset_is_made_again_past_a_lowered_quota`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** [The fix for returned futures](returned-future-goes-to-another-client.md) named the fetching client only while results were loaded, and not exceptions.
 - **Fix:** A task's exception is loaded within `fetched_through` too.
 - **Cost:** none
-- **Test:** `tests/found/test_raised_future_goes_to_another_client.py::test_the_future_can_be_used`
+- **Test:** `tests/client/test_whose_future.py::test_the_future_can_be_used`

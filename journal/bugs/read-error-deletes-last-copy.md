@@ -16,5 +16,5 @@ Status: fixed
   What can't be made again is awaited for 5 minutes more, and then fails until the copy is back.
 - **Cost:** A sector that is bad for good costs 20 s before its result is made again.
 - **Test:**
-  `tests/found/test_read_error_deletes_last_copy.py::test_spilled_results_outlast_a_moment_of_read_errors`,
+  `tests/cluster/test_sick_disks.py::test_spilled_results_outlast_a_moment_of_read_errors`,
   and `tests/core/test_rereading.py`

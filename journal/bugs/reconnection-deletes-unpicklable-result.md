@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Claims._judge` took the new connection for another worker with the same stub.
 - **Fix:** It compares the workers' processes.
 - **Cost:** none
-- **Test:** `tests/found/test_reconnection_deletes_unpicklable_result.py`
+- **Test:** `tests/cluster/test_used_values.py::test_a_result_that_stays_in_its_process_is_kept`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** When the sample came out differently, `Generations._replace` undid all that was made from it at once, without knowing that it could be redone.
 - **Fix:** The lost result is put on trial (scheduler/trials.py). Each released input that the redoing would take is first made once more. If one can't be, the finished results stand, and the lost one waits for its holder or fails with `ResultDiverged`. While a user holds one of those results, a holder that may be back is also awaited for 30 s. What remains is in [redone-task-fails-by-itself](redone-task-fails-by-itself.md).
 - **Cost:** Only when a lost result comes out differently: it and those inputs run once more, and it may wait 30 s.
-- **Test:** `tests/found/test_redoing_destroys_irreplaceable_result.py`, `tests/core/test_redoing.py`
+- **Test:** `tests/cluster/test_held_results.py::test_a_pause_does_not_undo_a_result_whose_other_input_is_gone`, `tests/core/test_redoing.py`

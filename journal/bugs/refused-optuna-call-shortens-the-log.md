@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Optuna's journal appends an entry, reads it back, and only then raises, as with `DuplicatedStudyError`. The call runs under `in_thread` (`_StorageClient._call` in `bridge/optuna.py`), which takes any exception to mean that the caller missed the result, so `_Shared._do` (`client/coordination.py`) undoes the `Append`. Whoever has read that entry is then one place too far on.
 - **Fix:** An entry of a `Log` is never taken back, whatever becomes of the call.
 - **Cost:** none
-- **Test:** `tests/found/test_refused_optuna_call_shortens_the_log.py::test_no_trial_is_missed_after_a_refused_call`
+- **Test:** `tests/libraries/test_optuna_calls.py::test_no_trial_is_missed_after_a_refused_call`

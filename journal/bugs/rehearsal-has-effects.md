@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `are_harmless` in task/rehearsal.py forks. Freeing objects there copies their pages, which is charged to the task. Only Python's own calls to open files are diverted.
 - **Fix:** The rehearsal of every finaliser was undone. As before, only one whose code names a deletion is rehearsed. That reopens [finaliser-deletes-through-other-code](finaliser-deletes-through-other-code.md), which 0.3 had too.
 - **Cost:** none
-- **Test:** `tests/found/test_rehearsal_has_effects.py`
+- **Test:** `tests/cluster/test_finalisers.py`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** In task/rehearsal.py, files opened to write are replaced by the null device, so the finaliser raises before it reaches the removal. `rehearse` takes that exception for the finaliser's own, and calls it harmless.
 - **Fix:** The rehearsal of every finaliser was undone. As before, only one whose code names a deletion is rehearsed. That reopens [finaliser-deletes-through-other-code](finaliser-deletes-through-other-code.md), which 0.3 had too.
 - **Cost:** none
-- **Test:** `tests/found/test_rehearsal_trips_before_the_removal.py`
+- **Test:** `tests/cluster/test_finalisers.py::test_a_result_keeps_a_folder_that_its_finaliser_removes_last`

@@ -14,4 +14,4 @@ Status: fixed
 - **Fix:** A local Zarr store is pickled with its absolute path, as fsspec's and xarray's paths are.
 - **Cost:** Workers must see the store at the client's absolute path.
 - **Test:**
-  `tests/found/test_relative_zarr_path_reads_zeros.py::test_to_zarr_writes_where_the_client_means`
+  `tests/libraries/test_zarr_paths.py::test_to_zarr_writes_where_the_client_means`

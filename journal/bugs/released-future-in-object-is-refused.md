@@ -9,4 +9,4 @@ Status: fixed
 - **Fix:** One that has been released is not borrowed, and raises only if the task asks for it.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_released_future_in_object_is_refused.py::test_an_argument_may_have_a_released_future_in_it`
+  `tests/client/test_whose_future.py::test_an_argument_may_have_a_released_future_in_it`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `serve_sidecar` (`runtime/sidecars.py`) kills the client's process beside the scheduler when its connection ends, and the tracker is in it. `Attempts._has_lost` (`bridge/retraining.py`) sees no lost worker or scheduler.
 - **Fix:** The process lasts as long as the client's session. Calls are numbered, and the scheduler keeps each client's last answer, so a call that is sent again runs once.
 - **Cost:** A killed client's process lasts for `client_grace`, and each client's last answer stays in the scheduler's memory.
-- **Test:** `tests/found/test_reset_client_link_ends_its_sidecar.py::test_xgboost_trains_through_a_reset`
+- **Test:** `tests/client/test_broken_links.py::test_xgboost_trains_through_a_reset`

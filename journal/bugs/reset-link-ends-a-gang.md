@@ -11,4 +11,4 @@ Status: fixed
   at the next tick. A rank that waited for its input used to last until `Claims._judge_run` adopted it.
 - **Fix:** A rank that waits for its input again counts as lost only after 30 s.
 - **Cost:** A gang whose rank has died with its input ends that much later.
-- **Test:** `tests/found/test_reset_link_ends_a_gang.py`
+- **Test:** `tests/client/test_broken_links.py::test_a_gang_outlives_a_reconnection`

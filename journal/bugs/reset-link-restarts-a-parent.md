@@ -9,4 +9,4 @@ Status: fixed
   its lease. That also marks the run as superseded.
 - **Fix:** The children are stopped only once the earlier run can no longer go on.
 - **Cost:** A lost parent's children run on until its lease has ended.
-- **Test:** `tests/found/test_reset_link_restarts_a_parent.py::test_a_task_outlives_a_reconnection`
+- **Test:** `tests/client/test_broken_links.py::test_a_task_outlives_a_reconnection`

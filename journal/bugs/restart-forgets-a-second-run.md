@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** the journal has neither which results were lost nor which second runs are unfinished.
 - **Fix:** The journal says of each task whether it is being made again, and to which process a run of that was sent (`Fact.REMAKING`). A restart holds up the lost results that follow from such runs. Holding up all that follows from a second run would also run again the inputs of results that were never lost.
 - **Cost:** three small journal entries for each task that is made again
-- **Test:** `tests/core/test_rerun_across_restart.py::test_an_original_waits_for_the_second_run_of_its_input`, `tests/found/test_restart_uses_held_up_original.py`
+- **Test:** `tests/core/test_rerun_across_restart.py::test_an_original_waits_for_the_second_run_of_its_input`, `tests/cluster/test_rewritten_files.py::test_a_reader_finds_every_row_after_a_restart`

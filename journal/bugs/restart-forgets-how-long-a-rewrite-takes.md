@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A task that this scheduler has not timed is taken to need 60 s.
 - **Cost:** After a restart, a second run that never ends keeps its slot, or holds up its original,
   for 10 minutes.
-- **Test:** `tests/found/test_restart_forgets_how_long_a_rewrite_takes.py`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_closing_a_client_leaves_a_slow_tasks_file_whole`

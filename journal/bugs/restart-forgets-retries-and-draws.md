@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** those counts and marks were only in the scheduler's memory, and a mark came only with a task's own report.
 - **Fix:** retries and crashes are facts in the journal, and each mark has a row. A worker that joins lists the marks of its latest 1,024 results that have any, and they are checked before its copies are taken.
 - **Cost:** two new facts and a new shelf in the state folder, of at most 65,536 small rows.
-- **Test:** `tests/core/test_remembered_tries.py`, `tests/found/test_restart_hides_shared_generator.py`
+- **Test:** `tests/core/test_remembered_tries.py`, `tests/cluster/test_generators.py::test_draws_made_during_a_restart_are_checked`

@@ -10,4 +10,4 @@ Status: fixed
   started only from tasks that failed. So the task was needed again until it was found to be doomed.
 - **Fix:** It starts from cancelled results too.
 - **Cost:** none
-- **Test:** `tests/found/test_restart_runs_inputs_of_cancelled_task.py::test_a_cancelled_tasks_other_input_does_not_run_again`
+- **Test:** `tests/client/test_reach_of_cancel.py::test_a_cancelled_tasks_other_input_does_not_run_again`

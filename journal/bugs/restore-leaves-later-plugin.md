@@ -13,4 +13,4 @@ Status: fixed
 - **Cost:** A start on another cluster's folder tears the plugins down, and the right folder sets
   them up again.
 - **Test:**
-  `tests/found/test_restore_leaves_later_plugin.py::test_old_and_new_workers_agree_or_give_an_error`
+  `tests/cluster/test_restoring.py::test_old_and_new_workers_agree_or_give_an_error`

@@ -17,4 +17,4 @@ Status: fixed
 - **Cost:** `retire` fails if no other worker can take them, until `slackwater unclaimed --delete`.
   The spill folder has one more file, which 0.3 ignores. While work is submitted, each worker gets
   one more small message every 2 s.
-- **Test:** `tests/found/test_restore_loses_unclaimed_results.py`
+- **Test:** `tests/cluster/test_restoring.py`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The restored scheduler has no checksums for the job's released inputs, so it frees the outputs, which become unclaimed, and runs the job again. A worker keeps one copy for each key, so the new result deletes the unclaimed one (`core/worker/holdings.py`, `insert`).
 - **Fix:** An unclaimed copy makes way for another generation, and is kept under a negative key. Each scheduler is offered both, and the one that it takes gets the key. Both are written out, found at a restart and handed over. A new copy with the same bytes is kept in the old one's place.
 - **Cost:** The room of both, until `slackwater unclaimed --delete`. A worker that has one generation on record can't inherit the other, so `retire` then needs a second worker to take it.
-- **Test:** `tests/found/test_restore_overwrites_finished_results.py::test_the_newer_folder_still_finds_its_results`
+- **Test:** `tests/cluster/test_restoring.py::test_the_newer_folder_still_finds_its_results`

@@ -12,4 +12,4 @@ Status: fixed
   are never forgotten.
 - **Cost:** For each such name, about 100 bytes on every worker and 18 in each greeting.
 - **Test:**
-  `tests/found/test_restore_withdraws_unchanged_names.py::test_a_dataset_a_module_and_a_token_that_did_not_change`
+  `tests/cluster/test_restoring.py::test_a_dataset_a_module_and_a_token_that_did_not_change`

@@ -10,4 +10,4 @@ Status: fixed
   answers no roll call meanwhile. An empty folder founds a cluster after 2 s.
 - **Fix:** The former name is tried once a beat, between answers to the roll call.
 - **Cost:** none
-- **Test:** `tests/found/test_restored_copy_loses_to_empty_standby.py::test_a_restored_folder_that_starts_first_leads`
+- **Test:** `tests/standby/test_founding.py::test_a_restored_folder_that_starts_first_leads`

@@ -12,4 +12,4 @@ Status: fixed
   (`serialization/registries.py`), and the other entries stay. The search covers all methods that were set.
   [Sets and dicts' keys are left](load-rewinds-class-elsewhere.md): nothing says which member is the original.
 - **Cost:** The client walks a result whose class has a registry that has changed.
-- **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`, and `tests/found/test_fetched_instance_loses_shared_objects.py`
+- **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`, and `tests/serialization/test_stored_objects.py`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `owns_files` in task/owners.py judges by the class alone. `_find_or_copy` in task/staying.py gives tasks the original, and the stub has a random mark and may not move, though it holds a whole copy.
 - **Fix:** The finalisers of such a result are tried in a fork, which has no open files and is ended before it can touch any (task/rehearsal.py). If they return, the result is an ordinary one.
 - **Cost:** One fork for each result whose finaliser could delete files.
-- **Test:** `tests/found/test_result_with_cleanup_is_pinned.py`
+- **Test:** `tests/cluster/test_finalisers.py`

@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** A task that has seceded counts as progress only while another worker is staying, and
   no task waits for this one by name.
 - **Cost:** none
-- **Test:** `tests/found/test_retire_deadlocks_waiting_task.py::test_a_retirement_that_cannot_finish_gives_the_worker_back`
+- **Test:** `tests/cluster/test_draining.py::test_a_retirement_that_cannot_finish_gives_the_worker_back`

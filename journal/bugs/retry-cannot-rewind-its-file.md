@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_second_run_needs` in `task/staying.py` settles on rewinding when the file is returned. A file can be closed later, and `GzipFile.seekable` is true whatever it reads from.
 - **Fix:** A task that raises says which of its inputs have a read-only file that is now closed, and those are made again for its second run. A gzip file is rewound only if its source can seek.
 - **Cost:** none
-- **Test:** `tests/found/test_retry_cannot_rewind_its_file.py`
+- **Test:** `tests/cluster/test_used_values.py`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `is_used_up` in `task/staying.py` counts every readable file, so the task that opened it runs again.
 - **Fix:** A file that is open for both is never opened again. Its process notes where each task began in it, and puts a second run back there.
 - **Cost:** none
-- **Test:** `tests/found/test_returned_files.py::test_a_retry_keeps_what_an_earlier_task_wrote`
+- **Test:** `tests/cluster/test_used_values.py::test_a_retry_keeps_what_an_earlier_task_wrote`

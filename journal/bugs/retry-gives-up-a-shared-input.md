@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `is_used_up` in `task/staying.py` counts cursors and read-only files, which are iterators. The worker gives the result up even when nothing was read from it.
 - **Fix:** A cursor that has no rows when it is returned is kept. A binary file that can seek is put back where the first run began, and is not opened again.
 - **Cost:** none
-- **Test:** `tests/found/test_retry_harms_a_shared_input.py`
+- **Test:** `tests/cluster/test_used_values.py`

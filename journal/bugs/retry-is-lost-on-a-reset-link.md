@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Retried` is sent once (`_report_revived` in `core/scheduler/delivery.py`), and a new connection gets only `Finished` and `Failed` (`_report_wanted`). `Holds.end` (`client/holds.py`) passes over news of a key that has failed.
 - **Fix:** If a `retry` is unacknowledged at a reconnection, the client forgets the failures that the scheduler had reported, since it reports those that stand on each connection. News that such a key has finished also counts.
 - **Cost:** A failed future may be pending for a moment then.
-- **Test:** `tests/found/test_retry_is_lost_on_a_reset_link.py::test_retried_futures_give_their_results`
+- **Test:** `tests/client/test_broken_links.py::test_retried_futures_give_their_results`

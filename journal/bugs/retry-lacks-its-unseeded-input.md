@@ -17,4 +17,4 @@ Status: open
   and taking the held one if they differ, was not built: it would silently pair one model with another's
   file, as in [a related bug](original-outlives-its-file.md).
 - **Cost:** none
-- **Test:** `tests/found/test_retry_lacks_its_unseeded_input.py::test_a_retry_takes_the_input_that_its_sibling_took`
+- **Test:** `tests/cluster/test_retry_inputs.py::test_a_retry_takes_the_input_that_its_sibling_took`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_rewind` in `task/staying.py` puts a second run back where its first began, even if other tasks have used the file since.
 - **Fix:** A second run is put back in a file that is written only if the file stands where its first run left it.
 - **Cost:** After another has, a second run that reads it [goes on from there](retry-reads-spent-pipe.md).
-- **Test:** `tests/found/test_retry_harms_a_shared_input.py::test_a_retry_keeps_what_a_later_task_wrote`
+- **Test:** `tests/cluster/test_used_values.py::test_a_retry_keeps_what_a_later_task_wrote`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_hold` in `task/staying.py` gives each result its own list of where tasks began, so `_rewind` misses a task that took the same file from another result.
 - **Fix:** A second run is put back in a file that is written only if the file stands where its first run left it.
 - **Cost:** none
-- **Test:** `tests/found/test_rewinding_a_shared_file.py::test_a_retry_keeps_what_was_written_through_another_future`
+- **Test:** `tests/cluster/test_used_values.py::test_a_retry_keeps_what_was_written_through_another_future`

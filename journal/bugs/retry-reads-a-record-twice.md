@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_rewind` in `task/staying.py` puts a second run back where its first began, and then restores the file's place, even if that first run read nothing and another task has read those bytes since.
 - **Fix:** Each run's end in the file is noted too. One that ended where it began is not put back.
 - **Cost:** none
-- **Test:** `tests/found/test_rewinding_a_shared_file.py::test_no_record_is_read_twice`
+- **Test:** `tests/cluster/test_used_values.py::test_no_record_is_read_twice`

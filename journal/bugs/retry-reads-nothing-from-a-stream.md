@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `seekable` raises `AttributeError`, which `_second_run_needs` in `task/staying.py` takes to mean that a second run needs nothing.
 - **Fix:** A file that can't say counts as one that can't seek, and is made again.
 - **Cost:** none
-- **Test:** `tests/found/test_retry_misjudges_a_stream.py::test_a_member_of_a_streamed_archive` and `test_gzip_of_what_can_only_read`
+- **Test:** `tests/cluster/test_used_values.py::test_a_member_of_a_streamed_archive` and `test_gzip_of_what_can_only_read`

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Only iterators, alone or in plain containers, are known to be used up by reading. A generator inside an instance or a closure is missed too.
 - **Fix:** Built, and undone: every result that can't be pickled and might be a stream was made again for a second run. That failed retries on connections and open files, which are the commoner inputs.
 - **Cost:** none
-- **Test:** `tests/found/test_second_run_reads_spent_generator.py::test_after_an_error_with_a_pipe`
+- **Test:** `tests/cluster/test_used_values.py::test_after_an_error_with_a_pipe`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `closed` in `task/staying.py` has the whole result made again, whichever task closed the file, and whatever else the result holds.
 - **Fix:** Only a file that the task itself closed counts, and a result that holds a file open for writing is never made again for a second run.
 - **Cost:** An iterator in such a result [stays spent](retry-skips-rows-beside-an-output.md), as in 0.3.
-- **Test:** `tests/found/test_retry_after_an_earlier_task_closed_a_file.py`
+- **Test:** `tests/cluster/test_used_values.py::test_the_output_keeps_its_rows`

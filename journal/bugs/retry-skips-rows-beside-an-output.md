@@ -7,4 +7,4 @@ Status: open
 - **Cause:** `is_used_up` in `task/staying.py` never has a value with a writable file made again, and the second run goes ahead on the spent iterator.
 - **Fix:** not tried. A file that is open for appending is not emptied by being opened again. For others, the second run could fail instead.
 - **Cost:** none
-- **Test:** `tests/found/test_retry_skips_rows_beside_an_output.py`
+- **Test:** `tests/cluster/test_used_values.py::test_the_retry_reads_every_row`

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Dask gives each delayed call a random name, which is part of the value.
 - **Fix:** Not tried.
 - **Cost:** none
-- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_lazy_frame`
+- **Test:** `tests/cluster/test_remade_values.py::test_a_lazy_frame`

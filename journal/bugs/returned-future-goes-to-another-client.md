@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `defaults.for_key` did not know which client had fetched the value.
 - **Fix:** It prefers that client, unless another already holds the future.
 - **Cost:** none
-- **Test:** `tests/found/test_returned_future_goes_to_another_client.py`
+- **Test:** `tests/client/test_whose_future.py::test_a_returned_future_belongs_to_the_client_that_fetched_it`

@@ -10,4 +10,4 @@ Status: fixed
   `Delivery` hands it over at once.
 - **Fix:** Such a result is delivered only once it has been saved, or the save has failed.
 - **Cost:** A result with futures in it arrives one write to the state folder later.
-- **Test:** `tests/found/test_returned_futures_delivered_before_saved.py`
+- **Test:** `tests/client/test_whose_future.py::test_returned_futures_outlive_a_worker_that_dies_as_they_are_delivered`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** cloudpickle stores a readable text file as a `StringIO` of its text, so the result does not stay in its process.
 - **Fix:** It stays in its process, as results that own files do. Clients and other processes still get a copy.
 - **Cost:** Tasks that take it run in that process, and if it is lost it [can't be made again the same](unpicklable-input-diverges.md).
-- **Test:** `tests/found/test_returned_files.py::test_what_is_written_reaches_the_file`
+- **Test:** `tests/cluster/test_used_values.py::test_what_is_written_reaches_the_file`

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A task whose original is back, and which has no run of its own to finish, is never sent (`Reruns.is_spared`, in `core/scheduler/outcomes.py`), though it follows from a second run that has begun.
 - **Fix:** not tried
 - **Cost:** none
-- **Test:** `tests/found/test_returned_writers_are_not_run_again.py::test_a_cleared_folder_is_filled_again`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_cleared_folder_is_filled_again_by_its_outputs`

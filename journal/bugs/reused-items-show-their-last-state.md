@@ -14,4 +14,4 @@ Status: fixed
   place are replayed. An item with any other that has changed is handed on as a copy of what it was.
 - **Cost:** A task that keeps such items sees each as it was yielded, and not as it ended.
 - **Test:**
-  `tests/found/test_reused_items_show_their_last_state.py::test_each_item_is_seen_as_it_was_yielded`
+  `tests/client/test_bag_values.py::test_each_item_is_seen_as_it_was_yielded`

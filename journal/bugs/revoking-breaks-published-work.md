@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A client in a revoked user's task is admitted while others still want her tasks.
 - **Cost:** none
 - **Test:**
-  `tests/found/test_revoking_breaks_published_work.py::test_a_revoked_users_dataset_is_made_again_though_its_task_takes_a_lock`
+  `tests/cluster/test_kept_for_users.py::test_a_revoked_users_dataset_is_made_again_though_its_task_takes_a_lock`

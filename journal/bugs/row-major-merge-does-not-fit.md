@@ -13,4 +13,4 @@ Status: fixed
   leave that out, so their checksums hold.
 - **Cost:** Such an output's columns are each copied once more.
 - **Test:** `tests/exchange/test_sharing.py::test_a_group_bys_totals_are_sent_as_flat_columns`,
-  `tests/found/test_row_major_merge.py::test_a_skewed_merge_fits`
+  `tests/exchange/test_layouts.py::test_a_skewed_merge_fits`

@@ -11,6 +11,6 @@ Status: fixed
 - **Fix:** A sliced merge finds out how each step's floats lie from one slice with its rows taken
   twice, laid as the whole sides are. An exchange's output of one row has Dask's gaps.
 - **Cost:** A sliced merge runs a slice of twice the size once for each filter.
-- **Test:** `tests/found/test_row_major_merge.py::test_a_rare_filter_keeps_every_bit`,
+- **Test:** `tests/exchange/test_layouts.py::test_a_rare_filter_keeps_every_bit`,
   `tests/exchange/test_skew.py::test_slices_of_one_row_do_not_decide_how_floats_lie`,
   `tests/exchange/test_sharing.py::test_floats_lie_as_dask_leaves_them`

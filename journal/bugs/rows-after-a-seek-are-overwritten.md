@@ -9,4 +9,4 @@ Status: fixed
   it.
 - **Cost:** As on 0.3, slots that write at the very end by offset, at the same moment, can disturb
   each other.
-- **Test:** `tests/found/test_rows_after_a_seek_are_overwritten.py`
+- **Test:** `tests/cluster/test_set_up_files.py::test_rows_that_tasks_add_after_a_seek_are_kept`

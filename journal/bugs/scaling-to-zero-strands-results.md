@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Each new worker gets the next number, and so a new name and spill folder (`client/local_cluster.py`, `_start_worker`).
 - **Fix:** A cluster that grows first starts the workers that left spill files, under their old names. If it grows by fewer, the other files are merged into theirs (`deploy/nodes.py`, `to_resume`).
 - **Cost:** Growing by fewer workers copies those results first.
-- **Test:** `tests/found/test_scaling_to_zero_strands_results.py::test_the_next_workers_offer_them`
+- **Test:** `tests/cluster/test_draining.py::test_the_next_workers_offer_them`

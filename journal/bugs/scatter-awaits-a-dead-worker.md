@@ -10,4 +10,4 @@ Status: fixed
   order waits for is never looked for, so it is never seen to have ended.
 - **Fix:** The process of a worker that a value waits for is looked for too.
 - **Cost:** None.
-- **Test:** `tests/found/test_scatter_awaits_a_dead_worker.py`
+- **Test:** `tests/client/test_broken_links.py::test_scatter_does_not_wait_for_ever_for_a_larger_worker_that_was_killed`

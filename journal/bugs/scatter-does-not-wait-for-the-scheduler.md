@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Client.scatter` (`client/client.py`) began with `wait_for_workers(1, self.timeout)`, whose limit also covers the scheduler's answer.
 - **Fix:** Without a `timeout`, only the time in which the scheduler says that there is no worker counts.
 - **Cost:** none
-- **Test:** `tests/found/test_scatter_does_not_wait_for_the_scheduler.py::test_a_call_waits_until_the_link_is_back`
+- **Test:** `tests/client/test_broken_links.py::test_a_call_waits_until_the_link_is_back`

@@ -10,4 +10,4 @@ Status: fixed
   addresses are called meanwhile.
 - **Cost:** none
 - **Test:**
-  `tests/found/test_scheduler_file_blocks_reconnection.py::test_a_worker_comes_back_while_the_scheduler_file_hangs`
+  `tests/client/test_broken_links.py::test_a_worker_comes_back_while_the_scheduler_file_hangs`

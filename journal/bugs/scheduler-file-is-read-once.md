@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Workers and clients read the file again before each try to connect. At their start they
   wait for a file whose scheduler answers, and take that one's token.
 - **Cost:** none
-- **Test:** `tests/found/test_scheduler_file_is_read_once.py::test_a_worker_follows_a_rewritten_scheduler_file`
+- **Test:** `tests/client/test_broken_links.py::test_a_worker_follows_a_rewritten_scheduler_file`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Each session's count is remembered, and the highest is kept up.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_second_guest_ends_first_guests_copies.py::test_copies_are_kept_up_for_the_guest_who_stays`
+  `tests/client/test_broken_links.py::test_copies_are_kept_up_for_the_guest_who_stays`

@@ -11,4 +11,4 @@ Status: open
 - **Fix:** Not tried. The second load needs the first one's methods, which may need their globals. The
   second load was kept, as without it such values [are silently wrong](set-is-hashed-before-its-class.md).
 - **Cost:** none
-- **Test:** `tests/found/test_second_load_doubles_memory.py::test_a_large_global_that_fits_once_is_loaded`
+- **Test:** `tests/serialization/test_stored_objects.py::test_a_large_global_that_fits_once_is_loaded`

@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** Those tasks are marked as the client's own (`Options.incidental`). Neither fetching
   nor forgetting one makes anything count as delivered, and none is saved.
 - **Cost:** none
-- **Test:** `tests/found/test_second_persist_counts_as_delivery.py::test_an_unseeded_frame_outlives_a_worker`
+- **Test:** `tests/client/test_second_persist.py::test_an_unseeded_frame_outlives_a_worker`

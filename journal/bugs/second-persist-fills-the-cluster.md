@@ -12,4 +12,4 @@ Status: fixed
   releases it. Only repeats are copied.
 - **Cost:** Cancelling such a name does not cancel the tasks that take it.
 - **Test:**
-  `tests/found/test_second_persist_fills_the_cluster.py::test_persisting_a_persisted_array_takes_no_more_room`
+  `tests/client/test_second_persist.py::test_persisting_a_persisted_array_takes_no_more_room`

@@ -11,4 +11,4 @@ Status: fixed
   folders.
 - **Cost:** none
 - **Test:**
-  `tests/found/test_second_restore_serves_old_values.py::test_a_newer_backup_is_still_known_to_be_old`
+  `tests/cluster/test_restoring.py::test_a_newer_backup_is_still_known_to_be_old`

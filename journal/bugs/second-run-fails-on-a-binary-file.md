@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A writable file is never opened again, only the outermost layer is checked for gzip, and closed files are reported only by a task that raises.
 - **Fix:** not tried
 - **Cost:** none
-- **Test:** the last three in `tests/found/test_retry_misjudges_a_stream.py`
+- **Test:** the last three in `tests/cluster/test_used_values.py`

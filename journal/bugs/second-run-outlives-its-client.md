@@ -10,4 +10,4 @@ Status: fixed
 - **Fix:** Such a run is stopped after 10 s and ten times its task's usual time.
 - **Cost:** A second run that is much slower than the first can still be stopped half way through a
   file.
-- **Test:** `tests/found/test_second_run_outlives_its_client.py`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_clients_end_frees_the_slot_of_a_second_run`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Only the scheduler's own retries had an iterator made again.
 - **Fix:** The worker notes which tasks have begun on a result that reading uses up. If one of them comes again, for whatever reason, it gives that result up, so that it is made again. The scheduler's rule for retries is gone.
 - **Cost:** What other tasks made from that generator is redone too, or gives `ResultDiverged` if a user has it.
-- **Test:** `tests/found/test_second_run_reads_spent_generator.py`
+- **Test:** `tests/cluster/test_used_values.py`

@@ -18,4 +18,4 @@ Status: fixed
 - **Cost:** The job waits for that run: at most 60 s and ten times the task's usual time, since a
   second run may wait for ever for what the first one took. Past that the original is used, and the
   run goes on beside it.
-- **Test:** `tests/found/test_second_run_spoils_finished_file.py`
+- **Test:** `tests/cluster/test_rewritten_files.py`

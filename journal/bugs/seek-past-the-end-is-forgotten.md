@@ -10,4 +10,4 @@ Status: fixed
   end. `begin_task_positions` then has the next write follow the shared position, at the real end.
 - **Fix:** Only a position exactly at the end follows what others add.
 - **Cost:** None.
-- **Test:** `tests/found/test_seek_past_the_end_is_forgotten.py::test_records_that_are_padded_by_a_seek_keep_their_slots`
+- **Test:** `tests/cluster/test_set_up_files.py::test_records_that_are_padded_by_a_seek_keep_their_slots`

@@ -11,4 +11,4 @@ Status: fixed
   in place, frozen or not (`set_tables.swap`).
 - **Cost:** None.
 - **Test:** `tests/serialization/test_sets.py::test_a_set_that_its_members_class_names_is_whole`,
-  `tests/found/test_set_named_by_its_class_arrives_empty.py`
+  `tests/serialization/test_stored_objects.py::test_a_set_that_its_members_method_names_arrives_whole`

@@ -10,4 +10,4 @@ Status: fixed
   that was inherited. The lock is set-up's, so ending the task does not even free it.
 - **Fix:** A lock counts only if a process of the held run took it.
 - **Cost:** None.
-- **Test:** `tests/found/test_set_ups_lock_restarts_tasks.py`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_lock_that_set_up_took_restarts_nothing`

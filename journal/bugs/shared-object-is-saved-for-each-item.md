@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_State` in dask_compat/partitions.py keeps the whole pickle of each object whose members it can't list, so the table is kept once for each item.
 - **Fix:** The members of objects with slots, of bound methods and of partials are listed like any others. Equal parts of the remaining pickles, such as an array's data, are kept once.
 - **Cost:** none
-- **Test:** `tests/found/test_shared_object_is_saved_for_each_item.py`
+- **Test:** `tests/client/test_bag_values.py`

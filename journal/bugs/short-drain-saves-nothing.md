@@ -12,4 +12,4 @@ Status: fixed
 - **Fix:** The deadline ends the wait for tasks and the scheduler. Writing goes on until it is done,
   or the disk finishes nothing for 5 s and as long as its writes would take at 10 MiB/s.
 - **Cost:** A worker may exit later than `drain_timeout`.
-- **Test:** `tests/found/test_short_drain_saves_nothing.py::test_what_is_not_handed_over_in_time_is_written`
+- **Test:** `tests/cluster/test_draining.py::test_what_is_not_handed_over_in_time_is_written`

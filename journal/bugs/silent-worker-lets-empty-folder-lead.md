@@ -14,4 +14,4 @@ Status: fixed
 - **Fix:** Workers are asked in the background. The scheduler answers the roll call meanwhile, and
   only its own campaign waits.
 - **Cost:** none
-- **Test:** `tests/found/test_silent_worker_lets_empty_folder_lead.py`
+- **Test:** `tests/standby/test_founding.py`

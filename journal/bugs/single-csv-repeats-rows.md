@@ -11,4 +11,4 @@ Status: fixed
   an early partition spares the later ones. Other appending writers are
   [still open](appending-writers-repeat-rows.md).
 - **Cost:** One more small task for each file.
-- **Test:** `tests/found/test_single_csv_repeats_rows.py`
+- **Test:** `tests/libraries/test_single_csv.py`

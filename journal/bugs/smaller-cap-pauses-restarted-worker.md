@@ -12,5 +12,5 @@ Status: fixed
 - **Fix:** The catalogue reads only the rows that will be listed. The others stay in the file, and
   their space is kept as a few ranges. The same start now has an overhead of 33 MiB.
 - **Cost:** A catalogue with more rows than can be listed is read twice.
-- **Test:** `tests/found/test_smaller_cap_pauses_restarted_worker.py`,
+- **Test:** `tests/deploy/test_nodes.py::test_a_worker_runs_tasks_after_a_restart_with_a_much_smaller_cap`,
   `tests/runtime/test_spill.py::test_copies_that_there_is_no_room_to_list_keep_their_rows_and_their_space`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** All that is found is kept. The limit only refuses new writes until there is room under
   it. What a smaller memory cap can't list stays in the file too.
 - **Cost:** The file may be over a lowered limit until its results are released.
-- **Test:** `tests/found/test_smaller_spill_limit_deletes_results.py::test_a_lower_spill_limit_deletes_no_saved_result`
+- **Test:** `tests/deploy/test_nodes.py::test_a_lower_spill_limit_deletes_no_saved_result`

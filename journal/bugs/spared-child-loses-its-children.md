@@ -9,4 +9,4 @@ Status: fixed
   descendant at once, before it was known which children something else needs.
 - **Fix:** A child's children are called off only once nothing needs that child.
 - **Cost:** The parent's next run starts a tick later.
-- **Test:** `tests/found/test_spared_child_loses_its_children.py`
+- **Test:** `tests/client/test_reach_of_cancel.py`

@@ -13,4 +13,4 @@ Status: fixed
 - **Cost:** One generator that is given to a new collection in each computation goes unnoticed, as
   in 0.3.
 - **Test:**
-  `tests/found/test_spawned_generators_are_refused.py::test_a_collection_with_spawned_generators_can_be_reduced_twice`
+  `tests/cluster/test_generators.py::test_a_collection_with_spawned_generators_can_be_reduced_twice`

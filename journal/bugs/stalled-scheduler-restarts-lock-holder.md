@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A worker can't tell a stalled scheduler from one that it is cut off from. In the second case the task's next run needs the lock, so the worker ends the first.
 - **Fix:** None yet. Sparing the task while the scheduler's kernel still answers would help with a frozen process, but not with a frozen or cut-off machine. Never ending the run fails the second run of every cut-off task that has a lock.
 - **Cost:** none
-- **Test:** `tests/found/test_frozen_scheduler_restarts_tasks.py::test_a_task_with_a_file_lock_outlasts_a_frozen_scheduler`
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_task_with_a_file_lock_outlasts_a_frozen_scheduler`

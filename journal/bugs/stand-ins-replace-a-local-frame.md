@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** Expressions with stand-ins are built without being entered in Dask's table of living
   expressions.
 - **Cost:** none
-- **Test:** `tests/found/test_second_persist.py::test_a_frame_that_the_cluster_sorted_can_be_made_here_too`
+- **Test:** `tests/client/test_second_persist.py::test_a_frame_that_the_cluster_sorted_can_be_made_here_too`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The history's shelves did not count as data.
 - **Fix:** They do, and so does what a standby has copied since it started.
 - **Cost:** none
-- **Test:** `tests/found/test_standby_erases_others_history.py`
+- **Test:** `tests/standby/test_founding.py::test_a_folder_with_only_a_history_is_not_overwritten`

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The leader refuses it, naming both. A worker that is refused writes its results out
   first.
 - **Cost:** none
-- **Test:** `tests/found/test_standby_of_other_python_ends_workers.py`
+- **Test:** `tests/standby/test_handing_over.py::test_a_standby_on_another_python_is_refused`

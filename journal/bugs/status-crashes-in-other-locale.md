@@ -9,4 +9,4 @@ Status: fixed
 - **Cause:** `cli/__init__.py` leaves standard output's errors strict.
 - **Fix:** What the output's encoding lacks is printed as a backslash escape.
 - **Cost:** none
-- **Test:** `tests/found/test_status_crashes_in_other_locale.py::test_commands_print_what_the_terminal_cannot_spell`
+- **Test:** `tests/cli/test_locales.py::test_commands_print_what_the_terminal_cannot_spell`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The scheduler told a worker that its hand-over was hopeless if no other was connected at that moment.
 - **Fix:** It is hopeless only if no absent worker may be back either. A silent worker with no results stays on the journalled list of absent workers for 10 minutes. A worker whose hand-over stalls for 5 s writes its results out meanwhile, in case it is killed.
 - **Cost:** The last worker takes all of `drain_timeout` to stop if a lost peer is not known to be gone.
-- **Test:** `tests/found/test_stop_gives_up_on_silent_peer.py`, `tests/core/test_retiring.py`
+- **Test:** `tests/cluster/test_draining.py::test_a_result_goes_to_a_peer_that_was_frozen`, `tests/core/test_retiring.py`

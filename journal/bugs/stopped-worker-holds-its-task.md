@@ -12,5 +12,5 @@ Status: fixed
 - **Cost:** A new kind of row. A scheduler with tasks out takes 0.2 s longer to stop. If a worker
   vanishes unseen across the restart, its tasks wait for 73 s by default. A scheduler that is killed
   grants nothing.
-- **Test:** `tests/found/test_held_tasks.py::test_a_stopped_worker_finishes_its_task_although_the_scheduler_stops_too`,
+- **Test:** `tests/cluster/test_held_tasks.py::test_a_stopped_worker_finishes_its_task_although_the_scheduler_stops_too`,
   `::test_a_task_under_a_last_lease_starts_nowhere_else`

@@ -9,4 +9,4 @@ Status: fixed
   `Reservations`. By the code, the same goes for any stray, such as a cancelled run that unwinds.
 - **Fix:** A worker's strays count against its resources until they end.
 - **Cost:** None.
-- **Test:** `tests/found/test_stray_run_holds_no_resources.py`
+- **Test:** `tests/cluster/test_awaited_workers.py::test_a_released_task_keeps_its_resource_through_a_restart`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `Link.call_sidecar` (`client/link.py`) raises when its connection ends, and `bridge/optuna.py` does not try again.
 - **Fix:** After a reset the call is sent again, and runs once. After a restart or a takeover the storage repeats it, first looking whether a trial's state has been set. Making or deleting a study, and adding or taking an enqueued trial, still raise if a restart comes in the middle, since nothing shows whose doing the outcome is.
 - **Cost:** A restart in the middle of making a trial can leave a spare one that stays `RUNNING`, as a killed worker does.
-- **Test:** `tests/found/test_study_in_a_database_fails_mid_call.py::test_a_study_goes_on`
+- **Test:** `tests/libraries/test_optuna_calls.py::test_a_study_goes_on`

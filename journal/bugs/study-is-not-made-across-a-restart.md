@@ -7,4 +7,4 @@ Status: open
 - **Cause:** These calls can't be repeated, as nothing shows whose doing their outcome is.
 - **Fix:** Not tried.
 - **Cost:** none
-- **Test:** `tests/found/test_study_in_a_database_fails_mid_call.py::test_a_study_is_made_though_the_scheduler_restarts`
+- **Test:** `tests/libraries/test_optuna_calls.py::test_a_study_is_made_though_the_scheduler_restarts`

@@ -15,4 +15,4 @@ Status: fixed
   (`core/scheduler/offspring.py`). Children that were fired and forgotten, or that others want, are
   spared.
 - **Cost:** The new run starts up to 5 s later, as its children unwind.
-- **Test:** `tests/found/test_superseded_parents_child_spoils_file.py`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_child_of_a_superseded_run_does_not_touch_a_finished_file`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** The line with its address is printed only on leading, and the error ended it.
 - **Fix:** A failure to print that line is ignored.
 - **Cost:** none
-- **Test:** `tests/found/test_takeover_dies_on_full_log.py`
+- **Test:** `tests/standby/test_handing_over.py::test_a_standby_takes_over_though_it_cannot_print`

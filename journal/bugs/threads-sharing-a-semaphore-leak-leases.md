@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `_acquire` (`client/coordination.py`) listed a lease in `_leases` before it entered it in `_held`. Another thread's `release` in between took it for one that ended with its task, and dropped it. `release` could also look at one lease and drop the next.
 - **Fix:** A lease enters `_held` first, and `release` takes a lease off the list before it looks at it.
 - **Cost:** none
-- **Test:** `tests/found/test_threads_sharing_a_semaphore_leak_leases.py::test_no_lease_is_left`
+- **Test:** `tests/client/test_lock_leases.py::test_no_lease_is_left`

@@ -13,4 +13,4 @@ Status: fixed
   that name is drained where it leaves its task.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_to_delayed_drains_streams.py::test_a_delayed_partition_streams_into_its_only_user`
+  `tests/client/test_bag_values.py::test_a_delayed_partition_streams_into_its_only_user`

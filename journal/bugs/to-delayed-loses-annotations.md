@@ -11,4 +11,4 @@ Status: fixed
   that name is drained where it leaves its task.
 - **Cost:** None.
 - **Test:**
-  `tests/found/test_to_delayed_loses_annotations.py::test_delayed_partitions_run_where_their_bag_was_told_to`
+  `tests/client/test_bag_values.py::test_delayed_partitions_run_where_their_bag_was_told_to`

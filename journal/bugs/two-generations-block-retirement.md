@@ -7,4 +7,4 @@ Status: open
 - **Cause:** The new generation moves first, and an heir that has a key on record declines another generation of it (`core/worker/acquiring.py`).
 - **Fix:** not tried
 - **Cost:** none
-- **Test:** `tests/found/test_two_generations_block_retirement.py::test_the_worker_can_be_retired`
+- **Test:** `tests/cluster/test_restoring.py::test_the_worker_can_be_retired`

@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** A folder notes its name. Before it leads under another, it puts a mark that ends the old
   one, unless that still has a live leader.
 - **Cost:** A start under a new name may wait 6 s for the old lease.
-- **Test:** `tests/found/test_two_leaders_after_new_name.py`,
+- **Test:** `tests/standby/test_founding.py::test_a_leader_that_was_given_up_does_not_serve_again`,
   `tests/standby/test_order_of_starting.py::test_a_new_name_gives_up_on_a_lost_scheduler_which_can_follow_later`

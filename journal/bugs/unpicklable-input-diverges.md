@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Only a stub is stored, and no two stubs are equal, as nothing can show that such a value was made again the same.
 - **Fix:** Two were built and undone. Taking the second for the first gave wrong answers with streams. Running the delivered tasks again, to compare their results, repeated their side effects and also gave wrong answers. The error is the lesser harm.
 - **Cost:** none
-- **Test:** `tests/found/test_remade_result_cannot_be_compared.py::test_a_connection`
+- **Test:** `tests/cluster/test_remade_values.py::test_a_connection`

@@ -15,4 +15,4 @@ Status: fixed
   timeout.
 - **Test:**
   `tests/core/test_generations.py::test_a_reader_waits_for_as_long_as_the_only_copy_is_there`,
-  `tests/found/test_unreadable_holder_is_given_up.py`
+  `tests/cluster/test_sick_disks.py::test_the_wait_is_named_outlives_a_restart_and_can_be_ended`

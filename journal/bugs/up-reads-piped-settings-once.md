@@ -11,4 +11,4 @@ Status: fixed
   `nodes` too, which also load both roles' settings.
 - **Cost:** none
 - **Test:**
-  `tests/found/test_up_reads_piped_settings_once.py::test_up_gives_its_workers_the_cap_in_a_piped_file`
+  `tests/deploy/test_nodes.py::test_up_gives_its_workers_the_cap_in_a_piped_file`

@@ -13,4 +13,4 @@ Status: fixed
   row of `Shelf.WORKER`, in the write that records its start.
 - **Cost:** A job that needs such a result waits for a worker that is gone, until `retire --gone`.
 - **Test:**
-  `tests/found/test_upgrade_gives_up_late_worker.py::test_a_job_waits_for_a_worker_that_is_upgraded_late`
+  `tests/upgrade/test_late_workers.py::test_a_job_waits_for_a_worker_that_is_upgraded_late`

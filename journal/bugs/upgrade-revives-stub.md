@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A worker reads the leftovers of up to 1 KiB as it starts, and drops those that are stubs.
 - **Cost:** One pass over those small results at each start.
 - **Test:**
-  `tests/found/test_upgrade_revives_stub.py::test_an_unfinished_job_makes_its_unpicklable_input_again`
+  `tests/upgrade/test_late_workers.py::test_an_unfinished_job_makes_its_unpicklable_input_again`

@@ -10,4 +10,4 @@ Status: fixed
   `--former-schedulers N` does. Once N have answered, the one with the latest work leads.
 - **Cost:** An upgrade that also replaces etcd or the `cluster_name` needs that flag once. So does the
   restore of a backup that 0.3 made of a folder with standbys.
-- **Test:** `tests/found/test_upgraded_standby_leads_on_new_etcd.py::test_the_standby_waits_for_the_last_leader`
+- **Test:** `tests/standby/test_founding.py::test_the_standby_waits_for_the_last_leader`

@@ -10,4 +10,4 @@ Status: fixed
   etcd has no mark. A restored etcd has an old one, which the standby has reached.
 - **Fix:** `--former-schedulers` counts whatever etcd holds. The operator must give it, as neither a folder from 0.3 nor etcd shows the restore.
 - **Cost:** An upgrade step.
-- **Test:** `tests/found/test_upgraded_standby_leads_on_restored_etcd.py::test_the_standby_waits_for_the_last_leader`
+- **Test:** `tests/standby/test_founding.py::test_the_standby_waits_for_the_last_leader_on_a_restored_etcd`

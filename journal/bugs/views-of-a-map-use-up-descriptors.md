@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `SharedMap.open` in client/shared_maps.py maps the whole file again for each view, and each map keeps a descriptor. Once none is left, the other views silently become read-only copies.
 - **Fix:** A file's views share one map, for as long as any is in use.
 - **Cost:** None.
-- **Test:** `tests/found/test_views_of_a_map_use_up_descriptors.py`
+- **Test:** `tests/client/test_joblib_calls.py::test_a_call_that_takes_a_maps_rows_can_open_files`

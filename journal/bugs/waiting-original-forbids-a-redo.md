@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** An original that waits for a second run counts as any finished result does: it is redone
   if no user has it, once its other inputs have passed their trial.
 - **Cost:** None.
-- **Test:** `tests/found/test_waiting_original_forbids_a_redo.py`
+- **Test:** `tests/cluster/test_held_results.py::test_an_original_that_waits_for_a_second_run_is_redone_with_its_input`

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** `who_has` in the client keeps one key for each result's id.
 - **Fix:** `who_has` and `has_what` list each of a result's keys.
 - **Cost:** None.
-- **Test:** `tests/found/test_who_has_omits_a_second_name.py`
+- **Test:** `tests/client/test_whose_future.py::test_who_has_lists_both_a_persisted_array_and_its_second_persist`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** An address clears `scheduler_file`.
 - **Cost:** none
 - **Test:**
-  `tests/found/test_worker_ignores_its_address.py::test_a_worker_joins_only_the_scheduler_that_it_was_given`
+  `tests/cluster/test_awaited_workers.py::test_a_worker_joins_only_the_scheduler_that_it_was_given`

@@ -11,4 +11,4 @@ Status: fixed
 - **Fix:** A newcomer with a live worker's address waits for that worker's next heartbeat, as a
   namesake does, and is then refused with the reason.
 - **Cost:** A worker that takes the address of one that died silently joins up to 4 s later.
-- **Test:** `tests/found/test_workers_at_one_address_evict_each_other.py::test_a_second_worker_at_one_address_is_refused`
+- **Test:** `tests/cluster/test_awaited_workers.py::test_a_second_worker_at_one_address_is_refused`

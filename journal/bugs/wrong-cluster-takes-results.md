@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** A leaving worker hands its unclaimed copies to any other worker, and deletes its own (`core/replicas/bequests.py`; `core/worker/enrolment.py`, `handed_over`).
 - **Fix:** It keeps its own as well, and writes them to its spill folder as it exits.
 - **Cost:** They take room on both workers, until `slackwater unclaimed --delete`.
-- **Test:** `tests/found/test_wrong_cluster_takes_results.py::test_it_comes_back_with_its_results`
+- **Test:** `tests/cluster/test_restoring.py::test_it_comes_back_with_its_results`

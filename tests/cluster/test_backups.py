@@ -8,8 +8,8 @@ import threading
 from pathlib import Path
 
 from slackwater import Queue
+from tests.deploy.operating import SLACKWATER, run
 from tests.deploy.processes import eventually
-from tests.found.operating import SLACKWATER, run
 
 HERE = Path(__file__).parent
 

@@ -10,8 +10,8 @@ import pytest
 from slackwater import Client, LocalCluster, Lock, Variable, wait
 from slackwater.serialization import bytecode
 from tests.cluster.fleet import TOKEN, worker_names
+from tests.deploy.operating import SLACKWATER, make_counted, run, runs
 from tests.deploy.processes import descendants, eventually, free_port
-from tests.found.operating import SLACKWATER, make_counted, run, runs
 
 
 def with_site(fleet, text):

@@ -8,8 +8,8 @@ import pytest
 
 from slackwater import Queue, Variable
 from slackwater.core.state.stored import Shelf
+from tests.deploy.operating import Schedulers, joins, run
 from tests.deploy.processes import eventually
-from tests.found.operating import Schedulers, joins, run
 
 
 @pytest.fixture

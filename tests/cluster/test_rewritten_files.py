@@ -1,0 +1,489 @@
+"""A job's files when its finished tasks are run again."""
+
+import contextlib
+import os
+import shutil
+import time
+
+import dask
+import pytest
+
+from slackwater import Queue, wait
+from slackwater.core.scheduler.strays import DESERTED_SECONDS
+from tests.cluster.fleet import holders
+from tests.deploy.processes import eventually
+
+FILES = 40
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="discarded-run-leaves-files-deleted")
+def test_a_folder_that_a_differing_run_cleared_is_filled_again(fleet):
+    """If a task that clears a folder runs again and differs, those that fill it must still
+    follow."""
+    client = fleet.start(2)
+    out, cleared = fleet.folder / "out", fleet.folder / "cleared"
+
+    @dask.delayed
+    def clear():
+        shutil.rmtree(out, ignore_errors=True)
+        out.mkdir()
+        cleared.touch()
+        return time.time()
+
+    @dask.delayed
+    def write(_, number):
+        (out / f"{number}.csv").write_text("row\n")
+
+    began = clear()
+    parts = [write(began, number) for number in range(FILES)]
+    wait(manifest := client.compute(dask.delayed(lambda _: bytes(5_000))(parts)), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
+    cleared.unlink()
+    (holder,) = holders(client, manifest)
+    fleet.freeze(holder)
+    eventually(cleared.exists)
+    time.sleep(2)  # for that run to be judged
+    fleet.thaw(holder)
+    manifest.result(60)
+    assert len(list(out.iterdir())) == FILES
+
+
+PARTS, ROWS = 2, 100
+PATIENCE = 5  # seconds for which a faulty scheduler is given the chance to answer early
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
+    """The files that a job's inner tasks wrote must be whole when its result is used."""
+    client = fleet.start(2, slots=PARTS + 1)
+    folder, gate = fleet.folder, fleet.folder / "gate"
+
+    def write(number):
+        with (path := folder / f"part-{number}.csv").open("w") as file:
+            file.write("row\n" * (ROWS // 2))
+            file.flush()
+            while not gate.exists():
+                time.sleep(0.02)
+            file.write("row\n" * (ROWS // 2))
+        return path
+
+    def describe(paths):
+        return {"paths": paths, "notes": bytes(5_000)}  # too large for the scheduler to keep
+
+    def count(manifest):
+        return sum(len(path.read_text().splitlines()) for path in manifest["paths"])
+
+    gate.touch()
+    parts = [dask.delayed(write)(number) for number in range(PARTS)]
+    wait(manifest := client.compute(dask.delayed(describe)(parts)), timeout=60)
+    gate.unlink()
+    if is_frozen:
+        (holder,) = holders(client, manifest)
+        fleet.freeze(holder)
+        eventually(lambda: (folder / "part-0.csv").read_text().count("\n") == ROWS // 2)
+        fleet.thaw(holder)
+        client.wait_for_workers(2, timeout=60)
+    rows = client.submit(count, manifest)
+    with contextlib.suppress(TimeoutError):
+        rows.result(PATIENCE)
+    gate.touch()
+    assert rows.result(60) == PARTS * ROWS
+
+
+# A job's file and its result must come from the same run of an unseeded step.
+
+
+BUG = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the second run's result is thrown away, and its file stays",
+)
+
+
+@pytest.mark.parametrize(
+    "returns",
+    ["never left", pytest.param("during", marks=BUG), pytest.param("after", marks=BUG)],
+)
+def test_a_saved_model_is_the_one_that_is_returned(fleet, returns):
+    """Its worker is frozen, and returns during the second run or after it."""
+    client = fleet.start(2)
+    path, gate, runs = (fleet.folder / each for each in ("model", "gate", "runs"))
+
+    def train():
+        return os.urandom(5_000)  # too large for the scheduler to keep
+
+    def save(model):
+        path.write_bytes(model)
+        with runs.open("a") as file:
+            file.write("x")
+        while not gate.exists():
+            time.sleep(0.02)
+        return model
+
+    gate.touch()
+    future = client.compute(dask.delayed(save)(dask.delayed(train)()))
+    wait(future, timeout=60)
+    (holder,) = holders(client, future)
+    if returns == "during":
+        gate.unlink()
+    else:
+        assert future.result(60) == path.read_bytes()
+    if returns != "never left":
+        fleet.freeze(holder)
+        eventually(lambda: runs.read_text() == "xx" or fleet.status()["awaited"])
+        if returns == "after":
+            eventually(lambda: fleet.status()["awaited"])
+        fleet.thaw(holder)
+        eventually(lambda: holder in holders(client, future))
+        gate.touch()
+    is_same = future.result(60) == path.read_bytes()
+    assert is_same
+
+
+SOURCES = 20
+
+
+def test_a_cleared_folder_is_filled_again(fleet):
+    """If a task that clears a folder runs again, so must those that fill it."""
+    client = fleet.start(2)
+    out, gate, began = (fleet.folder / name for name in ("out", "gate", "began"))
+
+    @dask.delayed
+    def clear():
+        shutil.rmtree(out, ignore_errors=True)
+        out.mkdir()
+        began.touch()
+        while not gate.exists():
+            time.sleep(0.02)
+        return out
+
+    @dask.delayed
+    def load(_):
+        time.sleep(0.1)
+        return "row\n" * 100
+
+    @dask.delayed
+    def write(folder, rows, name):
+        (folder / name).write_text(rows)
+
+    gate.touch()
+    folder, sources = clear(), enumerate(map(load, range(SOURCES)))
+    parts = [write(folder, rows, f"{number}.{kind}") for number, rows in sources for kind in "ab"]
+    wait(manifest := client.compute(dask.delayed(lambda _: bytes(5_000))(parts)), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
+    gate.unlink()
+    began.unlink()
+    (holder,) = holders(client, manifest)
+    fleet.freeze(holder)
+    eventually(began.exists)
+    fleet.thaw(holder)
+    client.wait_for_workers(2, timeout=60)
+    gate.touch()
+    manifest.result(60)
+    assert len(list(out.iterdir())) == 2 * SOURCES
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
+    """A second run is left time to make its file whole, even by a scheduler that has restarted."""
+    client, path = fleet.start(1), fleet.folder / "output"
+
+    def save():
+        with path.open("w") as file:
+            file.write("first half, ")
+            file.flush()
+            time.sleep(DESERTED_SECONDS + 6)
+            file.write("second half")
+        return bytes(5_000)  # too large for the scheduler to keep
+
+    future = client.submit(save)
+    future.result(120)
+    if is_restarted:
+        fleet.restart("scheduler")
+    client.submit(len, future).result(120)
+    fleet.kill("w0")
+    fleet.worker("w1")
+    eventually(lambda: path.read_text() == "first half, ")
+    client.close()
+    fleet.client().submit(abs, -1).result(120)  # it gets the only slot once that run has ended
+    assert path.read_text() == "first half, second half"
+
+
+PATIENCE_AFTER_RESTART = (
+    10  # seconds for which a faulty scheduler is given the chance to answer early
+)
+
+
+def test_a_reader_finds_every_row_after_a_restart(fleet):
+    """The files that a job's inner tasks wrote must be whole after a scheduler's restart too."""
+    client = fleet.start(2, slots=PARTS + 1)
+    folder, gate = fleet.folder, fleet.folder / "gate"
+
+    def write(number):
+        with (path := folder / f"part-{number}.csv").open("w") as file:
+            file.write("row\n" * (ROWS // 2))
+            file.flush()
+            while not gate.exists():
+                time.sleep(0.02)
+            file.write("row\n" * (ROWS // 2))
+        return path
+
+    def describe(paths):
+        return {"paths": paths, "notes": bytes(5_000)}  # too large for the scheduler to keep
+
+    def count(manifest):
+        return sum(len(path.read_text().splitlines()) for path in manifest["paths"])
+
+    gate.touch()
+    parts = [dask.delayed(write)(number) for number in range(PARTS)]
+    wait(manifest := client.compute(dask.delayed(describe)(parts)), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
+    gate.unlink()
+    (holder,) = holders(client, manifest)
+    fleet.freeze(holder)
+    eventually(lambda: (folder / "part-0.csv").read_text().count("\n") == ROWS // 2)
+    fleet.thaw(holder)
+    client.wait_for_workers(2, timeout=60)
+    fleet.restart("scheduler")
+    rows = client.submit(count, manifest)
+    with contextlib.suppress(TimeoutError):
+        rows.result(PATIENCE_AFTER_RESTART)
+    gate.touch()
+    assert rows.result(60) == PARTS * ROWS
+
+
+# A result whose worker is back after a short pause is used, and is not made again.
+
+
+MANY_PARTS = 60
+PAST_PATIENCE = 35  # seconds; a longer wait only makes the fault more certain
+
+
+def pause_until(fleet, client, name, condition):
+    fleet.freeze(name)
+    eventually(condition)
+    fleet.thaw(name)
+    client.wait_for_workers(2, timeout=60)
+
+
+def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
+    client = fleet.start(2)
+    runs, gate = fleet.folder / "runs", fleet.folder / "gate"
+
+    def part(number):
+        with runs.open("a") as file:
+            file.write(f"{number}\n")
+        while not gate.exists():
+            time.sleep(0.02)
+        time.sleep(0.1)
+        return bytes([number]) * 5_000
+
+    gate.touch()
+    whole = client.compute(dask.delayed(b"".join)(list(map(dask.delayed(part), range(MANY_PARTS)))))
+    wait(whole, timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
+    gate.unlink()
+    runs.unlink()
+    (holder,) = holders(client, whole)
+    pause_until(fleet, client, holder, runs.exists)
+    gate.touch()
+    assert len(whole.result(60)) == MANY_PARTS * 5_000
+    assert len(runs.read_text().split()) < MANY_PARTS // 2
+
+
+def test_an_original_outlasts_a_long_second_run_of_an_input(fleet):
+    client = fleet.start(2, slots=2)
+    source, gate, began = (fleet.folder / name for name in ("source", "gate", "began"))
+    slow_gate = fleet.folder / "slow-gate"
+
+    def load():
+        began.touch()
+        while not gate.exists():
+            time.sleep(0.02)
+        return source.read_bytes()
+
+    def fit(rows):
+        while not slow_gate.exists():
+            time.sleep(0.02)
+        return rows
+
+    def on(name):
+        return {"workers": [name], "allow_other_workers": True}
+
+    source.write_bytes(b"rows" * 2_000)
+    gate.touch()
+    slow_gate.touch()
+    rows = client.submit(load, **on("w1"))
+    cleaned = client.submit(bytes.upper, rows, **on("w1"))
+    model = client.submit(fit, cleaned, **on("w1"))
+    report = client.submit(bytes.__add__, rows, model, **on("w0"))
+    wait([cleaned, report], timeout=60)
+    rows.release()
+    model.release()
+    eventually(lambda: sum(map(len, client.has_what().values())) == 2)
+    source.write_bytes(b"")
+    for path in gate, slow_gate, began:
+        path.unlink()
+    pause_until(fleet, client, "w0", began.exists)
+    gate.touch()
+    time.sleep(PAST_PATIENCE)
+    slow_gate.touch()
+    assert (len(report.result(60)), len(cleaned.result(60))) == (16_000, 8_000)
+
+
+WRITERS = 20
+SPARED = pytest.mark.xfail(strict=False, raises=AssertionError, reason="their originals are used")
+
+
+@pytest.mark.parametrize("returns", [False, pytest.param(True, marks=SPARED)])
+def test_a_cleared_folder_is_filled_again_by_its_outputs(fleet, returns):
+    """If a task that clears a folder runs again, so must the outputs that fill it."""
+    client = fleet.start(1)
+    out, gate, began = (fleet.folder / name for name in ("out", "gate", "began"))
+
+    @dask.delayed
+    def clear():
+        shutil.rmtree(out, ignore_errors=True)
+        out.mkdir()
+        began.touch()
+        while not gate.exists():
+            time.sleep(0.02)
+        return out
+
+    @dask.delayed
+    def write(folder, name):
+        (folder / name).write_text("row")
+        return name.ljust(5_000)
+
+    gate.touch()
+    folder = clear()
+    parts = [write(folder, f"{number}.csv") for number in range(WRITERS)]
+    wait(parts := client.compute(parts), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == WRITERS)
+    gate.unlink()
+    began.unlink()
+    fleet.freeze("w0")
+    fleet.worker("w1", machine=1)
+    eventually(began.exists)
+    if returns:
+        fleet.thaw("w0")
+        client.wait_for_workers(2, timeout=60)
+    else:
+        fleet.kill("w0")
+    gate.touch()
+    client.gather(parts)
+    assert len(list(out.iterdir())) == WRITERS
+
+
+@pytest.mark.parametrize("ending", ["close", "restart"])
+def test_a_clients_end_frees_the_slot_of_a_second_run(fleet, ending):
+    """A second run that can never end must not keep its slot once its client has gone."""
+    client = fleet.start(2)
+    runs = fleet.folder / "runs"
+    Queue("sizes", client=client).put(1_000_000)
+
+    def take():
+        with runs.open("a") as file:
+            file.write("x")
+        return bytes(Queue("sizes").get())
+
+    wait(taken := client.submit(take))
+    (holder,) = holders(client, taken)
+    fleet.kill(holder)
+    eventually(lambda: runs.read_text() == "xx")
+    getattr(client, ending)()
+    assert fleet.client().submit(abs, -1).result(20) == 1
+
+
+# A file that a task has finished must be whole when its result is delivered, and stay whole.
+
+
+WHOLE = "first half, second half"
+
+
+def saved(fleet, client):
+    """A finished task, its worker, its file, and a gate that holds a second run in mid-write."""
+    path, gate = fleet.folder / "output", fleet.folder / "gate"
+
+    def save():
+        with path.open("w") as file:
+            file.write("first half, ")
+            file.flush()
+            while not gate.exists():
+                time.sleep(0.02)
+            file.write("second half")
+        return bytes(5_000)  # too large for the scheduler to keep
+
+    gate.touch()
+    future = client.submit(save)
+    wait(future, timeout=60)
+    gate.unlink()
+    assert path.read_text() == WHOLE
+    (holder,) = holders(client, future)
+    return future, holder, path, gate
+
+
+def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
+    client = fleet.start(2)
+    future, holder, path, gate = saved(fleet, client)
+    fleet.freeze(holder)
+    eventually(lambda: path.read_text() != WHOLE)
+    fleet.thaw(holder)
+    client.wait_for_workers(2, timeout=60)
+    with contextlib.suppress(TimeoutError):
+        future.result(PATIENCE)
+        assert path.read_text() == WHOLE
+    gate.touch()
+    future.result(60)
+    assert path.read_text() == WHOLE
+
+
+def test_closing_a_client_leaves_its_finished_files_whole(fleet):
+    client = fleet.start(2)
+    future, holder, path, gate = saved(fleet, client)
+    future.result(60)
+    fleet.kill(holder)
+    eventually(lambda: path.read_text() != WHOLE)
+    client.close()
+    later = fleet.client().submit(abs, -1)  # it gets the only slot once that run has ended
+    with contextlib.suppress(TimeoutError):
+        later.result(PATIENCE)
+    gate.touch()
+    later.result(60)
+    assert path.read_text() == WHOLE
+
+
+def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
+    """What a job has written must stay as it is, though an earlier run of its task has
+    children."""
+    client = fleet.start(2, slots=2)
+    folder = fleet.folder
+    path, loading, loaded = folder / "output", folder / "loading", folder / "loaded"
+
+    def export():
+        if is_first := not loading.exists():
+            loading.touch()
+            while not loaded.exists():  # its input is slow to come
+                time.sleep(0.02)
+        with path.open("w") as file:
+            file.write("first half, ")
+            file.flush()
+            time.sleep(20 * is_first)
+            file.write("second half")
+
+    def parent():
+        from slackwater import get_client
+
+        get_client().submit(export, workers=["w1"]).result()
+
+    job = client.submit(parent, workers=["w0"], allow_other_workers=True)
+    eventually(loading.exists)
+    fleet.freeze("w0")
+    with contextlib.suppress(TimeoutError):
+        job.result(20)  # a scheduler may as well wait for that child
+        assert path.read_text() == WHOLE
+    loaded.touch()
+    time.sleep(2)  # for a child that is still running to open the file
+    fleet.thaw("w0")
+    job.result(60)
+    assert path.read_text() == WHOLE
