@@ -1,6 +1,7 @@
 """What a release left on disk, killed with jobs unfinished, opens whole."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -94,7 +95,7 @@ def worker(cluster, spill, environment):
 
 
 @pytest.mark.parametrize(
-    ("version", "spilled"), [(1, False), (2, False), (2, True), (3, False), (3, True)]
+    ("version", "spilled"), [(1, False), *itertools.product([2, 3, 4], [False, True])]
 )
 def test_published_data_and_unfinished_jobs_survive_an_upgrade(version, spilled, tmp_path):
     """Without the spill folder, results that a user has seen must be made again the same."""

@@ -12,9 +12,9 @@ from tests.upgrade import old_webs
 TOKEN = "the token of the old folders"
 
 
-@pytest.fixture
-def upgraded(fleet):
-    with tarfile.open(Path(__file__).with_name("format-3-tiles.tar.xz")) as archive:
+@pytest.fixture(params=[3, 4], ids=["from 0.3", "by way of 0.4"])
+def upgraded(fleet, request):
+    with tarfile.open(Path(__file__).with_name(f"format-{request.param}-tiles.tar.xz")) as archive:
         archive.extractall(fleet.folder, filter="data")
     fleet.environment |= {"SLACKWATER_TOKEN": TOKEN, "RUNS": str(fleet.folder / "runs")}
     return fleet
