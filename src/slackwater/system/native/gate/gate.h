@@ -46,11 +46,12 @@
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
 
 /* libc's own function, or that of an allocator that was preloaded after this library.
- * All are looked up as it loads, since dlsym would later wait for any dlopen that is under way. */
+ * All are looked up as it loads, since dlsym would later wait for any dlopen that is under way.
+ * Without `used`, Clang splits each struct into its fields, and the section is no array. */
 struct next { const char *name; void *function; };
 void *resolve(struct next *next);
 #define NEXT(wrapped) ({ \
-    static struct next next __attribute__((section("nexts"))) = {#wrapped}; \
+    static struct next next __attribute__((used, section("nexts"))) = {#wrapped}; \
     (__typeof__(wrapped) *)(next.function ?: resolve(&next)); })
 
 typedef _Atomic int64_t cell;
