@@ -4,7 +4,10 @@ import resource
 import subprocess
 import sys
 
+import pytest
+
 from slackwater.system import cgroups
+from slackwater.system.build import library
 from tests.cluster import chores
 from tests.cluster.rig import MIB, Rig
 
@@ -46,3 +49,29 @@ def test_a_quota_on_an_outer_cgroup_limits_the_cores(tmp_path):
     (tmp_path / "cgroup").write_text("0::/outer/inner\n")
     (tmp_path / "mountinfo").write_text(f"1 0 0:1 / {tmp_path}/groups rw - cgroup2 cgroup2 rw\n")
     assert cgroups.usable_cores(tmp_path) == 1
+
+
+@pytest.mark.parametrize(
+    ("namespace", "top", "expected"),
+    [
+        (cgroups.FIRST_PID_NAMESPACE, "groups", {7}),
+        ("pid:[4026532301]", "groups/job", {7}),  # a container
+        ("pid:[4026532301]", "groups", None),  # its neighbours in the job are not listed
+    ],
+)
+def test_a_version_1_cgroup_is_believed_only_if_it_hides_no_one(tmp_path, namespace, top, expected):
+    (group := tmp_path / "groups" / "job").mkdir(parents=True)
+    (group / "cgroup.procs").write_text("7\n")
+    (tmp_path / top / "tasks").touch()
+    (tmp_path / "ns").mkdir()
+    (tmp_path / "ns" / "pid").symlink_to(namespace)
+    assert cgroups.members(group, tmp_path) == expected
+
+
+def test_a_program_gets_the_gate_by_a_path_that_needs_no_proc(client):
+    def ask():
+        script = 'echo "$LD_PRELOAD"; cat /proc/$$/maps'
+        return subprocess.check_output(["sh", "-c", script], text=True).split("\n", 1)
+
+    preloaded, maps = client.submit(ask).result(60)
+    assert preloaded == str(library("gate").resolve()) and preloaded in maps

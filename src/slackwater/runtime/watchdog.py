@@ -26,7 +26,7 @@ class Watchdog:
         self.slack = max(8 * MIB, cap // 64)  # for what is seen only at the next look or tick
         self._least = self._trimmed = anonymous_memory(os.getpid())
         self._next_trim = self._next_membership = 0.0
-        self._cgroup = cgroups.memory_folder(proc)
+        self._proc, self._cgroup = proc, cgroups.memory_folder(proc)
         self._companions: list[int] | None = None  # None unless the cgroup is this node's alone
         self._unexplained = (0, 0)  # at the last two looks
 
@@ -55,7 +55,7 @@ class Watchdog:
             return
         if time.monotonic() > self._next_membership:
             self._next_membership = time.monotonic() + MEMBERSHIP_SECONDS
-            self._companions = _companions(self._cgroup)
+            self._companions = _companions(self._cgroup, self._proc)
         unexplained = 0
         if self._companions is not None:
             known = tasks_and_arena + sum(map(anonymous_memory, [os.getpid(), *self._companions]))
@@ -63,9 +63,9 @@ class Watchdog:
         self._unexplained = (self._unexplained[1], unexplained)
 
 
-def _companions(cgroup: Path) -> list[int] | None:
+def _companions(cgroup: Path, proc: Path) -> list[int] | None:
     """The cgroup's processes that started this one, or None if any other is not its descendant."""
-    members, above = cgroups.members(cgroup), set(ancestors(os.getpid()))
+    members, above = cgroups.members(cgroup, proc), set(ancestors(os.getpid()))
     if members is None or not members <= above.union(process_tree(os.getpid())):
         return None
     return sorted(members & above)

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 PROC = Path("/proc/self")
+FIRST_PID_NAMESPACE = "pid:[4026531836]"  # the kernel's PROC_PID_INIT_INO
 
 
 class Mount(NamedTuple):
@@ -66,9 +67,16 @@ def memory_folder(proc: Path = PROC) -> Path | None:
     return next((each for each in folders("memory", proc) if (each / "memory.stat").exists()), None)
 
 
-def members(folder: Path) -> set[int] | None:
-    """None if the group has groups within it, whose memory it counts too."""
+def members(folder: Path, proc: Path = PROC) -> set[int] | None:
+    """None if the group may count the memory of others than those that it lists.
+
+    Version 2 lists a process of another namespace as 0. Version 1 leaves it out, so there a
+    namespace believes only its container's own group, which is the top of what is mounted.
+    """
     if any(each.is_dir() for each in folder.iterdir()):
+        return None
+    is_inner_of_version_1 = (folder.parent / "tasks").exists()
+    if is_inner_of_version_1 and os.readlink(proc / "ns" / "pid") != FIRST_PID_NAMESPACE:
         return None
     return set(map(int, (folder / "cgroup.procs").read_text().split()))
 

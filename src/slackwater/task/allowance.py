@@ -8,7 +8,7 @@ import os
 from slackwater.config.limits import MIB
 from slackwater.system.gate_page import GATE_VARIABLE, Page
 from slackwater.system.linux import keep_heap, use_one_heap
-from slackwater.task.environment import MODEST_HEAP, drop_huge_pages
+from slackwater.task.environment import MODEST_HEAP, prepare_for_programs
 
 LEAST_MAPPED = 256 * MIB  # such a block is better made by idle cores: see prefault.py
 
@@ -24,7 +24,7 @@ class Allowance:
         # The worker can have only this process's heap trimmed, so children keep little of theirs.
         os.register_at_fork(after_in_child=lambda: keep_heap(*MODEST_HEAP))
         use_one_heap()  # not through the environment, which would slow the programs that it starts
-        drop_huge_pages(os.environ)
+        prepare_for_programs(os.environ)
         self.move_to(path)
 
     def move_to(self, path: str) -> None:

@@ -39,8 +39,11 @@ def task_environment(base: Mapping[str, str], share: int) -> dict[str, str]:
     return environment
 
 
-def drop_huge_pages(environment: MutableMapping[str, str]) -> None:
-    """For the programs that a task starts, which may be many and small."""
+def prepare_for_programs(environment: MutableMapping[str, str]) -> None:
+    """Those that a task starts may be many and small, and may have a /proc of their own."""
+    gate, *others = environment["LD_PRELOAD"].split(" ")
+    if set(real := os.path.realpath(gate)).isdisjoint(" :"):  # which LD_PRELOAD can't hold
+        environment["LD_PRELOAD"] = " ".join([real, *others])
     if rest := f":{environment.pop('GLIBC_TUNABLES', '')}".removesuffix(_HUGE_PAGES)[1:]:
         environment["GLIBC_TUNABLES"] = rest
 
