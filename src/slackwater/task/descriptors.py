@@ -42,13 +42,13 @@ def disconnect(descriptors: set[int]) -> None:
             os.dup2(ours.fileno(), descriptor, inheritable=False)
 
 
-def survey() -> dict[int, tuple[os.stat_result, int]]:
+def survey(with_logs: bool = False) -> dict[int, tuple[os.stat_result, int]]:
     found = {}
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with contextlib.suppress(OSError):
             path = os.readlink(f"/proc/self/fd/{descriptor}")
             flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
             is_log = flags & (os.O_APPEND | os.O_ACCMODE) == os.O_APPEND | os.O_WRONLY
-            if not (path.startswith(_SHAREABLE) or is_log or flags & os.O_PATH):
+            if not (path.startswith(_SHAREABLE) or (is_log and not with_logs) or flags & os.O_PATH):
                 found[descriptor] = os.fstat(descriptor), flags
     return found

@@ -18,7 +18,7 @@ from typing import Any
 
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task.descriptors import open_files
-from slackwater.task.positions import part_offsets
+from slackwater.task.inherited_files import part_offsets
 
 LOCK_SECONDS = 5.0  # for which a fork waits for other threads to let go of their locks
 _OMP_PAUSE_HARD = 2

@@ -21,7 +21,6 @@ from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import descriptors
 from slackwater.task.bequests import Attribute, Bequest, Bequests, load
 from slackwater.task.rehearsal import in_fork
-from slackwater.task.removals import Removals
 from slackwater.task.repeats import FailedRepeats
 from slackwater.task.worker import Worker
 
@@ -33,7 +32,6 @@ errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by name
 @dataclass(slots=True)
 class _Applied:
     name: str
-    removals: Removals
     plugin: Any = None
     teardown: str = ""  # the name of that hook, once set-up has succeeded
     inheritable: bool = True  # it left no thread or connection, which a fork would lack
@@ -84,11 +82,6 @@ class Plugins:
         is_half_set, self._is_half_set = self._is_half_set, False
         return is_half_set and self._failed_repeats.leave(self._unrepeated)
 
-    def leave_latest_to_tasks(self) -> None:
-        """The base can't keep what it has just set up, so it won't tear that down."""
-        for applied in self._latest:
-            applied.removals.do_without_base()
-
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
         for source in sources:
@@ -130,7 +123,7 @@ class Plugins:
 
     def _apply(self, source: str, context: Context) -> None:
         name = _name(source)
-        applied = self._applied[source] = _Applied(name, Removals(self._folder, source))
+        applied = self._applied[source] = _Applied(name)
         threads, connections = set(threading.enumerate()), descriptors.connections()
         attributes = dict(vars(self._worker))
 
@@ -153,8 +146,7 @@ class Plugins:
             applied.teardown = prefix + "teardown"
 
         errors.pop(name, None)
-        with contextlib.nullcontext() if self.serves_tasks else applied.removals.in_set_up():
-            error = attempt(name, set_up)
+        error = attempt(name, set_up)
         self.opened |= (opened := descriptors.connections() - connections)
         applied.inheritable = not (opened or set(threading.enumerate()) - threads)
         if error and (whole := self._repeated.get(source)):  # it can run only once, as to bind
@@ -167,8 +159,6 @@ class Plugins:
             errors[name] = error
         elif hasattr(applied.plugin, applied.teardown):
             applied.bequests = Bequests(self._folder)
-            if not self.serves_tasks:
-                applied.removals.expect_base()
         self.note_contents()
 
     def _bequeath(self, applied: _Applied) -> bool:
@@ -181,9 +171,7 @@ class Plugins:
         """For the processes that have gone too, unless this one's tasks have added to it."""
 
         def tear_down(is_last: bool = False) -> None:
-            removals = applied.removals
-            turn = removals.in_base() if is_last else removals.in_task_process(is_early)
-            with turn, _time_limit(TEARDOWN_SECONDS):
+            with _time_limit(TEARDOWN_SECONDS):
                 self._hook(applied.plugin, applied.teardown)
 
         def restore(attribute: Attribute, content: bytes) -> None:

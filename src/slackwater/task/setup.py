@@ -106,8 +106,6 @@ class SetUp:
             )
             if call:
                 _warn(f"started threads ({pool}) that can't be forked, so {what}")
-            else:
-                self.plugins.leave_latest_to_tasks()
         return report
 
     def after_fork(self, in_child: bool) -> None:

@@ -5,7 +5,6 @@
  * or replaced, but for no more than the file system has grown.
  */
 #include "gate.h"
-#include "files.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -23,7 +22,6 @@ void count_files_from_now(void) {
     clock_gettime(CLOCK_REALTIME_COARSE, &now);
     page->began = nanoseconds(now.tv_sec, now.tv_nsec);
     if (atomic_exchange(&page->knows_files, 0)) memset(page->known, 0, sizeof page->known);
-    begin_task_positions();
 }
 
 /* A file that another has displaced from the table starts again from `size`. */
@@ -49,13 +47,32 @@ static void note_opening(int folder, const char *path, int is_for_writing) {
     errno = saved;
 }
 
+/* While a set-up is repeated it may not empty a file that an earlier one has filled or left open. */
+static struct { int64_t since; const struct file *open; int count; } spared;
+
+EXPORT void slackwater_spare_files(int64_t since, const struct file *open, int count) {
+    spared.since = since, spared.open = open, spared.count = count;
+}
+
+static int is_spared(int folder, const char *path) {
+    struct statx status;
+    if (!spared.since || statx(folder, path, 0, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
+    __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
+    int is_in_use = status.stx_size && nanoseconds(born.tv_sec, born.tv_nsec) < spared.since;
+    for (const struct file *each = spared.open; each < spared.open + spared.count; each++)
+        is_in_use |= each->inode == (int64_t)status.stx_ino &&
+                     each->device == (int64_t)makedev(status.stx_dev_major, status.stx_dev_minor);
+    if (!is_in_use || !S_ISREG(status.stx_mode)) return 0;
+    return errno = EEXIST, 1;
+}
+
 /* The mode is passed only with flags that make a file. */
 #define OPEN(folder, call) \
     va_list rest; \
     va_start(rest, flags); \
     mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0; \
     va_end(rest); \
-    if (flags & O_CREAT) free_name(folder, path); \
+    if (flags & O_TRUNC && is_spared(folder, path)) return -1; \
     note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
     return call
 
@@ -64,7 +81,7 @@ EXPORT int openat(int folder, const char *path, int flags, ...) {
     OPEN(folder, NEXT(openat)(folder, path, flags, mode));
 }
 EXPORT FILE *fopen(const char *path, const char *mode) {
-    if (*mode != 'r') free_name(AT_FDCWD, path);
+    if (*mode == 'w' && is_spared(AT_FDCWD, path)) return NULL;
     return note_opening(AT_FDCWD, path, strpbrk(mode, "wa+") != NULL), NEXT(fopen)(path, mode);
 }
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
@@ -113,15 +130,12 @@ static int64_t note_closing(int file) {
 static void charge_closing(int file) {
     int saved = errno;
     int64_t size = note_closing(file);
-    note_use(file);
     if (size && (credit -= size) < 0) settle(0, 0);
     errno = saved;
 }
 
-EXPORT int close(int file) { return charge_closing(file), close_position(file), NEXT(close)(file); }
-EXPORT int fclose(FILE *stream) {
-    return charge_closing(fileno(stream)), close_stream_position(stream), NEXT(fclose)(stream);
-}
+EXPORT int close(int file) { return charge_closing(file), NEXT(close)(file); }
+EXPORT int fclose(FILE *stream) { return charge_closing(fileno(stream)), NEXT(fclose)(stream); }
 
 static void note_removal(int folder, const char *path) {
     struct stat status;
@@ -131,18 +145,13 @@ static void note_removal(int folder, const char *path) {
             each->closed -= MIN(each->closed, 512 * status.st_blocks);
 }
 
-#define REMOVE(folder, kind, call) \
-    return is_withheld(folder, path, kind) ? 0 : (note_removal(folder, path), call)
-
-EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, OF_FILE, NEXT(unlink)(path)); }
-EXPORT int rmdir(const char *path) { REMOVE(AT_FDCWD, OF_FOLDER, NEXT(rmdir)(path)); }
-EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, OF_EITHER, NEXT(remove)(path)); }
+EXPORT int unlink(const char *path) { return note_removal(AT_FDCWD, path), NEXT(unlink)(path); }
+EXPORT int remove(const char *path) { return note_removal(AT_FDCWD, path), NEXT(remove)(path); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
-    REMOVE(folder, flags & AT_REMOVEDIR ? OF_FOLDER : OF_FILE, NEXT(unlinkat)(folder, path, flags));
+    return note_removal(folder, path), NEXT(unlinkat)(folder, path, flags);
 }
-
 EXPORT int rename(const char *from, const char *to) {
-    return free_name(AT_FDCWD, to), note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
+    return note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
 }
 
 /* The nearest folder of its path that is still there stands for the file system. */

@@ -9,7 +9,6 @@
  *   heap.c      counts freed heap that is kept warm, and gives it back on request
  *   threads.c   a timer for the ways that make no call, and the names of threads
  *   files.c     counts closed files that are in memory
- *   files.h     names two more parts, which are about files and not memory
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   waits.c     keeps the signals of those from cutting a task's waits short
  *

@@ -3,7 +3,6 @@
  * A block is allocated first and settled afterwards, while it is still untouched.
  */
 #include "gate.h"
-#include "files.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -144,10 +143,10 @@ EXPORT extern __typeof__(mmap) mmap64 __attribute__((alias("mmap")));
     return done ? (ssize_t)done : more
 
 EXPORT ssize_t read(int file, void *data, size_t size) {
-    IN_PIECES(8 * MIB, 1, read_at_position(file, data + done, part));
+    IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
-    IN_PIECES(MIB, is_in_memory(file), write_at_position(file, data + done, part));
+    IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
     IN_PIECES(MIB, is_in_memory(file), NEXT(pwrite)(file, data + done, part, at + done));

@@ -1,0 +1,136 @@
+"""The files that set-up leaves open: a task process gets the right bytes, or an error.
+
+| It is open          | A fork                                                          |
+| To read, or append  | Has its own position                                            |
+| Only to write       | Shares one position, so that what processes write follows on    |
+| To read and write   | Has its own position and can't write: no position would do both |
+"""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import gc
+import io
+import os
+import stat
+import time
+import weakref
+from collections.abc import Iterator
+from typing import Any
+
+from slackwater.task.descriptors import survey
+
+_KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_NONBLOCK | os.O_SYNC
+_PLAIN = io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper
+_COMPRESSED = "GzipFile", "BZ2File", "LZMAFile"
+_CLOCK_REALTIME_COARSE = 5  # by which the kernel dates files
+
+_gate = ctypes.PyDLL(None)
+
+_streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the outermost first
+_single: set[int] = set()  # descriptors under streams that only one process can add to
+_barred: set[str] = set()  # the paths that this process has lost the right to write
+
+
+def note_streams() -> None:
+    """After set-up. What it has written is flushed, or else every fork would write that again."""
+    written = _written()
+    _streams.clear()
+    _single.clear()
+    if not written:
+        return
+    gc.unfreeze()
+    found = [each for each in gc.get_objects() if _is_stream(type(each))]
+    gc.freeze()
+    for stream in sorted(found, key=lambda each: type(each) is not io.TextIOWrapper):
+        with contextlib.suppress(OSError, ValueError):  # it is closed, or has no descriptor
+            if stream.fileno() in written and stream.writable():
+                if type(stream) in _PLAIN:
+                    _streams.append(weakref.ref(stream))
+                else:
+                    _single.add(stream.fileno())
+                stream.flush()
+
+
+def flush() -> None:
+    """After each task, so that its rows are whole, and outlive its process."""
+    for each in _streams:
+        with contextlib.suppress(ValueError):  # it is closed or detached
+            if (stream := each()) is not None:
+                stream.flush()
+
+
+def part_offsets() -> None:
+    """In a new fork."""
+    for descriptor, (status, flags) in survey(with_logs=True).items():
+        is_seekable = stat.S_ISREG(status.st_mode) or stat.S_ISBLK(status.st_mode)
+        if descriptor <= 2 or not is_seekable:
+            continue
+        is_two_way = flags & os.O_RDWR and not flags & os.O_APPEND
+        if descriptor in _single or (is_two_way and not _is_database(descriptor)):
+            _barred.add(_path(descriptor))
+            _reopen(descriptor, flags & ~os.O_ACCMODE)
+        elif not flags & os.O_WRONLY:
+            _reopen(descriptor, flags)
+
+
+def advice() -> str:
+    """For a task that has failed with a bad descriptor."""
+    if not _barred:
+        return ""
+    return (
+        f"Task processes can't write to {', '.join(sorted(_barred))}, which set-up left open to "
+        "read and write, or compressed: they would overwrite each other. Open it with mode 'a' or "
+        "'w', or in each task, or in a plugin with scope = 'process'"
+    )
+
+
+@contextlib.contextmanager
+def sparing_others() -> Iterator[None]:
+    """Within the block, emptying a file that holds older data or is open raises FileExistsError."""
+    numbers = [n for status in _written().values() for n in (status.st_dev, status.st_ino)]
+    files = (ctypes.c_int64 * len(numbers))(*numbers)
+    began = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+    while (since := time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)) == began:
+        time.sleep(0.001)
+    _gate.slackwater_spare_files(ctypes.c_int64(since), files, len(numbers) // 2)
+    try:
+        yield
+    finally:
+        _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
+
+
+def _written() -> dict[int, os.stat_result]:
+    logs = {os.fstat(each).st_ino for each in (1, 2)}
+    return {
+        descriptor: status
+        for descriptor, (status, flags) in survey(with_logs=True).items()
+        if stat.S_ISREG(status.st_mode) and flags & os.O_ACCMODE and status.st_ino not in logs
+    }
+
+
+def _is_stream(kind: type) -> bool:
+    return kind in _PLAIN or kind.__name__ in _COMPRESSED
+
+
+def _is_database(descriptor: int) -> bool:
+    """SQLite names a position in every call, and takes turns by locks."""
+    with contextlib.suppress(OSError):
+        if os.pread(descriptor, 16, 0) == b"SQLite format 3\0":
+            return True
+    return _path(descriptor).endswith(("-wal", "-shm", "-journal"))
+
+
+def _path(descriptor: int) -> str:
+    return os.readlink(f"/proc/self/fd/{descriptor}")
+
+
+def _reopen(descriptor: int, flags: int) -> None:
+    try:
+        own = os.open(f"/proc/self/fd/{descriptor}", flags & _KEPT_FLAGS)
+        os.lseek(own, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+    except OSError:  # reading it then fails, which is better than reading the wrong place
+        own = os.open("/", os.O_PATH)
+    os.dup2(own, descriptor, inheritable=os.get_inheritable(descriptor))
+    os.close(own)
