@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, takeovers, webs
+from simulator import chaos, takeovers, weathers, webs
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -55,10 +55,14 @@ def main(arguments: list[str] | None = None) -> int:
     parser.add_argument("--jobs", type=int, default=1, help="processes to try seeds in")
     parser.add_argument("--trace", action="store_true", help="print every message and fault")
     kind = parser.add_mutually_exclusive_group()
-    kind.add_argument("--standbys", action="store_true", help="run several schedulers on etcd")
-    kind.add_argument("--webs", action="store_true", help="wide graphs, of which a few tasks raise")
+    for flag, scenario, text in (
+        ("--standbys", takeovers, "run several schedulers on etcd"),
+        ("--webs", webs, "wide graphs, of which a few tasks raise"),
+        ("--effects", weathers, "jobs that clear folders, write files and append rows"),
+    ):
+        kind.add_argument(flag, action="store_const", dest="build", const=scenario.build, help=text)
     options = parser.parse_args(arguments)
-    build = takeovers.build if options.standbys else webs.build if options.webs else chaos.build
+    build = options.build or chaos.build
     if options.jobs < 1:
         parser.error("--jobs must be at least 1")
     if options.seeds is None:

@@ -117,8 +117,7 @@ def run(world: World) -> None:
         world.run_for(max(max(ends, default=0.0) - world.clock.now, 0.0))
         world.settle(within=300.0)
         world.run_for(world.pace.heartbeat)  # for the last records to be made
-        for client in world.clients:
-            client.check_history()
+        world.check_at_end()
 
 
 def _thin_slices(seed: int) -> ExitStack:

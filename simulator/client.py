@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import msgspec
 
 from simulator.clock import Action, Violation
+from simulator.originals import Pins
 from simulator.peer import Peer
 from simulator.told import Told
 from simulator.transfers import Transfer
@@ -45,6 +46,8 @@ class Client(Peer):
         self.failures: Counter[Cause] = Counter()  # of collections, each with a good reason
         self.completed = False  # the program ran to its end
         self.told = Told(world.work)
+        self.pins = Pins(world.work)
+        self.seen: dict[int, int] = {}  # the checksums of all that its answers were made from
         self._program = program(self)
         self._next_key = count(session << COUNTER_BITS)
         self._numbers = count(1)
@@ -53,7 +56,6 @@ class Client(Peer):
         self._requests: dict[int, link.Collect | link.Ask] = {}
         self._replies: dict[int, link.Collected | link.Answer] = {}
         self._delivered: dict[int, int] = {}
-        self._seen: dict[int, int] = {}
         self._welcomed = False
         self._born = self._heard_at = self.clock.now
         self._overstayed = self._has_left = False
@@ -124,6 +126,19 @@ class Client(Peer):
             task.excuse(Cause.CANCELLED)
         self.change(link.Cancel(0, _keys(tasks)))
 
+    def abandon(self, tasks: Sequence[Task]) -> None:
+        """As `compute` does with the rest of its graph when one task has raised."""
+        for task in tasks:
+            del self.held[task.key]
+        self.change(link.Abandon(0, _keys(tasks)))
+
+    def retry(self, tasks: Sequence[Task]) -> Wait[None]:
+        """Returns once it has heard which failures are taken back."""
+        self.world.retried = True
+        self.change(link.Retry(0, _keys(tasks)))
+        yield from self.acknowledged()
+        yield from self.ask("datasets")
+
     def reset(self) -> None:
         for task in self.world.work.tasks.values():
             if session_of(task.key) == self.session:
@@ -138,6 +153,7 @@ class Client(Peer):
         change.seq = self._seq = self._seq + 1
         self._unacknowledged.append(change)
         self.told.sent(change)
+        self.pins.sent(change)
         self._send([change])
 
     def until(self, condition: Callable[[], object]) -> Wait[None]:
@@ -179,7 +195,7 @@ class Client(Peer):
             reply = yield from self._request(request)
             assert isinstance(reply, link.Collected)
             if (failure := reply.failure) is not None:
-                if not (self.world.may_fail(failure.cause) or work.may_fail(tasks, failure.cause)):
+                if not self.world.may_fail(tasks, failure.cause):
                     raise Violation(f"promise 2: {self.name} got {failure} for no good reason")
                 self.failures[failure.cause] += 1
                 self.told.refused_values(_keys(tasks))
@@ -196,8 +212,10 @@ class Client(Peer):
                     in_hand = offered
                     continue
                 for task, value in zip(tasks, reply.values, strict=True):
-                    work.check_answer(task, value.checksum, self._seen)
+                    work.check_answer(task, value.checksum, self.seen)
                     self._delivered[task.key] = value.checksum
+                if self.world.checks_pins:
+                    self.pins.check(self.seen)
                 return None
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
@@ -225,6 +243,7 @@ class Client(Peer):
     def receive(self, messages: list[link.ToClient]) -> None:
         for message in messages:
             self.told.heard(message)
+            self.pins.heard(message, self.held)
             match message:
                 case link.ClientWelcome():
                     self._resume(message.seq)

@@ -26,6 +26,7 @@ class WorkerWatch:
     def __init__(self, worker: Worker, process_bytes: int) -> None:
         self.disturbed: set[int] = set()
         self.peak = 0
+        self.on_record: dict[int, int] = {}  # copies that a scheduler has heard of, and not freed
         self._worker = worker
         self._process_bytes = process_bytes
         self._announced: dict[int, tuple[int, int]] = {}  # copy number and checksum
@@ -47,6 +48,14 @@ class WorkerWatch:
         if copy.ready:
             return worker.arena.holds(copy.offset, key, checksum)
         return worker.spill_file.holds(copy.disk, key, checksum)
+
+    def has_original(self, key: int, checksum: int) -> bool:
+        """Whether a scheduler has reason to expect this copy, and would find it whole."""
+        number, worker = self.on_record.get(key, 0), self._worker
+        if self._announced.get(key) != (number, checksum) or not self.has(key, number):
+            return False
+        copy = worker.machine.store.copies[key]
+        return copy.disk < 0 or not worker.spill_file.contents[copy.disk].rotten
 
     def hears(self, message: link.ToWorker) -> None:
         machine = self._worker.machine
@@ -143,6 +152,7 @@ class SchedulerWatch:
     def joined(self, record: records.Worker, process: Worker, hello: link.Register) -> None:
         self.processes[record] = process
         self._heard[record] = {each.key: each.copy for each in hello.inventory}
+        process.watch.on_record = self._heard[record]
         self._touched += [(record, each.key) for each in hello.inventory]
 
     def left(self, record: records.Worker) -> None:

@@ -187,6 +187,10 @@ class Scheduler(Process):
             for message in mail:
                 if isinstance(message, workers.Free):
                     self.watch.frees(record, message.copies)
+        elif isinstance(client := socket.peer.owner, Client):
+            for key in (k for each in mail if isinstance(each, clients.Finished) for k in each.keys):
+                result = self.machine.cluster.result(key)
+                client.pins.announced[key] = result.checksum if result else 0
         socket.send(mail)
 
     def _receive(self, socket: Socket, messages: list[Any]) -> None:

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 from collections.abc import Generator, Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from simulator.clock import Violation
+from simulator.outside import Attempt, Doing, Interrupted
 from simulator.space import Content
 from simulator.work import Task, checksum_of, tiny_bytes
 from slackwater.config.limits import MIB
@@ -48,6 +50,7 @@ class Slot:
         self._peak = 0
         self._is_waiting = False  # for memory
         self._ended = False
+        self._is_interrupted = False  # only a deed unwinds; other tasks are in native code
         self._held: list[link.ToSlot | ToGate | None] = []  # until the lease is renewed
         self._steps = self._serve()
         worker.after(START_SECONDS, self.resume, None)
@@ -61,6 +64,8 @@ class Slot:
         if isinstance(answer, Allow) and not self._is_waiting:
             return
         if (self.task or isinstance(answer, link.Execute)) and not self._may_run():
+            if self.task is not None:
+                self._worker.world.held(self.task)
             self._held.append(answer)
             return
         self._is_waiting = False
@@ -80,6 +85,9 @@ class Slot:
     def go_on(self) -> None:
         while self._held:
             self._worker.after(MESSAGE_SECONDS, self.resume, self._held.pop(0))
+
+    def interrupt(self) -> None:
+        self._is_interrupted = self.task is not None
 
     def _may_run(self) -> bool:
         worker, task = self._worker, self.task
@@ -121,7 +129,7 @@ class Slot:
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
                 self.task.last_began = self
                 outcome = yield from self._execute(self.task, order)
-                self.task = None
+                self.task, self._is_interrupted = None, False
                 order = yield outcome
             else:
                 raise Violation(f"an idle task process of {self._worker.name} was sent {order}")
@@ -137,8 +145,10 @@ class Slot:
         if any(each.offer for each in order.inputs or ()):
             yield from self._ask(Loaded(costly=[], fresh=False, forkable=False))
         task.runs += 1
+        world.began(task)
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
+        attempt = Attempt(task, world.clock, read, seconds, run * habits.unstable)
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:
@@ -165,10 +175,13 @@ class Slot:
             yield from self._grow(needed, Stage.RUNNING)
             if habits.greedy:
                 self._hold(self._allowance)
-            yield seconds / habits.steps
-            self._verify(placed)
             for position, each in zip(positions, inputs, strict=True):
                 read[position] = each.checksum
+            if task.deed is None or run <= habits.raises:
+                yield seconds / habits.steps
+            elif not (yield from self._do(task.deed.do(attempt))):
+                return link.Raised(Failure(Cause.CANCELLED, "Interrupted"), True)
+            self._verify(placed)
             self._hold(self._kept + task.size + habits.leak)
         if run <= habits.crashes:
             task.excuse(Cause.CRASHED)
@@ -176,11 +189,22 @@ class Slot:
         self._kept += habits.leak
         if run <= habits.raises:
             return link.Raised(Failure(Cause.RAISED, "ValueError"), tainted)
-        checksum = world.work.compute(task, read)
+        checksum = world.work.compute(task, read, attempt.draw)
+        task.returned(attempt.draw, world.clock.now)
         if (data := tiny_bytes(task, checksum)) is None:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
         return link.Result(task.size, checksum, seconds, data, tainted)
+
+    def _do(self, deed: Doing) -> Generator[float, Any, bool]:
+        """False if it was unwound."""
+        for seconds in deed:
+            yield seconds
+            if self._is_interrupted:
+                with suppress(Interrupted):
+                    deed.throw(Interrupted())
+                return False
+        return True
 
     def _grow(self, size: int, stage: Stage) -> Steps:
         """Half of all tasks ask for it at once. The rest find out as they go."""

@@ -59,7 +59,7 @@ class WebClient(Client):
             cause = failed.failure.cause
             keys = failed.keys if cause in (Cause.RAISED, Cause.DIVERGED) else []
             for task in map(work.tasks.__getitem__, keys):
-                if not work.may_fail([task], cause):
+                if not self.world.may_fail([task], cause):
                     raise Violation(f"promise 2: {task} failed with another's {failed.failure}")
         super().receive(messages)
 

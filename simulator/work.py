@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct
 
 from simulator.clock import Violation
+from simulator.outside import Deed
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol.base import Cause, as_checksum, basis_of
 from slackwater.protocol.clients import Options
@@ -27,6 +28,7 @@ class Habits(Struct, frozen=True, gc=False):
     forks: bool = False
     native: bool = False  # it ends its process when an allocation fails
     unstable: bool = False  # every run gives a different result
+    constant: bool = False  # it returns the same whatever its inputs, as most writers do
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise
     sections: int = 1  # that its result is divided into, as a block of an exchange
@@ -44,6 +46,9 @@ class Task(Struct, gc=False, eq=False):
     expected: int = 0  # a single machine's result, or 0 if that differs from run to run
     excuses: int = 0  # a bit for each Cause with which it may fail in its own right
     last_began: object = None  # in this task process
+    deed: Deed | None = None
+    first_draw: int | None = None  # of the runs that have returned
+    differed_at: float | None = None  # when one first had another
     runs: int = 0
     finishes: int = 0
     sections: Sequence[int] = ()  # if it is an exchange
@@ -51,6 +56,12 @@ class Task(Struct, gc=False, eq=False):
 
     def excuse(self, cause: Cause) -> None:
         self.excuses |= 1 << cause
+
+    def returned(self, draw: int, now: float) -> None:
+        if self.first_draw is None:
+            self.first_draw = draw
+        elif draw != self.first_draw and self.habits.unstable and self.differed_at is None:
+            self.differed_at = now
 
     def positions(self, step: int) -> range:
         return range(step, len(self.deps), self.habits.steps)
@@ -78,6 +89,10 @@ def _gathered(basis: int, index: int) -> int:
     return basis_of([basis, index]) or 1
 
 
+def _checksum(task: Task, inputs: Sequence[int], draw: int) -> int:
+    return as_checksum(hash((task.key, draw, *(() if task.habits.constant else inputs))))
+
+
 class Work:
     def __init__(self) -> None:
         self.tasks: dict[int, Task] = {}
@@ -86,8 +101,8 @@ class Work:
 
     def add(self, task: Task) -> Task:
         inputs = [dep.expected for dep in task.deps]
-        if not task.habits.unstable and 0 not in inputs:
-            task.expected = as_checksum(hash((task.key, 0, *inputs)))
+        if task.habits.constant or not (task.habits.unstable or 0 in inputs):
+            task.expected = _checksum(task, inputs, 0)
         if task.habits.raises > (task.options.retries if task.options else 0):
             task.excuse(Cause.RAISED)
         self.tasks[task.key] = task
@@ -110,9 +125,9 @@ class Work:
         if not self.tasks[key].expected:
             self._made_from[checksum] = inputs
 
-    def compute(self, task: Task, inputs: Sequence[int]) -> int:
+    def compute(self, task: Task, inputs: Sequence[int], draw: int) -> int:
         """The checksum of a run's result, given those of the bytes that it really read."""
-        checksum = as_checksum(hash((task.key, task.runs * task.habits.unstable, *inputs)))
+        checksum = _checksum(task, inputs, draw)
         if not task.expected:
             self._made_from[checksum] = inputs
         return checksum
@@ -137,7 +152,7 @@ class Work:
         reached = set(stack)
         while stack:
             task = stack.pop()
-            if task.excuses >> cause & 1 or (cause is Cause.DIVERGED and task.habits.unstable):
+            if task.excuses >> cause & 1:
                 return True
             stack += [dep for dep in task.deps if dep not in reached]
             reached.update(task.deps)

@@ -17,7 +17,7 @@ world.settle()
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from random import Random
@@ -28,8 +28,9 @@ from simulator.clock import Action, Clock, Pipe, Violation
 from simulator.following import Arrival
 from simulator.leaks import leaks
 from simulator.network import Network
+from simulator.originals import may_diverge
 from simulator.scheduler import Journal, Scheduler
-from simulator.work import Work
+from simulator.work import Task, Work
 from simulator.worker import Worker
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.config.settings import SchedulerSettings, WorkerSettings
@@ -71,6 +72,7 @@ def default_policies() -> list[Policy]:
 class World:
     worker_class: type[Worker] = Worker
     client_class: type[Client] = Client
+    checks_pins = False
 
     def __init__(
         self,
@@ -168,8 +170,20 @@ class World:
                 raise Violation(f"leak: {self._remains()}")
             self.run_for(self.pace.heartbeat)
 
-    def may_fail(self, cause: Cause) -> bool:
-        return cause is Cause.NO_ROOM and self.short_of_room
+    def check_at_end(self) -> None:
+        for client in self.clients:
+            client.check_history()
+
+    def may_fail(self, tasks: Sequence[Task], cause: Cause) -> bool:
+        if cause is Cause.DIVERGED:
+            return may_diverge(self, tasks)
+        return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)
+
+    def began(self, task: Task) -> None:
+        """A run of it has."""
+
+    def held(self, task: Task) -> None:
+        """A run of it is held still, as its worker's lease has lapsed."""
 
     def finished(self, key: int) -> None:
         task = self.work.tasks[key]

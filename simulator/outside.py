@@ -1,0 +1,160 @@
+"""The world outside the cluster, and the deeds by which tasks change it.
+
+A deed is written as a task would be. It yields the seconds that it takes. A run that is killed is
+never resumed, and one that is unwound gets `Interrupted`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Generator
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, ClassVar
+
+from simulator.clock import Clock, Violation
+
+if TYPE_CHECKING:
+    from simulator.work import Task
+
+PIECE_SECONDS = 0.25  # of a run, between chances to be held or unwound
+SERVER_PATIENCE = 15.0  # with a reader that takes nothing
+CUT_SHORT = -1  # the draw of a run whose server hung up
+
+Doing = Generator[float, None, None]
+
+
+class Interrupted(Exception):
+    pass
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One run of a task that has a deed."""
+
+    task: Task
+    clock: Clock
+    inputs: list[int]  # their checksums
+    seconds: float
+    draw: int  # what its result depends on besides its inputs
+    has_acted: bool = False
+    longest_pause: float = 0.0
+
+    def work(self, share: float) -> Doing:
+        pieces = 1 + int(share * self.seconds / PIECE_SECONDS)
+        piece = share * self.seconds / pieces
+        for _ in range(pieces):
+            due = self.clock.now + piece
+            yield piece
+            self.longest_pause = max(self.longest_pause, self.clock.now - due)
+
+
+@dataclass
+class Entry:
+    """A file, or a task's rows in a table."""
+
+    by: Attempt | None  # None if it was there before the job
+    is_whole: bool = True
+
+
+@dataclass(eq=False)
+class Place:
+    """A folder or a table."""
+
+    entries: dict[int, Entry] = field(default_factory=dict)  # by the key of the task
+
+
+@dataclass(eq=False)
+class Source:
+    """Data that is refreshed in place."""
+
+    day: int = 0
+
+
+class Deed:
+    changes_things: ClassVar[bool] = True
+    is_seen = True  # by the gate, which misses a static program or a handle opened earlier
+
+    def do(self, run: Attempt) -> Doing:
+        raise NotImplementedError
+
+
+@dataclass
+class Clear(Deed):
+    """If the place is empty already, there is nothing to be seen of that."""
+
+    place: Place
+    is_seen: bool = True
+
+    def do(self, run: Attempt) -> Doing:
+        yield from run.work(0.5)
+        run.has_acted = bool(self.place.entries)
+        self.place.entries.clear()
+        yield from run.work(0.5)
+
+
+@dataclass
+class Write(Deed):
+    """Writes a file in place, so a run that is stopped leaves it visibly cut."""
+
+    place: Place
+    is_seen: bool = True
+
+    def do(self, run: Attempt) -> Doing:
+        run.has_acted = True
+        entry = self.place.entries[run.task.key] = Entry(run, is_whole=False)
+        yield from run.work(0.9)
+        entry.is_whole = True
+        yield from run.work(0.1)
+
+
+@dataclass
+class Upload(Deed):
+    """Writes an object, which appears when it is closed. A `with` block closes it on any error."""
+
+    place: Place
+    is_seen: bool = True
+
+    def do(self, run: Attempt) -> Doing:
+        run.has_acted = True
+        try:
+            yield from run.work(0.9)
+        except Interrupted:
+            raise Violation(f"rule 4: {run.task} was unwound, and committed a cut object") from None
+        self.place.entries[run.task.key] = Entry(run)
+        yield from run.work(0.1)
+
+
+@dataclass
+class Append(Deed):
+    """Adds rows to a table in one transaction. Its task is marked `once`."""
+
+    place: Place
+    is_seen: bool = True
+
+    def do(self, run: Attempt) -> Doing:
+        run.has_acted = True
+        yield from run.work(0.5)
+        if run.task.key in self.place.entries:
+            raise Violation(f"rule 5: {run.task} added its rows twice")
+        self.place.entries[run.task.key] = Entry(run)
+        yield from run.work(0.5)
+
+
+@dataclass
+class Read(Deed):
+    changes_things: ClassVar[bool] = False
+    source: Source
+
+    def do(self, run: Attempt) -> Doing:
+        run.draw = self.source.day
+        yield from run.work(1.0)
+
+
+class Download(Deed):
+    """Its server hangs up on an idle reader, which takes that for the end of the file."""
+
+    changes_things = False
+
+    def do(self, run: Attempt) -> Doing:
+        yield from run.work(1.0)
+        if run.longest_pause > SERVER_PATIENCE:
+            run.draw = CUT_SHORT

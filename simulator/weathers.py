@@ -1,0 +1,108 @@
+"""One seed's scenario with jobs that change the world outside, under one kind of weather.
+
+Some rules show only when their fault comes alone. The rules are numbered in faults/PROMISES.md.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from random import Random
+
+from simulator import chaos
+from simulator.clock import Violation
+from simulator.faults import Faults
+from simulator.graphs import between
+from simulator.pipelines import KINDS, Output, PipelineUser
+from simulator.work import Task
+from simulator.world import Pace, World
+from slackwater.config.limits import MIB
+
+SPAN_SECONDS = 30.0
+CAP = 512 * MIB  # so that no task starts again for want of memory
+
+
+class OutsideWorld(World):
+    checks_pins = True
+
+    def __init__(self, seed: int, pace: Pace, weather: Weather) -> None:
+        super().__init__(seed, pace=pace)
+        self.weather = weather
+        self.outputs: list[Output] = []
+
+    def began(self, task: Task) -> None:
+        if task.runs > 1 and self.weather is reclaimed and not self.retried:
+            raise Violation(f"rule 6: {task} ran again, though every worker was given notice")
+
+    def held(self, task: Task) -> None:
+        if self.weather is no_scheduler:
+            raise Violation(f"rule 3: {task} is held, though only the scheduler has failed")
+
+    def check_at_end(self) -> None:
+        super().check_at_end()
+        for output in self.outputs:
+            output.check("in the end")
+
+
+Weather = Callable[[World, Random], None]
+
+
+def no_scheduler(world: World, random: Random) -> None:
+    faults = Faults(world)
+    fault = random.choice([faults.crash, faults.freeze, faults.isolate])
+    for _ in range(random.randint(1, 3)):
+        world.after(random.uniform(1, SPAN_SECONDS), fault, "scheduler", between(random, 1, 45))
+
+
+def kills(world: World, random: Random) -> None:
+    """Some take the scheduler with them, as when it shares their machine."""
+    faults, with_scheduler = Faults(world), random.choice([0.0, 0.5])
+    for _ in range(random.choice([1, 3, 6])):
+        at, silently = between(random, 0.5, SPAN_SECONDS), random.random() < 0.5
+        names = [random.choice(list(world.workers))]
+        for name in names + ["scheduler"] * (random.random() < with_scheduler):
+            world.after(at, faults.crash, name, between(random, 0.5, 10), silently)
+
+
+def absences(world: World, random: Random) -> None:
+    """Nothing is destroyed, so every original can return."""
+    faults = Faults(world)
+    for _ in range(random.choice([1, 3, 6])):
+        fault = random.choice([faults.freeze, faults.isolate, faults.block_data])
+        name, seconds = random.choice(list(world.workers)), between(random, 3, 60)
+        world.after(between(random, 0.5, SPAN_SECONDS), fault, name, seconds)
+
+
+def reclaimed(world: World, random: Random) -> None:
+    """Every worker is told to stop. Others come well within that notice, on new machines."""
+    world.rehire_after, at = None, random.uniform(2, SPAN_SECONDS)
+    for name in world.workers:
+        world.after(at, Faults(world).terminate, name)
+        world.after(at + random.uniform(1, 20), world.add_worker, f"new-{name}", "", CAP)
+
+
+def storm(world: World, random: Random) -> None:
+    kinds = random.sample([0, 1, 2, 3, 5, 6, 7, 8, 9, 10, 13, 14], random.choice([2, 4, 12]))
+    for _ in range(random.choice([6, 12, 24])):
+        fault = random.choice(kinds), between(random, 0.3, random.choice([5, 40]))
+        world.after(random.uniform(0, SPAN_SECONDS), chaos._strike, world, random, *fault)
+
+
+WEATHERS = [kills, absences, no_scheduler, reclaimed, kills, storm]
+
+
+def build(seed: int) -> World:
+    random = Random(f"weather {seed}")
+    pace = Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2)
+    world = OutsideWorld(seed, pace, WEATHERS[seed % len(WEATHERS)])
+    world.network.hiccups = random.choice([0.0, 0.02, 0.3])
+    world.journal.sync_seconds = between(random, 0.001, 0.5)
+    world.rehire_after = between(random, 0.1, 5)
+    count = random.choice([1, 2, 2, 3, 3, 4, 6])
+    machines = random.choice([count, random.randint(1, count)])
+    for index in range(count):
+        world.add_worker(f"w{index}", f"m{index % machines}", CAP, slots=random.randint(1, 3))
+    kinds = random.sample(KINDS, random.choice([1, 2, len(KINDS)]))
+    for _ in range(random.choice([1, 2, 3])):
+        world.add_client(PipelineUser(random.getrandbits(62), kinds, world.outputs))
+    world.weather(world, random)
+    return world
