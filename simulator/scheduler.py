@@ -188,7 +188,9 @@ class Scheduler(Process):
                 if isinstance(message, workers.Free):
                     self.watch.frees(record, message.copies)
         elif isinstance(client := socket.peer.owner, Client):
-            for key in (k for each in mail if isinstance(each, clients.Finished) for k in each.keys):
+            for key in (
+                k for each in mail if isinstance(each, clients.Finished) for k in each.keys
+            ):
                 result = self.machine.cluster.result(key)
                 client.pins.announced[key] = result.checksum if result else 0
         socket.send(mail)
