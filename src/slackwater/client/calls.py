@@ -24,6 +24,7 @@ from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future
 from slackwater.client.gangs import Gangs, new_gang
 from slackwater.client.naming import call_token, shared_token, unique_token
+from slackwater.dask_compat.marks import current_mark
 from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
 from slackwater.system.collector import collector_paused
@@ -157,6 +158,8 @@ class Calling(Connection):
             return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
         # A call may import what was uploaded, so it is another call once that has changed.
         shared = shared_token(func, kwargs) + "".join(self._uploaded.values())
+        if mark := current_mark():  # it must not share the run of an unmarked call
+            shared += str(mark)
         return (f"{prefix}-{call_token(shared, args)}" for args in rows)
 
     @cached_property

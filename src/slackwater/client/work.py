@@ -26,8 +26,10 @@ from slackwater.client.results import collect
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.client.spans import checked_name, span_name
 from slackwater.config.limits import MIB
+from slackwater.dask_compat.marks import current_mark
 from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, compile_literals
 from slackwater.graph.batch import REDUCE_HANDLE, notice
+from slackwater.graph.marks import with_mark
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Contain, Options, Submit
 from slackwater.task.worker import seceded
@@ -192,6 +194,8 @@ def _submit_in(
 ) -> list[Future[Any]]:
     """Calls with equal keys, here or among the client's live futures, are run once."""
     session, options = job.session, _at_depth(client, options)
+    if (mark := current_mark()) and not (options and (options.sets_up or options.incidental)):
+        options = with_mark(options, mark, job.name)
     with_key = session.holds.with_key
     with session.holds.naming({call[0] for call in calls}), job:
         leases = [with_key(call[0]) for call in calls]

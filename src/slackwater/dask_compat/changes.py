@@ -8,6 +8,7 @@ from slackwater.dask_compat import (
     expansion,
     hdf5,
     mapped_files,
+    marks,
     names,
     partitions,
     relative_paths,
@@ -22,6 +23,7 @@ def install() -> None:
     """Changes nothing for graphs that are built for another scheduler."""
     after_import("dask", names.install)
     after_import("dask", delayeds.install)
+    after_import("dask", marks.install)
     after_import("dask._expr", expansion.install_for_expressions)
     after_import("dask.array.optimization", expansion.install_for_arrays)
     after_import("dask.array._reductions_generic", expansion.install_for_reductions)
@@ -41,6 +43,9 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
+    after_import("dask.dataframe.dask_expr", marks.install_for_frames)
+    after_import("dask.dataframe.dask_expr._rolling", marks.install_for_windows)
+    after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
     after_import("dask.dataframe.io.csv", single_csv.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)

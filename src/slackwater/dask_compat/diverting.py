@@ -13,6 +13,7 @@ def divert(function: Any, route: Callable[..., Any]) -> None:
     """From now on `function(...)` is `route(original, ...)`. It must not be a closure."""
     original = FunctionType(function.__code__, function.__globals__, function.__name__)
     original.__defaults__, original.__kwdefaults__ = function.__defaults__, function.__kwdefaults__
+    vars(original).update(vars(function))  # it may have been diverted before
     function.__code__, function.__defaults__ = _call_route.__code__, None
     function.__kwdefaults__ = {"_route": partial(route, original)}
     function.__wrapped__ = original  # which keeps its signature

@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from slackwater.dask_compat import marks
 from slackwater.graph.batch import GraphError
 from slackwater.graph.edges import Numbers
 from slackwater.graph.topology import Topology
@@ -27,9 +28,9 @@ def assign_options(
     by_key: Mapping[str, Mapping[Hashable, Any]],
 ) -> tuple[list[Options | None], Numbers | None]:
     """Returns the distinct options and, if there are several, each node's index among them."""
-    for name in {*everywhere, *by_key}.difference(SUPPORTED):
+    for name in {*everywhere, *by_key}.difference(SUPPORTED, marks.ANNOTATIONS):
         # Dask lets anyone annotate for their own purposes, so only a likely slip is pointed out.
-        for meant in get_close_matches(str(name), SUPPORTED, n=1, cutoff=0.75):
+        for meant in get_close_matches(str(name), SUPPORTED + marks.ANNOTATIONS, n=1, cutoff=0.75):
             warnings.warn(
                 f"the annotation {name!r} has no effect; is {meant!r} meant?", stacklevel=2
             )

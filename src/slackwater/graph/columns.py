@@ -15,6 +15,7 @@ from typing import Any
 from dask.task_spec import GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.templates import Template, make_task
+from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.private import (
     Expr,
     HLGExpr,
@@ -94,8 +95,9 @@ def _regions(
     origin: dict[Hashable, Hashable] = {}
     for expr, inputs in ordered:
         origins = set()
+        joins = Marked not in map(type, expr.operands) and isinstance(expr, simple)
         for other in inputs:
-            if isinstance(expr, simple) and _is_aligned(expr, other):
+            if joins and _is_aligned(expr, other):
                 origins.add(origin[name_of_expression(other)])
         origin[name_of_expression(expr)] = (
             origins.pop() if len(origins) == 1 else name_of_expression(expr)

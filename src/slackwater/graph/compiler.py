@@ -10,9 +10,11 @@ from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
 from dask.utils import ensure_dict
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
+from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import aliases, bags, deals, hazards
@@ -34,6 +36,7 @@ from slackwater.graph.gathering import Gathering
 from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
+from slackwater.graph.marks import assign_marks
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
 from slackwater.graph.sizes import node_bytes
@@ -89,6 +92,7 @@ def compile_graph(
             plan = Plan(topology, survey)
             topology, teams = Topology(plan.graph, keys, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
+        choices, kinds, writers = assign_marks(topology, mark_in(annotations or {}), choices, kinds)
         name, layout = group_of(namesake), Layout(topology, teams)
         sizes = node_bytes(topology, chunks) if chunks else None
         return Compiled(
@@ -97,6 +101,7 @@ def compile_graph(
             keys,
             choices,
             kinds,
+            writers,
             reserve,
             gathering,
             layout,
@@ -118,6 +123,7 @@ class Compiled:
         keys: Sequence[Hashable],
         choices: list[Options | None],
         kinds: Numbers | None,
+        writers: NDArray[np.bool_] | None,
         reserve: Reserve,
         gathering: Gathering | None,
         exchanges: Layout,
@@ -143,9 +149,11 @@ class Compiled:
             return is_layered and type(topology.keys[number]) is tuple
 
         apart = exchanges.apart(kinds)
-        retried = np.array([bool(each and each.retries) for each in choices])
-        retried = retried.repeat(len(topology.live)) if kinds is None else retried[kinds]
-        chains = fuse(topology.edges, topology.live, topology.outputs, apart, is_block, retried)
+        alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
+        alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
+        self._writers = frozenset(() if writers is None else np.flatnonzero(writers).tolist())
+        ends = np.array([*topology.outputs, *self._writers]) if self._writers else topology.outputs
+        chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
         outputs, inputs = chains.chain[computed], chains.edges.reversed().uses()
@@ -252,6 +260,8 @@ class Compiled:
         scope = Scope(resolve)
         steps = self._steps(place, members, encoder, scope)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
+        if members[-1] in self._writers:
+            options = replace(options or Options(), writes=True)
         if team := self._homes.get(members[-1]):
             options = replace(options or Options(), team=team)
         elif self._teams:

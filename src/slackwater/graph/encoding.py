@@ -188,7 +188,7 @@ class Encoder:
         """Adds tasks that put the inputs in lists, and has the steps take those instead."""
         scope, index = Scope(), self._groups.setdefault(PACK_GROUP, len(self._groups))
         # They open the values, so they run only where their user may.
-        options = options and replace(options, gang=None, sets_up=False)
+        options = options and replace(options, gang=None, sets_up=False, once=False, writes=False)
         for start in range(0, len(inputs), PACK_INPUTS):
             name, deps = f"{steps[-1][0]}-inputs-{start}", inputs[start : start + PACK_INPUTS]
             step = name, range(len(deps)), (LIST, *[(INPUT, at) for at in range(len(deps))])

@@ -27,21 +27,21 @@ class Chains:
 def fuse(
     edges: Edges,
     live: NDArray[np.bool_],
-    outputs: Numbers,
+    ends: Numbers,
     kinds: Numbers | None,
     is_block: Callable[[int], bool] = lambda _: False,
-    retried: NDArray[np.bool_] | None = None,
+    alone: NDArray[np.bool_] | None = None,
 ) -> Chains:
-    """`kinds` numbers the nodes' options, where they differ.
+    """`kinds` numbers the nodes' options, where they differ. `ends` are the outputs and writers.
 
-    A chain is retried whole, so it is cut after each node that is `retried`, and when it is long.
+    A chain runs again whole, so it is cut after each node that is `alone`, and when it is long.
     But it is never cut after an array's block that is a step's only input. Dask hands that on as
     it is, and numpy may sum a stored copy of a view in another order.
     """
     uses = edges.uses()
     narrow = edges.where(uses[edges.needed] < WIDELY_SHARED)
     only_user = uses == 1
-    only_user[outputs] = False
+    only_user[ends] = False
     joins = only_user[narrow.needed] & (narrow.reversed().uses()[narrow.owners] == 1)
     if kinds is not None:
         joins &= kinds[narrow.owners] == kinds[narrow.needed]
@@ -49,8 +49,8 @@ def fuse(
 
     end, distance = _ends(links)
     stays = distance[links.needed] % MAX_CHAIN_STEPS != 0
-    if retried is not None:
-        stays &= ~retried[links.needed]
+    if alone is not None:
+        stays &= ~alone[links.needed]
     if not stays.all():
         linear = np.flatnonzero(~stays & (edges.reversed().uses()[links.owners] == 1))
         stays[linear] = list(map(is_block, links.needed[linear].tolist()))

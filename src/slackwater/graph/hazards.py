@@ -18,6 +18,7 @@ import cloudpickle
 import numpy as np
 from dask.utils import SerializableLock
 
+from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.relative_paths import anchored
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
@@ -57,6 +58,8 @@ def check_pickle(data: bytes) -> None:
 
 def guarded(value: Any) -> Any:
     """What to send in place of a function whose hazard may show only when it runs."""
+    if type(value) is Marked:
+        return guarded(value.__wrapped__)
     if type(value).__module__.startswith("xarray.backends") and hasattr(value, "datastore"):
         _check_netcdf(value)  # a target of writes: what is only read comes wrapped
     function = value.func if type(value) is partial else value

@@ -90,6 +90,7 @@ class Reader:
 
     def __init__(self) -> None:
         self.met_handle = False
+        self.functions: dict[int, Any] = {}  # of the tasks that it has read, by identity
         self._layouts: dict[tuple[int, Hashable, int], tuple[Layout, Task]] = {}
 
     def references(self, node: Any, found: list[Hashable]) -> None:
@@ -97,6 +98,7 @@ class Reader:
         if kind is TaskRef:
             found.append(node.key)
         elif kind in TRANSPARENT:
+            self.functions[id(node.func)] = node.func
             if is_fused(node):
                 layout = self.layout(node)
                 arguments = [node.args[position] for position in layout.inputs.values()]
