@@ -46,6 +46,7 @@ latest_step = ""  # its name
 laps = Laps()
 _cached: dict[bytes, Any] = {}
 _added_attributes: list[tuple[type, str]] = []
+until_unloaded: list[Callable[[], object]] = []  # see `unload`
 
 
 def _load_cached(data: bytes) -> Any:
@@ -131,42 +132,31 @@ class Step:
         latest_step = self.name
         laps.begin(self.name)
         use_numexpr(self.numexpr)
-        return _evaluate(self._expression, carried, values)
+        return evaluate(self._expression, carried, values)
 
     def import_code(self) -> None:
         """Imports the modules of the function that it calls. Running it reports any failure."""
         call = self._expression
         if type(call) is tuple and call[0] == CALL and call[2][0] in (CACHED, FRESH):
             with contextlib.suppress(Exception):
-                _evaluate(call[2], None, {})
+                evaluate(call[2], None, {})
 
 
-class _StepOfTile(Step):
-    """Its expression numbers its inputs among those of a whole tile."""
-
-    __slots__ = ("_places",)
-
-    def __init__(self, positions: dict[int, int], step: tuple[Any, ...]) -> None:
-        super().__init__(*step)
-        self._places = {positions[place]: place for place in self.inputs}
-        self.inputs = list(self._places)
-
-    def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
-        return super().run(carried, {place: values[at] for at, place in self._places.items()})
-
-
-def load(payload: bytes, key: int = 0) -> list[Step]:
+def load(payload: bytes) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""
     while _added_attributes:
         kind, name = _added_attributes.pop()
         if name in vars(kind):
             type.__delattr__(kind, name)
-    if type(steps := pickle.loads(payload)) is list:
-        return list(itertools.starmap(Step, steps))
-    first, _, _, members = steps  # a tile, from a format 3 state folder: see `scheduler.old_tiles`
-    places = dict.fromkeys(place for step in members[key - first] for place in step[1])
-    positions = {place: position for position, place in enumerate(places)}
-    return [_StepOfTile(positions, step) for step in members[key - first]]
+    if until_unloaded:
+        unload()
+    return list(itertools.starmap(Step, pickle.loads(payload)))
+
+
+def unload() -> None:
+    """Undoes what the latest payload arranged as it was loaded. Only `former.payloads` do that."""
+    while until_unloaded:
+        until_unloaded.pop()()
 
 
 def forget_functions() -> None:
@@ -182,7 +172,7 @@ def open_piece(bundle: Sequence[Packed], position: int) -> Any:
     return deserialize(bundle[position].parts[0], copy=True)
 
 
-def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -> Any:
+def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -> Any:
     if type(expression) is not tuple:
         return expression
     operation = expression[0]
@@ -191,7 +181,7 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
     if operation == CACHED:
         return _load_cached(expression[1])
     if operation == CALL:
-        function, *arguments = [_evaluate(part, carried, values) for part in expression[2:]]
+        function, *arguments = [evaluate(part, carried, values) for part in expression[2:]]
         if names := expression[1]:
             keywords = dict(zip(names, arguments[-len(names) :], strict=True))
             return _call(function, arguments[: -len(names)], keywords)
@@ -204,17 +194,17 @@ def _evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -
         return _load_fresh(expression[1])
     if operation == UNPACKED:
         packs = (enumerate(values[at], at * expression[2]) for at in expression[1])
-        return _evaluate(expression[3], carried, dict(itertools.chain.from_iterable(packs)))
-    parts = [_evaluate(part, carried, values) for part in expression[1:]]
+        return evaluate(expression[3], carried, dict(itertools.chain.from_iterable(packs)))
+    parts = [evaluate(part, carried, values) for part in expression[1:]]
     if operation == LIST:
         return parts
     if operation == INDIRECT:
-        return _evaluate(parts[0], carried, values)
+        return evaluate(parts[0], carried, values)
     body = parts[0]
     frame = dict(enumerate(parts[1:]))
     del parts
     for position, inner, finished in body:
-        frame[position] = _evaluate(inner, None, frame)
+        frame[position] = evaluate(inner, None, frame)
         for unneeded in finished:
             del frame[unneeded]
     return frame[position]

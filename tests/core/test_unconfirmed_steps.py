@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.coordination import SILENT_SECONDS
-from slackwater.core.state.stored import Shelf, StoredItem
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.coordination import Item, Process, receipt_number
 from tests.core.desk import Desk
@@ -96,11 +95,3 @@ def test_only_its_owner_or_an_operator_empties_a_queue():
     put(ann, 1, "queue")
     assert "is ann's" in do(bob, 1, steps.Clear("queue"))
     assert do(ann, 2, steps.Count("queue")).count == 1
-
-
-def test_values_that_were_stored_under_numpy_names_are_found_under_plain_ones():
-    desk = started()
-    stored = ["queue ('it\\'s', np.int64(-3), np.str_('x'))", "queue 'np.int64(7)'"]
-    for row, name in enumerate(stored, 1):
-        desk.machine.durable.commit(Shelf.ITEM, row, StoredItem(name, "ann", b"value", []))
-    assert list(desk.machine.durable.shared.lists) == ["queue ('it\\'s', -3, 'x')", stored[1]]

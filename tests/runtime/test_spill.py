@@ -138,7 +138,7 @@ def test_rows_that_the_disk_refused_are_written_later(tmp_path, monkeypatch):
 
 def test_a_catalogue_of_another_version_lists_nothing(tmp_path):
     write_catalogue(path := tmp_path / "catalogue")
-    path.write_bytes(path.read_bytes().replace(MARK, MARK[:-1] + b"2"))
+    path.write_bytes(path.read_bytes().replace(MARK, MARK[:-1] + b"3"))
     assert Catalogue(path).load() == []
 
 

@@ -1,6 +1,5 @@
 """Workers and results that are away or half converted at an upgrade."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -40,12 +39,13 @@ def test_a_standby_is_given_up_after_an_upgrade(fleet, is_back):
     assert fleet.client().get_dataset("kept") == 1
 
 
-# It stretches the heartbeat for which new rows wait.
+# It holds the worker before the first new row.
 LATE_ROWS = """
 import os, threading
 
 def pwrite(descriptor, data, position, real=os.pwrite):
     if position and any(data[:8]) and "/catalogue-" in os.readlink(f"/proc/self/fd/{descriptor}"):
+        open("is-held", "w").close()
         threading.Event().wait()
     return real(descriptor, data, position)
 
@@ -67,9 +67,10 @@ def test_its_next_start_has_the_bundles_or_their_members(fleet, is_killed):
     client = fleet.client(token=TOKEN)
     (shim := fault / "sitecustomize.py").write_text(LATE_ROWS if is_killed else "")
     worker = fleet.worker("0", cap="512MiB")
-    with contextlib.suppress(TimeoutError):  # recovery may wait for the rows
-        client.submit(abs, -1).result(10 if is_killed else 120)
-    if not is_killed:
+    if is_killed:
+        eventually((fleet.folder / "is-held").exists)
+    else:
+        client.submit(abs, -1).result(120)
         worker.send_signal(signal.SIGINT)
         worker.wait(120)
     fleet.kill("0")

@@ -120,13 +120,16 @@ class Debugging(Operations):
     def _run_here(self, future: Future[Any], origin: bool) -> Any:
         session = self.session
         recipe = self.ask("recipe", key=usable(future, session).hold.id, origin=origin)
-        payload, key, inputs = recipe
+        payload, inputs = recipe
         leases = [session.holds.with_id(id) or session.want([(n, id)])[0] for n, id in inputs]
         found = collect(self.link, session, [lease.hold.id for lease in leases])
         values = [found[id] for _, id in inputs]
         result = None
-        for step in program.load(payload, key):
-            result = step.run(result, {at: values[at] for at in step.inputs})
+        try:
+            for step in program.load(payload):
+                result = step.run(result, {at: values[at] for at in step.inputs})
+        finally:
+            program.unload()
         return result
 
     def _probe(self, what: str, workers: Workers, **more: Any) -> dict[str, list[Any]]:

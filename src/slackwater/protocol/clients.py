@@ -88,10 +88,7 @@ class TaskSpec(Record):
     steps: Count = 1  # how many of the user's tasks are fused into this one
     options: Options | None = None
     literal: Literal | None = None
-    divided: bool = False  # unused; stored batches have it
     sections: list[int] = []  # makes it an exchange: result key + i is sections[i] of all its deps
-    members: Count = 0  # only stored batches have these two: see `core.scheduler.old_tiles`
-    roster: bytes = b""
 
 
 class Change(Message):
@@ -114,7 +111,6 @@ class Submit(Change):
     files: int = FORMAT_1_FILES  # set by the scheduler: the newest uploaded file that it sees
     user: str = ""  # set by the scheduler
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
-    format: int = 4  # of the state folder that first had it. Up to 3, its row does not say
     by_token: bool = False  # set by the scheduler: its user's own token is behind it
 
 

@@ -13,7 +13,9 @@ from slackwater.protocol.base import Message, Record
 STACKS_FILE = "slackwater-stacks"
 STACK_WANTED = b"\n"
 STACKS_SIGNAL = signal.SIGRTMIN + 5
-PLUMBING = re.compile(r"/(slackwater/(program|task/\w+)|dask/_task_spec)\.py$")  # in every stack
+PLUMBING = re.compile(
+    r"/(slackwater/(program|former/payloads|task/\w+)|dask/_task_spec)\.py$"
+)  # in every stack
 # As in Dask, what tasks log here is kept for `get_worker_logs`.
 WORKER_LOGGER = "distributed.worker"
 LONG_SECONDS = 0.25  # a user's task that takes less is not named in reports

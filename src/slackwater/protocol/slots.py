@@ -60,7 +60,6 @@ class Execute(Message):
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
-    is_former: bool = False  # as in Run
 
 
 class Granted(Message):

@@ -41,7 +41,6 @@ class Run(Message):
     group: int = 0  # to which its slot time is charged
     logs: dict[str, int] | None = None  # as in Options
     most_scratch: int = 0  # that any similar task has needed lately
-    is_former: bool = False  # it is from a state folder of format 1 to 3: see `in_former_way`
 
 
 class Recall(Message):

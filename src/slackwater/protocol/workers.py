@@ -222,21 +222,6 @@ class Keep(Message):
     key: int
 
 
-class Unbundle(Message):
-    """This copy has the results of several tasks, whose keys follow its own. Unbundled answers."""
-
-    key: int
-    copy: int
-
-
-class Unbundled(Message):
-    """That copy is gone, and these have taken its place."""
-
-    key: int
-    checksum: int
-    members: list[Held]
-
-
 class Stop(Message):
     """The worker is drained, and exits."""
 
@@ -246,5 +231,5 @@ ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | Measur
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited
 OfHoldings = Inventory | Bequest | Inherited
-FromWorker = OfHoldings | Register | Health | FromWatchers | FromStore | FromTasks | Unbundled
-ToWorker = WorkerWelcome | Rejected | OfFolder | Stop | Ping | Probe | ToStore | ToTasks | Unbundle
+FromWorker = OfHoldings | Register | Health | FromWatchers | FromStore | FromTasks
+ToWorker = WorkerWelcome | Rejected | OfFolder | Stop | Ping | Probe | ToStore | ToTasks

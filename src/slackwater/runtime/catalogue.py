@@ -1,6 +1,6 @@
 """Lists what is in a spill file, for the next worker that starts in the same folder.
 
-Format 1 is a table of fixed-size rows. The first holds MARK, which ends with the version. Each
+Format 2 is a table of fixed-size rows. The first holds MARK, which ends with the version. Each
 other row is zeros, or a copy's fields followed by their checksum. Rows are never synced. A copy
 is checked against its own checksum before any use, so a stale row does no harm. A small file beside
 it has the `Recorders`.
@@ -38,7 +38,8 @@ log = logging.getLogger(__name__)
 
 SPARE_BYTES = MIB  # of room ahead of its end, as the spill file may take all that the disk has
 RETRY_SECONDS = 0.5
-MARK = b"slackwater spill catalogue 1"
+# Format 1 has the same rows. Its readers empty a file whose mark begins as theirs, but not this.
+MARK, FORMER_MARK = b"slackwater catalogue 2", b"slackwater spill catalogue 1"
 # Its turn, key, size, checksum, basis, place on disk, scheduler and index digest.
 _FIELDS = struct.Struct("<7qQ")
 _ROW_BYTES = _FIELDS.size + 8
@@ -48,6 +49,13 @@ _HEAD = MARK.ljust(_ROW_BYTES, b"\0")
 
 def _sealed(fields: bytes) -> bytes:
     return fields + xxh3_64_intdigest(fields).to_bytes(8, "little")
+
+
+def is_former(path: Path) -> bool:
+    """Whether it may list what `former.spill` deals with. A full disk may have left it no mark."""
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        return bool(head := file.read(_ROW_BYTES)) and not head.startswith(MARK[:-1])
+    return False
 
 
 def is_leaving(path: Path) -> bool:
@@ -64,6 +72,7 @@ class Catalogue:
     """`add` and `remove` take effect at the next `flush`, in order, and never block the caller."""
 
     def __init__(self, path: Path) -> None:
+        self._head = (FORMER_MARK if is_former(path) else MARK).ljust(_ROW_BYTES, b"\0")
         self.unlisted: list[tuple[int, int]] = []  # starts and ends: see `load`
         self.recorders = Recorders()
         self._path, self._notes = path, path.with_name(f"recorders-of-{path.name}")
@@ -124,7 +133,7 @@ class Catalogue:
         self._turn = max(turns)
         self._changes = {number: _EMPTY for number in self._changes if number < last}
         os.ftruncate(self._descriptor, _ROW_BYTES * (last + 1) if last else 0)
-        self._changes[0] = _HEAD
+        self._changes[0] = self._head
         self._write(self._changes)
         self._changes = {}
         return sorted(found.values(), key=lambda copy: -turns[self._rows[copy.disk]])
@@ -195,6 +204,19 @@ class Catalogue:
                 "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
             )
 
+    def commit(self) -> None:
+        """Puts every change on the disk, or raises OSError. It blocks, unlike `flush`."""
+        self._write(self._changes)
+        self._changes = {}
+        self.sync()
+
+    def mark_upgraded(self) -> None:
+        self._write({0: _HEAD})  # if that fails, the next start only looks again
+
+    def release(self) -> None:
+        """In place of `close`, for one that was only ever committed."""
+        os.close(self._descriptor)
+
     def note_leaving(self) -> None:
         fcntl.flock(self._descriptor, fcntl.LOCK_SH)
 
@@ -203,7 +225,7 @@ class Catalogue:
         self._notes.unlink(missing_ok=True)
 
     def sync(self) -> None:
-        """After `close`. Raises OSError unless every row is on the disk."""
+        """Raises OSError unless every row is on the disk."""
         if self._error:
             raise OSError(self._error)
         os.fsync(self._descriptor)

@@ -24,6 +24,7 @@ import xxhash
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.stored import EXPENDABLE
+from slackwater.former import state as former_state
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
@@ -108,8 +109,10 @@ class Journal:
             self._path.touch(mode=0o600)
             self._inode = self._path.stat().st_ino
             self._database = resources.enter_context(self._connect())
-            self._prepare_database()
+            version = self._prepare_database()
             self._commits = self._commits_synced = self._count_commits()
+            if version < FORMAT_VERSION:
+                self._upgrade(version)
             self.literals = Literals(self._folder / "blobs", self.disk)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
@@ -177,7 +180,8 @@ class Journal:
                 sync_folder(self._folder)
                 os.pwrite(self._written, _CLOSED, _COUNT.size)
 
-    def _prepare_database(self) -> None:
+    def _prepare_database(self) -> int:
+        """Returns its format."""
         if sqlite3.sqlite_version_info < _OLDEST_SQLITE:
             raise self._refusal(f"needs SQLite 3.8.8 or later, not {sqlite3.sqlite_version}")
         execute = self._database.execute
@@ -197,16 +201,33 @@ class Journal:
             PRAGMA secure_delete = OFF;
             PRAGMA temp_store = MEMORY;
         """)
-        if version != FORMAT_VERSION:
+        if not version:
             self._database.executescript(f"""
                 PRAGMA auto_vacuum = INCREMENTAL;
                 PRAGMA journal_mode = WAL;
                 BEGIN;
-                {"" if version else _SCHEMA}
+                {_SCHEMA}
                 PRAGMA user_version = {FORMAT_VERSION};
                 COMMIT;
             """)
         execute("PRAGMA journal_mode = WAL").fetchone()  # a copy by VACUUM INTO has lost that
+        return int(version) or FORMAT_VERSION
+
+    def _upgrade(self, version: int) -> None:
+        """In one transaction. Until that ends, `load` still reads the rows that it replaces."""
+        rows = former_state.upgraded(version, self.load)
+        with self._database as database:
+            database.execute("BEGIN IMMEDIATE")
+            database.execute("DELETE FROM entries WHERE shelf >= 0")
+            database.executemany(
+                "INSERT INTO entries (shelf, name, checksum, blob) VALUES (?,?,?,?)",
+                (
+                    (shelf, name, _row_checksum(shelf, name, blob), blob)
+                    for shelf, name, blob in rows
+                ),
+            )
+            database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        log.info("upgraded the state folder %s from format %d", self._folder, version)
 
     def _count_commits(self) -> int:
         row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [_COMMITS])

@@ -13,7 +13,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.runtime.catalogue import Catalogue, is_leaving
 from slackwater.runtime.owners import note_owner
-from slackwater.runtime.spill import LOOK_SECONDS, catalogue_of, claim
+from slackwater.runtime.spill import LOOK_SECONDS, catalogue_of, claim, upgrade
 
 
 def merge(source: Path, folder: Path, name: str) -> None:
@@ -34,6 +34,8 @@ def merge(source: Path, folder: Path, name: str) -> None:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         target, lock = claim(folder, name)
         stack.callback(os.close, lock)
+        upgrade(source)
+        upgrade(target)
         new = stack.enter_context(target.open("r+b")).fileno()
         copies = (former := Catalogue(catalogue_of(source))).load()
         catalogue = Catalogue(catalogue_of(target))

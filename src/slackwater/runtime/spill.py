@@ -13,7 +13,6 @@ import fcntl
 import logging
 import mmap
 import os
-import re
 import sys
 import threading
 import time
@@ -30,10 +29,11 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.events import Found
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
+from slackwater.former import spill as former_spill
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
-from slackwater.runtime.catalogue import Catalogue, is_leaving
+from slackwater.runtime.catalogue import Catalogue, is_former, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
 from slackwater.runtime.owners import note_owner, owner_of
 from slackwater.runtime.rates import Rate
@@ -53,8 +53,6 @@ TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this o
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
 SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
 MOST_THREADS = 8
-LARGEST_STUB = KIB
-_STUB = re.compile(rb"(?s).{14}\x80\x05\x95.{8}\x8c\x17slackwater\.task\.staying\x94\x8c\x05_find")
 
 
 class Unreadable(OSError):
@@ -102,6 +100,24 @@ def _lock(path: Path) -> int | None:
             return descriptor
     os.close(descriptor)
     return None
+
+
+def upgrade(path: Path) -> None:
+    """For a spill file that the caller has locked. It does nothing to one of today's format."""
+    if not is_former(catalogue_of(path)):
+        return
+    catalogue = Catalogue(catalogue_of(path))
+    try:
+        with path.open("r+b", buffering=0) as file:
+            former_spill.upgrade(file.fileno(), catalogue)
+        catalogue.mark_upgraded()
+    except OSError as error:
+        raise StartError(
+            f"the spill file {path} is from an earlier release, and can't be upgraded: {error}. "
+            "Nothing is lost. Make room on its disk, or move its folder to a better one"
+        ) from None
+    finally:
+        catalogue.release()
 
 
 def new_buffer() -> memoryview:
@@ -155,6 +171,7 @@ class SpillFile:
             if is_in_memory(place):
                 raise StartError(f"the spill folder {place} is on tmpfs, which is memory, not disk")
             self.path, self.descriptor = claim(place, settings.name)
+            upgrade(self.path)
             self.catalogue = Catalogue(catalogue_of(self.path))
         except OSError as error:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
@@ -193,7 +210,7 @@ class SpillFile:
         """What an earlier worker left here. It lists at most this many copies."""
         size = os.fstat(self.descriptor).st_size
         try:
-            copies = self._without_stubs(self.catalogue.load(most))
+            copies = self.catalogue.load(most)
             if not self.catalogue:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
@@ -201,29 +218,9 @@ class SpillFile:
         self._has_packed |= bool(copies)
         return Found(copies, size, self.catalogue.unlisted, self.catalogue.recorders)
 
-    def _without_stubs(self, copies: list[Copy]) -> list[Copy]:
-        """Version 0.3 listed those of results that had stayed in a process, which is gone now."""
-        stubs: set[Copy] = set()
-        small = [each for each in copies if each.size <= LARGEST_STUB]
-        for batch in batches(small, writing=False):
-            start, end = batch[0].disk, batch[-1].disk + batch[-1].size
-            with contextlib.suppress(OSError):
-                data = self._read_piece(self._buffer(), start, end - start)
-                stubs.update(c for c in batch if _STUB.match(data[c.disk - start :][: c.size]))
-        for stub in stubs:
-            self.catalogue.remove(stub.disk)
-        return [each for each in copies if each not in stubs]
-
     def write(self, copies: list[Copy]) -> Future[list[str]]:
         """Takes one of `batches`. Gives each copy's error, or ""."""
         return self._writers.submit(self._write_all, copies, self._punching)
-
-    async def write_from(self, buffer: memoryview, size: int, position: int) -> str:
-        """Writes the start of a `new_buffer` where a page begins. Gives the error, or ""."""
-        if self._punching is not None:
-            await asyncio.wrap_future(self._punching)
-        work = self._writers.submit(self._write, buffer[: whole_pages(size)], position)
-        return await asyncio.wrap_future(work)
 
     def read(self, copies: list[Copy]) -> Future[list[bool | None]]:
         """Takes one of `batches`. Gives whether each copy is intact: None if it can't be read."""

@@ -284,7 +284,6 @@ class Standby:
                     if replaces_all:
                         log.info("caught up with the leader, at its write %d", number)
                         self._machine, is_heir = self._build([]), True
-                        rows.sort(key=lambda row: row[0] == Shelf.DATASET)  # for format 1's
                     step = REPLAYED_ROWS if replaces_all else len(rows)
                     if not self._unapplied:
                         asyncio.get_running_loop().call_soon(self._apply)

@@ -47,7 +47,6 @@ from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, sto
 from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
-from slackwater.runtime.unbundling import Unbundler
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
 
@@ -110,7 +109,6 @@ class Worker:
         self._peers = Peers(
             arena, spill, sections, schedulers, token, self._report, self._step, packs
         )
-        self._unbundler = Unbundler(spill, machine.unbundling, self._act_on)
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -335,8 +333,6 @@ class Worker:
                     spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
                 case effects.Uncatalogue():
                     spill.catalogue.remove(effect.disk)
-                case effects.TakeApart():
-                    self._unbundler.start(effect)
                 case effects.Exit(unsaved, error):
                     if unsaved:
                         why = error or "the spill disk did not take them"

@@ -18,7 +18,6 @@ from slackwater.serialization import (
     describe_exception,
     deserialize,
     exception_chain,
-    in_former_way,
     pack_exception,
     serialize,
     serialize_result,
@@ -54,7 +53,6 @@ class Execution:
 
         Nothing that the task made is alive afterwards, unless user code kept it.
         """
-        in_former_way.set(self._order.is_former)
         try:
             result = self._compute()
         except BaseException as error:
@@ -67,7 +65,7 @@ class Execution:
     def _compute(self) -> Serialized | None:
         order, inputs = self._order, self._placed.values()
         self._doing = "the task can't be loaded on the worker"
-        steps = program.load(order.payload, order.key)
+        steps = program.load(order.payload)
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
         if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None

@@ -34,7 +34,7 @@ def _stored(worker: Worker) -> StoredWorker:
     return StoredWorker(worker.name, worker.address, worker.identity, worker.memory_limit)
 
 
-def _row(name: str) -> int:
+def row_of_worker(name: str) -> int:
     return xxhash.xxh3_64_intdigest(name.encode()) >> 1
 
 
@@ -87,11 +87,6 @@ class Absences:
 
     def give_up_unreadable(self, worker: Worker) -> bool:
         return self._unreadable.pop(worker.name, None) is not None
-
-    def adopt(self, roster: list[str]) -> None:
-        """Formats before 4 kept only the workers' names, which are their addresses by default."""
-        for name in roster:
-            self._store(name, StoredWorker(name, name, None))
 
     def restarted(self) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
@@ -175,7 +170,7 @@ class Absences:
         self._store(absence.worker.name, None)
 
     def _store(self, name: str, worker: StoredWorker | None) -> None:
-        if self.stored.get(row := _row(name)) != worker:
+        if self.stored.get(row := row_of_worker(name)) != worker:
             self._cluster.history.replace(Shelf.WORKER, row, worker)
             self.apply(row, worker)
 

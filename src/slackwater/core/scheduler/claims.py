@@ -8,7 +8,6 @@ from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -41,7 +40,6 @@ class Claims:
         failures: Failures,
         generations: Generations,
         transfers: Transfers,
-        old_tiles: OldTiles,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -49,15 +47,12 @@ class Claims:
         self._failures = failures
         self._generations = generations
         self._transfers = transfers
-        self._old_tiles = old_tiles
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, list[int]] = {}
         self._seceded: set[int] = set()  # of those
         self._strays = states.strays
 
     def holds(self, worker: Worker, held: link.Held) -> None:
-        if self._old_tiles.takes_apart(worker, held):
-            return
         if self._cluster.recovering:
             self._postponed.append((worker, held))
         else:
@@ -97,11 +92,6 @@ class Claims:
             done.meaning,
         )
         self.holds(worker, held)
-
-    def unbundled(self, worker: Worker, news: link.Unbundled) -> None:
-        self._old_tiles.taken_apart(worker, news)
-        for held in news.members:
-            self.holds(worker, held)
 
     def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
         cluster, key = self._cluster, fetched.key

@@ -28,7 +28,6 @@ from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
-from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.outcomes import Outcomes
 from slackwater.core.scheduler.parting import Parting
 from slackwater.core.scheduler.placement import Placement
@@ -87,13 +86,10 @@ class Engine:
         self.saving = saving = Saving(cluster, facts, lifecycle, generations)
         self.delivery = Delivery(cluster, facts, lifecycle, failures, generations, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
-        self.old_tiles = old_tiles = OldTiles(cluster, facts)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
         self.parting = Parting(cluster, states.strays)
-        self.claims = claims = Claims(
-            cluster, states, lifecycle, failures, generations, transfers, old_tiles
-        )
+        self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
             cluster,
@@ -102,7 +98,6 @@ class Engine:
             generations,
             forgetting,
             claims,
-            old_tiles,
             states.strays,
             draws,
         )
@@ -136,7 +131,6 @@ class Engine:
         )
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
-            workers.Unbundled: claims.unbundled,
             workers.Erred: outcomes.erred,
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,

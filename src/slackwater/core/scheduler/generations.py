@@ -9,7 +9,7 @@ from __future__ import annotations
 from operator import attrgetter
 
 from slackwater.core.scheduler.debts import Debts
-from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged, too_late
+from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
@@ -28,19 +28,6 @@ def made_from_current_inputs(task: Task, basis: int) -> bool:
         return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
     checksums = list(map(_checksum_of, task.deps))
     return basis == basis_of(checksums) and 0 not in checksums
-
-
-def _has_older_layout(task: Task) -> bool:
-    """Whether it makes a block for an exchange of format 1 or 2, or something from one."""
-    exchanges = (user for user in task.result.dependents or () if user.exchange is not None)
-    stack, met = [task, *exchanges] if task.batch.format < 4 else [], set[Task]()
-    while stack:
-        if (each := stack.pop()).exchange is not None and each.batch.format < 3:
-            return True
-        earlier = {dep.task for dep in each.deps} - met
-        met |= earlier
-        stack += earlier
-    return False
 
 
 class Generations:
@@ -72,8 +59,6 @@ class Generations:
                 pass
             elif meaning and meaning == self._meaning(result):
                 self._take_as_equal(result)
-            elif meaning and not self._meaning(result) and _has_older_layout(task):
-                self._lay_out_afresh(result, meaning)
             elif self._trials.allows(result):
                 self._replace(result)
             else:
@@ -167,17 +152,6 @@ class Generations:
         """What was made from its earlier bytes stands. Copies of those can no longer be used."""
         self._cluster.strike_all(result)
         self._facts.record(result, Fact.EQUIVALENT, result.checksum)
-
-    def _lay_out_afresh(self, result: Result, meaning: int) -> None:
-        """Its checksum is of bytes that this release never makes, so it tells nothing.
-
-        What was made from it is redone, unless a user may have the only copy of some of that.
-        """
-        if too_late([result], derived_from([result]), self._states.reruns.has_original):
-            self._facts.record(result, Fact.MEANING, meaning)
-            self._take_as_equal(result)
-        else:
-            self._replace(result)
 
     def _replace(self, result: Result) -> None:
         """Undoes all that came from a result's earlier bytes."""

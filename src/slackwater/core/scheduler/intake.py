@@ -190,8 +190,6 @@ class Intake:
                 raise _Refusal(f"the task {spec.name} is in no group")
             if len(deps := spec.deps) > 1 and len(set(deps)) < len(deps):
                 raise _Refusal(f"the task {spec.name} lists an input twice")
-            if spec.members:
-                raise _Refusal(f"the task {spec.name} is a tile, which only version 0.3 ran")
             if deps and spec.literal is not None:
                 raise _Refusal(f"the literal {spec.name} has inputs")
             if spec.options and (gang := spec.options.gang) and (gang[1] < 1 or spec.sections):

@@ -200,8 +200,6 @@ class SchedulerMachine:
         cluster, recovery = self.cluster, self.engine.recovery
         cluster.started = self._cycled = cluster.now
         self.durable.end_replay()
-        if not self.durable.folder.stamps.starts:  # no scheduler of format 4 has led it
-            self.engine.failures.absences.adopt(self.durable.roster)
         self.names.lead(event.instance)
         self.coordination.witnesses.lead(event.instance)
         self.clients.refuse(event.refused)

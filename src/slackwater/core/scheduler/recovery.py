@@ -12,7 +12,6 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.old_tiles import OldTiles
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
@@ -41,7 +40,6 @@ class Recovery:
         generations: Generations,
         forgetting: Forgetting,
         claims: Claims,
-        old_tiles: OldTiles,
         strays: Strays,
         draws: Draws,
     ) -> None:
@@ -51,7 +49,6 @@ class Recovery:
         self._generations = generations
         self._forgetting = forgetting
         self._claims = claims
-        self._old_tiles = old_tiles
         self._strays = strays
         self._draws = draws
         self._awaited: set[str] = set()
@@ -102,8 +99,6 @@ class Recovery:
         if self._awaited and self._seconds_left > 0:
             if not self._most_are_back:  # or else clients have had as good a chance to call
                 self._clients_due = max(self._clients_due, now)
-            return
-        if self._old_tiles.are_awaited:
             return
         settled = now - RESEND_SECONDS
         sessions = cluster.sessions.values()

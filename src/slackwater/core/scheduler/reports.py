@@ -130,8 +130,8 @@ class Reports:
         jobs.sort(key=lambda job: (job.error is None, -job_view(job, self._cluster).seconds))
         return [job.id for job in jobs]
 
-    def recipe(self, key: int, origin: bool) -> tuple[bytes, int, list[tuple[str, int]]]:
-        """A task's payload and key, and its inputs' names and keys."""
+    def recipe(self, key: int, origin: bool) -> tuple[bytes, list[tuple[str, int]]]:
+        """A task's payload, and its inputs' names and keys."""
         if (result := self._cluster.result(key)) is None:
             raise OrderFailed("the scheduler no longer has that task")
         task = result.task
@@ -139,7 +139,7 @@ class Reports:
             task = failed[0]
         if task.result.literal or task.exchange is not None:
             raise OrderFailed(f"{task.name} is data, not a call that could be made again")
-        return task.payload, task.key, [(dep.name, dep.key) for dep in task.deps]
+        return task.payload, [(dep.name, dep.key) for dep in task.deps]
 
     def _notable_jobs(self) -> list[Job]:
         """No number of small jobs pushes out one that failed, or one that holds much."""

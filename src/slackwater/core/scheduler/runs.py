@@ -52,7 +52,6 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         weight=user.weight,
         group=group.number,
         most_scratch=group.needs.most,
-        is_former=task.batch.format < 4,
     )
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth

@@ -26,8 +26,7 @@ class Fact(IntEnum):
     MEANING = 10  # a digest of its value, whatever its bytes
     EQUIVALENT = 11  # an earlier checksum with the same meaning
     SAVED = 12  # as a literal of this size, in place of its lineage
-    CUT = 13  # a tile keeps this many members, or 0 for one: see `core.scheduler.old_tiles`
-    MEMBERS = 14  # the checksum of each member of a tile, as 64-bit integers
+    # 13 and 14 were about tiles: see `former.tiles`
     MADE = 15  # as a client says, though a restart has lost its checksum
     SEEN = 16  # the same, but it only counts as finished in its job's record
     CONTAINS = 17  # its value has a future for this key in it

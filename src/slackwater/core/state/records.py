@@ -219,7 +219,6 @@ class Batch:
     key: int
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
-    format: int = 4  # as in Submit
     stored_in: int = 0  # the number of the write that has it,
     made_in: int = 0  # and of the one that has its latest checksum
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks

@@ -1,8 +1,8 @@
 """What the scheduler writes down so that it can restart: format version 5.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
-stored as arrays, so a field may only be added at the end, with a default. That, and adding
-shelves, is all that formats 2 to 4 did. Where results are is never written.
+stored as arrays, so a field may only be added at the end, with a default. Any other change needs
+a step in `former.state`. Where results are is never written.
 """
 
 from __future__ import annotations
@@ -11,7 +11,7 @@ from enum import IntEnum
 from typing import Any, NamedTuple, cast
 
 import lz4.block
-from msgspec import Raw, Struct, field
+from msgspec import Struct, field
 from msgspec.msgpack import Decoder, encode
 
 from slackwater.protocol.base import Failure
@@ -220,16 +220,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
 }
 
 
-# An older batch's format is told by how many fields it has, with its tag, and its tasks have.
-_BATCH_FIELDS_3, _TASKS_FIELD, _TASK_FIELDS_2 = 13, 6, 11
-_decode_fields = Decoder(list[Raw]).decode
-
-
 def decode(shelf: int, name: int, blob: bytes | None) -> Record:
     if blob is None:
         return Record(shelf, name, None)
-    value = _DECODERS[shelf].decode(blob)
-    if shelf == Shelf.BATCH and len(fields := _decode_fields(blob)) <= _BATCH_FIELDS_3:
-        first = _decode_fields(_decode_fields(fields[_TASKS_FIELD])[0])
-        value.format = 3 if len(first) > _TASK_FIELDS_2 else 2
-    return Record(shelf, name, value, len(blob))
+    return Record(shelf, name, _DECODERS[shelf].decode(blob), len(blob))

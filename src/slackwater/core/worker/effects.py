@@ -60,12 +60,6 @@ class Punch(Struct, gc=False):
     on_disk: bool = False
 
 
-class TakeApart(Struct, gc=False):
-    """Store each result in a bundle on disk by itself. Report with TakenApart."""
-
-    bundle: Copy
-
-
 class Fill(Struct, gc=False):
     """Put a small result at this place in the arena: these bytes, or those at another offset."""
 
@@ -197,13 +191,4 @@ class Uninstall(Struct, gc=False):
 
 SlotEffect = Tell | Start | End | Interrupt | Leased | Install | Uninstall
 CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
-Effect = (
-    TakeApart
-    | StopGathering
-    | CopyEffect
-    | Catalogue
-    | Uncatalogue
-    | SlotEffect
-    | MeasureSections
-    | Exit
-)
+Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

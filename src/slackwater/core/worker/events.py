@@ -106,12 +106,6 @@ class Sent(Struct, gc=False):
     damaged: bool  # it was read from disk, and failed its checksum
 
 
-class TakenApart(Struct):
-    bundle: Copy
-    members: list[Copy]
-    intact: bool
-
-
 class Doubted(Struct, gc=False):
     """Part of a copy could not be read, or failed its checksum. A Check will tell which."""
 
@@ -160,7 +154,7 @@ class Ended(Struct, gc=False):
 
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited
-CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack | TakenApart
+CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack
 Event = (
     ToWorker
     | NodeEvent

@@ -28,7 +28,6 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.core.worker.timesheet import Timesheet
-from slackwater.core.worker.unbundling import Unbundling
 from slackwater.core.worker.vouching import Vouching
 from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
@@ -73,7 +72,6 @@ class WorkerMachine:
         self._acquiring = Acquiring(store, slots, pausing)
         self._vouching = vouching = Vouching(store)
         self._rereading = Rereading(store, vouching)
-        self.unbundling = Unbundling(store)
         self._assembling = Assembling(store)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
@@ -91,8 +89,6 @@ class WorkerMachine:
             link.ListUnclaimed: lambda _: self._enrolment.bequeath(),
             link.Inherited: self._enrolment.handed_over,
             link.Keep: lambda keep: store.keep(keep.key),
-            link.Unbundle: self.unbundling.ask,
-            events.TakenApart: self.unbundling.ended,
             link.Vouch: vouching.ask,
             link.Awaited: store.outbox.append,
             link.WorkerWelcome: self._enrolment.welcomed,

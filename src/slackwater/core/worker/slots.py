@@ -77,7 +77,6 @@ class Slots(Pool):
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
-        order.is_former = task.run.is_former
         for each in task.stored if slot.kept else ():
             if (stub := self._store.copies.get(each.key)) and stub.readers is not None:
                 stub.readers.add(task.run.key)

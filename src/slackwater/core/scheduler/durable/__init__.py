@@ -67,15 +67,9 @@ class Durable:
 
     def replay(self, rows: Iterable[Row]) -> None:
         """Takes a whole journal, or any run of whole writes that follows what it has taken."""
-        datasets = []
         for row, following in pairwise(chain(rows, [(0, 0, None)])):
             if row[2] is None and following[:2] == row[:2] and following[2] is not None:
                 continue  # the first half of a replacement
-            if row[0] == Shelf.DATASET and row[2] is not None and row[1] < 1 << 32:
-                datasets.append(row)  # format 1 may have one ahead of its tasks
-            else:
-                self.apply(decode(*row))
-        for row in datasets:
             self.apply(decode(*row))
 
     def apply(self, record: Record) -> None:
@@ -90,9 +84,9 @@ class Durable:
             case Shelf.BATCH if value is None:
                 self._drop_batch(name)
             case Shelf.BATCH:
-                self._add_batch(name, self._engine.old_tiles.expand(value), size)
+                self._add_batch(name, value, size)
             case Shelf.FACTS:
-                for fact, key, argument in self._engine.old_tiles.translate(value or ()):
+                for fact, key, argument in value or ():
                     if result := self._cluster.result(key):
                         self.holds.apply(result, fact, argument)
             case Shelf.WANTS:
@@ -140,7 +134,6 @@ class Durable:
 
     def end_replay(self) -> None:
         """Ends the sessions that only tasks and facts mention: they had left."""
-        self._engine.old_tiles.open_all()
         for number in sorted(self._cluster.sessions.keys() - self.sessions.keys()):
             self.apply(Record(Shelf.SESSION, number, None))
         self.holds.end_guest_copies()
@@ -184,10 +177,8 @@ class Durable:
             self._quota.charge(LITERAL, literal, session.principal.name, length)
 
     def _drop_batch(self, key: int) -> None:
-        if batch := self.batches.pop(key, None):
-            self._engine.old_tiles.batch_gone(batch)
-            if batch.live:
-                self._engine.batches.drop(batch)
+        if (batch := self.batches.pop(key, None)) and batch.live:
+            self._engine.batches.drop(batch)
         self.files.batch_gone(key)
         self._quota.refund(Shelf.BATCH, key)
 

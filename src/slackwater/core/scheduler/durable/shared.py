@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import re
 from bisect import insort
 from collections import deque
 
@@ -12,9 +11,6 @@ from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol.base import session_of
 
 ROW_BYTES = 64  # that an item costs its user, beside its name and data
-_QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
-# Folders of format 3 and before tell a name such as np.int64(7) from the equal plain one.
-_NUMPY_NAME = re.compile(rf"({_QUOTED})|\bnp\.(?:u?int\d+|str_)\(({_QUOTED}|-?\d+)\)")
 
 
 class Shared:
@@ -37,8 +33,6 @@ class Shared:
         return row in self.items and row not in self._taken
 
     def apply_item(self, row: int, item: StoredItem | None) -> None:
-        if item is not None and "np." in item.name:
-            item.name = _NUMPY_NAME.sub(lambda found: found[1] or found[2], item.name)
         if item is not None and row in self.items:
             self.items[row] = item  # it has been found to be outdated
         elif item is not None:

@@ -1,0 +1,92 @@
+"""Rewrites the rows of a state folder of format 1 to 4 as today's. It does no I/O.
+
+The new rows follow from the old ones alone, so schedulers that had equal folders still do.
+"""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Callable, Iterable, Iterator
+
+from slackwater.core.scheduler.absences import row_of_worker
+from slackwater.core.state.facts import Fact
+from slackwater.core.state.history import encode
+from slackwater.core.state.stored import PRESENT, Shelf, StoredWorker, decode
+from slackwater.former import payloads
+from slackwater.former.batches import Batch, decode_batch
+from slackwater.former.tiles import Tiles
+from slackwater.protocol.clients import TaskSpec
+
+Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
+
+FORMAT_1_DATASETS = 1 << 32  # their rows have lower names
+_QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
+# Formats before 4 tell a name such as np.int64(7) from the equal plain one.
+_NUMPY_NAME = re.compile(rf"({_QUOTED})|\bnp\.(?:u?int\d+|str_)\(({_QUOTED}|-?\d+)\)")
+
+
+def upgraded(version: int, load: Callable[[], Iterable[Stored]]) -> Iterator[Stored]:
+    """`load` gives the folder's rows in order, as often as it is called.
+
+    A later release left the rows of an earlier one as they were, so `version` says little of each.
+    """
+    tiles, exchanged = Tiles(), _exchanged(load()) if version <= 2 else set()
+    last: list[Stored] = []
+    names: list[str] = []
+    knows_workers = False
+    for shelf, name, blob in load():
+        if shelf == Shelf.BATCH:
+            batch = decode_batch(blob)
+            blob = encode(batch.with_tasks(_tasks(batch, name, tiles, exchanged)))
+        elif shelf == Shelf.FACTS:
+            blob = encode(list(tiles.translate(decode(shelf, name, blob).value)))
+        elif shelf == Shelf.ITEM and "np." in (item := decode(shelf, name, blob).value).name:
+            item.name = _NUMPY_NAME.sub(lambda found: found[1] or found[2], item.name)
+            blob = encode(item)
+        elif shelf == Shelf.DATASET and name < FORMAT_1_DATASETS:
+            last.append((shelf, name, blob))  # it may be ahead of its tasks
+            continue
+        elif (shelf, name) == (Shelf.WORKERS, PRESENT):
+            names = decode(shelf, name, blob).value
+        elif shelf == Shelf.FOLDER:  # only a scheduler of format 4 leaves stamps
+            knows_workers = bool(decode(shelf, name, blob).value.stamps.starts)
+        yield shelf, name, blob
+    yield from last
+    for name, facts in tiles.last_facts():
+        yield Shelf.FACTS, name, encode(facts)
+    for worker in () if knows_workers else names:  # a name is an address by default
+        yield Shelf.WORKER, row_of_worker(worker), encode(StoredWorker(worker, worker, None))
+
+
+def _tasks(
+    batch: Batch, name: int, tiles: Tiles, exchanged: set[int]
+) -> Iterator[tuple[TaskSpec, str]]:
+    for old in batch.tasks:
+        if old.members:
+            named = list(tiles.members(old, name))
+        else:
+            named = [(task := old.plain(), batch.groups[old.group])]
+            if batch.format < 4 and old.literal is None and not old.sections:
+                task.payload = payloads.of_task(old.payload, old.key in exchanged)
+        for task, group in named:
+            tiles.note_inputs(task)
+            yield task, group
+
+
+def _exchanged(rows: Iterable[Stored]) -> set[int]:
+    """The finished tasks that made an exchange's blocks or read them."""
+    beside: set[int] = set()
+    sections: set[int] = set()
+    checksums: dict[int, object] = {}
+    for shelf, name, blob in rows:
+        if shelf == Shelf.BATCH:
+            for task in decode_batch(blob).tasks:
+                if task.sections:
+                    beside.update(task.deps)
+                    sections.update(range(task.key, task.key + len(task.sections)))
+                elif not sections.isdisjoint(task.deps):
+                    beside.add(task.key)
+        elif shelf == Shelf.FACTS:
+            told = decode(shelf, name, blob).value
+            checksums.update((key, value) for fact, key, value in told if fact == Fact.CHECKSUM)
+    return {key for key in beside if checksums.get(key)}
