@@ -30,7 +30,6 @@ _SCHEDULER = [
     "cluster.strays",
     "engine.placement._shares.active",
     "engine.placement._lanes",
-    "engine.generations.unsettled",
     "engine.failures._missing",
     "engine.states._exchanges_of",
     "engine.capacity._held_back",

@@ -9,7 +9,6 @@ import dask
 import pytest
 
 from slackwater import Queue, wait
-from slackwater.core.scheduler.strays import DESERTED_SECONDS
 from tests.cluster.fleet import holders
 from tests.deploy.processes import eventually
 
@@ -192,7 +191,7 @@ def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
         with path.open("w") as file:
             file.write("first half, ")
             file.flush()
-            time.sleep(DESERTED_SECONDS + 6)
+            time.sleep(16)
             file.write("second half")
         return bytes(5_000)  # too large for the scheduler to keep
 

@@ -2,6 +2,8 @@
 
 from itertools import count
 
+from msgspec.structs import replace
+
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.engine import Engine
@@ -26,6 +28,7 @@ class Rig:
         self.engine, self.history = Engine(self.cluster, []), self.cluster.history
         self.numbers, self.health = count(1), health or workers.Health(room=GIB)
         self.silent = set()
+        self.waits = True  # its clients have futures, or else hold a graph's keys silently
         self.obedient = True  # its workers end at once the runs that they are told to stop
         self.session = self.client("ann")
         for name in names:
@@ -49,9 +52,11 @@ class Rig:
         keys = list(range(key, key + max(len(sections), 1)))
 
         def hold(result, wanted):
-            session.held[result.key] = session.wanted[result.key] = result
+            session.held[result.key] = result
             self.engine.lifecycle.hold(result)
-            self.engine.delivery.report_end(session, result)
+            if self.waits:
+                session.wanted[result.key] = result
+                self.engine.delivery.report_end(session, result)
 
         submit = clients.Submit(0, 0, "job", 0, [group], [spec], keys)
         self.engine.batches.add(session, submit, _StoredBatch(key), hold)
@@ -68,7 +73,8 @@ class Rig:
     def release(self, *results):
         for result in results:
             session = result.group.session
-            del session.held[result.key], session.wanted[result.key]
+            del session.held[result.key]
+            session.wanted.take(result.key)
             self.engine.lifecycle.let_go(result)
         self.settle()
 
@@ -103,12 +109,12 @@ class Rig:
         self.engine.worker_said(worker, list(messages))
         self.settle()
 
-    def finish(self, result, checksum=None, size=MIB, basis=None, meaning=0, stays=False):
+    def finish(self, result, checksum=None, size=MIB, basis=None, meaning=0, stays=False, **more):
         task = result.task
         basis = basis_of(each.checksum for each in task.deps) if basis is None else basis
         done = workers.Done(task.key, next(self.numbers), size, checksum or task.key, basis, 0.1)
         done.meaning, done.stays = meaning, stays
-        self.say(task.worker, done)
+        self.say(task.worker, replace(done, **more))
 
     def raise_in(self, result):
         failure = Failure(Cause.RAISED, "OSError")

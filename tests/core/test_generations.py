@@ -1,7 +1,7 @@
 """Results that come out differently the second time, or can't be made again at all."""
 
 import pytest
-from core.graph_rig import Rig, copy_of, holders, sent, state, told_finished
+from core.graph_rig import Rig, copy_of, holders, sent, state
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.tuning import FAILED_RELAY_SECONDS, RETURN_SECONDS
@@ -51,7 +51,10 @@ def test_an_answer_goes_at_once_if_the_client_holds_nothing_else():
 
 
 def test_what_came_from_an_old_generation_is_redone():
-    rig, model = model_on_a()
+    rig = Rig("a")
+    rig.waits = False
+    model = rig.made(checksum=FIRST)
+    rig.join("b")
     score = rig.made(model, on="b")
     rig.kill("a")
     rig.finish(model, SECOND)
@@ -67,22 +70,6 @@ def test_a_new_generation_is_refused_once_a_user_has_something_of_the_old(how):
     rig.finish(model, SECOND)
     rig.pass_time(rig.cluster.settings.worker_timeout + 1)
     assert model.error.cause is Cause.DIVERGED
-
-
-def test_a_finished_task_that_is_undone_runs_again_even_if_it_is_released_meanwhile():
-    rig, model = model_on_a()
-    written = rig.made(model, on="b")
-    rig.join("c")
-    rig.kill("a")
-    rig.finish(model, SECOND)
-    rig.release(written)
-    later = rig.made(model, on="c")
-    # Or the user would find the later file beside the earlier one, from another model.
-    assert later.key not in told_finished(rig.session)
-    assert rig.collect(later) is None
-    rig.finish(written)
-    assert later.key in told_finished(rig.session)
-    assert later.delivered
 
 
 def test_other_bytes_with_the_same_meaning_are_no_new_generation():
@@ -238,11 +225,14 @@ def test_a_copy_that_is_set_aside_is_awaited_until_its_fate_is_known(second_run,
 
 
 def test_a_task_that_is_cancelled_while_it_must_run_again_is_let_go():
-    rig, model = model_on_a()
+    rig = Rig("a")
+    rig.waits = False
+    model = rig.made(checksum=FIRST)
+    rig.join("b")
     written = rig.made(model, on="b")
-    rig.join("c")
     rig.kill("a")
     rig.finish(model, SECOND)
+    assert state(written) == "running"
     rig.cancel(written)
     assert state(written) == "released"
 

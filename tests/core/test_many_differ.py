@@ -55,6 +55,7 @@ def recover(rig, sources, top):
 
 def lines_to_recover(shape, size, is_delivered):
     rig, lines = Rig("a"), count()
+    rig.waits = False
     validate, rig.engine.validate = rig.engine.validate, lambda: None
     sources = [rig.made() for _ in range(size)]
     rig.join("b")
@@ -97,6 +98,7 @@ def test_the_work_grows_no_faster_than_the_graph(shape, is_delivered):
 
 def test_a_wide_task_does_not_start_again_for_each_input_that_is_replaced():
     rig = Rig("a")
+    rig.waits = False
     sources = [rig.made() for _ in range(600)]
     holder, other = rig.cluster.workers["a"], rig.join("b")
     top = rig.made(*sources, on="b")

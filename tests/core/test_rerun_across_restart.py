@@ -57,14 +57,9 @@ def test_a_result_that_was_never_lost_is_ready_after_a_restart():
     assert desk.cluster.result(manifest).ready
 
 
-AT_HOLDER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="killed-second-run-is-skipped-at-the-holder"
-)
-
-
 @pytest.mark.parametrize(
     ("has_finished", "place"),
-    [(True, "b"), (False, "b"), pytest.param(False, "a", marks=AT_HOLDER)],
+    [(True, "b"), (False, "b"), (False, "a")],
 )
 def test_an_original_waits_if_its_second_run_was_cut_off_with_the_scheduler(has_finished, place):
     desk = Desk()

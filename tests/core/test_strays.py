@@ -4,7 +4,6 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
-from slackwater.core.scheduler.reruns import RERUN_SECONDS
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.tasks import Lease, Renew
@@ -161,10 +160,31 @@ def test_a_second_run_that_is_killed_is_made_good_although_the_original_is_back(
     assert model.ready
 
 
-def needless_second_run(rig):
-    """It has taken so long that the original is used."""
+def test_an_original_waits_for_a_second_run_however_long_that_takes():
+    rig = Rig("a")
     model, second = overtaken_second_run(rig)
-    rig.pass_time(RERUN_SECONDS + 10)
+    rig.pass_time(1000)
+    assert state(model) == "running"
+    assert sent(second, workers.Run)[-1].repeats
+    assert sent(second, workers.Recall) == [workers.Recall([model.key], True, deserted=True)]
+
+
+def test_a_second_run_may_be_made_good_beside_the_original():
+    rig = Rig("a")
+    model, _ = overtaken_second_run(rig)
+    rig.kill("other")
+    rig.settle()
+    assert (state(model), model.task.worker.name) == ("running", "a")
+    rig.say(model.task.worker, workers.Returned([model.key], made=model.checksum))
+    assert model.ready
+
+
+def needless_second_run(rig):
+    """Nothing waits for it, as its task is repeatable."""
+    model = rig.made(repeatable=True)
+    original, second = copy_of(model), rig.join("other")
+    rig.freeze("a")
+    rig.join("a", [original])
     assert state(model) == "finished" and model.key in second.strays
     return model, second
 

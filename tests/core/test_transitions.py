@@ -74,7 +74,9 @@ def test_only_a_cancellation_or_its_clients_end_stops_a_running_task(why):
         rig.release(writer)
         del rig.cluster.sessions[rig.session.number]
         rig.pass_time(0.25)
-    assert sent(rig.cluster.workers["a"], Recall)[-1] == Recall([writer.key], stop=True)
+    assert sent(rig.cluster.workers["a"], Recall)[-1] == Recall(
+        [writer.key], stop=True, deserted=why == "client gone"
+    )
     assert not rig.cluster.workers["a"].assigned
 
 

@@ -36,11 +36,14 @@ class Run(Message):
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     user: int = 0  # whose task it is, for sharing memory
     weight: float = 1.0
-    once: bool = False  # a rank of a gang: once started, it ends in Done or Erred
+    once: bool = False  # it is marked so, or a rank: once started, it ends in Done or Erred
     depth: int = 0  # deeper ones start first, since their parents wait for them
     group: int = 0  # to which its slot time is charged
     logs: dict[str, int] | None = None  # as in Options
     most_scratch: int = 0  # that any similar task has needed lately
+    repeatable: bool = False  # as in Options
+    repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
+    fenced: bool = False  # a second run that must not remove what later tasks may have written
 
 
 class Recall(Message):
@@ -52,6 +55,7 @@ class Recall(Message):
     keys: list[int]
     stop: bool = False
     at_once: bool = False
+    deserted: bool = False  # only because their client has ended, or an original is back
 
 
 class Renew(Message):
@@ -124,6 +128,8 @@ class Returned(Message):
 
     keys: list[int]
     crashes: int = 0  # times that each has ended its process here, which may have lost an input
+    made: int = 0  # the checksum of a run that did finish, beside a copy that it must not replace
+    had_effect: bool = False  # of that run, as in Done
 
 
 class Seceded(Message):

@@ -64,6 +64,8 @@ class Register(Message):
     plugins: list[tuple[str, str]] = []  # the file's name and the user's, for each that it has
     heard: dict[int, int] = {}  # the newest stamp from each scheduler, even before it restarted
     drew: list[Drawn] = []  # its latest results that did, oldest first
+    reports: list[Done] = []  # of those in `recent` that had an effect, or have their data
+    begun: list[int] = []  # its latest tasks that run once, and have ended after they may have
 
 
 class Health(Message):

@@ -69,7 +69,7 @@ class Batches:
         self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
     ) -> None:
         """`hold` is called for each key that the batch holds, with whether its end is wanted."""
-        job = self._job(session, submit)
+        job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
         tasks = self._insert(job, groups, submit.tasks, batch)
         for keys, wanted in ((submit.hold, False), (submit.want, True)):

@@ -176,16 +176,32 @@ class Claims:
         task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
         may_go_on = worker.alive and not (earlier and earlier.stopped)
         is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
-        if task and is_to_do and may_go_on and not self._strays.superseded(task, worker):
+        is_void = task is not None and self._follows_lost_finish(task)
+        if (
+            task
+            and is_to_do
+            and may_go_on
+            and not is_void
+            and not self._strays.superseded(task, worker)
+        ):
             if (has_original := self._states.reruns.has_original(task)) or is_counted:
                 self._states.reruns.handed_back(task)  # or this run would be counted twice
             self._states.adopt(task, worker)
             if has_original:
-                self._states.recall(task, stop=False)
+                self._states.recall(task, stop=True, deserted=True)
             if has_seceded:
                 self._states.secede(task, worker)
         else:
-            self._strays.found(worker, key, not has_seceded, earlier)
+            self._strays.found(worker, key, not has_seceded, earlier, is_void)
+
+    def _follows_lost_finish(self, task: Task) -> bool:
+        """Whether an earlier scheduler began it on an input whose finish was lost in the crash.
+
+        That input's task runs again, or has, and may undo whatever this run has done.
+        """
+        if task.sent_to is not None or task.result.checksum:
+            return False
+        return any(not dep.checksum or _was_run_here(dep) for dep in task.deps)
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster
@@ -194,7 +210,8 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result
-        if not result.checksum and task.sent_to not in (None, worker.process):
+        is_stale = not result.checksum and task.sent_to not in (None, worker.process)
+        if is_stale or self._follows_lost_finish(task):
             # A later run may have begun to write the same file again, and must finish it.
             cluster.discard(worker, held.key, held.copy)
             return
@@ -209,7 +226,7 @@ class Claims:
             if not result.refs:
                 self._states.unneeded.append(result)
         elif self._states.reruns.holds_up(task, worker):
-            self._states.recall(task, stop=False)
+            self._states.recall(task, stop=True, deserted=True)
             cluster.mark_staying(result, held.stays)
             result.size = held.size
             cluster.record(result, worker, held.copy)
@@ -227,11 +244,18 @@ class Claims:
             cluster.spilled(result, worker, True)
 
 
+def _was_run_here(result: Result) -> bool:
+    task = result.task
+    return task.sent_to is not None and (result.kept or task.has_effect) and not task.is_repeatable
+
+
 def _is_current(task: Task, held: link.Held) -> bool:
     cause = task.failure.cause if task.failure else None
     orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.in_gang)
+    orphaned &= not (task.is_once and task.made)
     if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
         return False
     if task.result.checksum:
         return task.result.checksum == held.checksum
-    return task.failure is None and made_from_current_inputs(task, held.basis)
+    is_in_doubt = task.is_once and cause is Cause.CRASHED  # and here is how it ended
+    return (cause is None or is_in_doubt) and made_from_current_inputs(task, held.basis)

@@ -9,7 +9,6 @@ from functools import partial
 from slackwater.core.scheduler.bad_news import BadNews
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.failures import Failures
-from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.good_news import GoodNews
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.saving import Saving
@@ -51,7 +50,6 @@ class Delivery:
         facts: Facts,
         lifecycle: Lifecycle,
         failures: Failures,
-        generations: Generations,
         saving: Saving,
     ) -> None:
         self._cluster = cluster
@@ -63,13 +61,9 @@ class Delivery:
         failures.report_job = self.report_job
         self._bad_news = BadNews(cluster)
         self._good_news = GoodNews(cluster)
-        self._unsettled = generations.unsettled
-        self._debts, self._debts_paid = generations.debts, 0
         self._reporters: dict[Session, Callable[[Result], None]] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
         self._due: list[_Collection] = []
-        # These wait for what was made from an older generation to be redone.
-        self._postponed: list[Callable[[], None]] = []
 
     def connected(self, session: Session) -> None:
         self._reporters[session] = partial(self._tell, session)
@@ -101,10 +95,6 @@ class Delivery:
             self._report_revived()
         self._bad_news.advance()
         self._good_news.advance()
-        if self._debts_paid != self._debts.paid:
-            self._debts_paid, postponed, self._postponed = self._debts.paid, self._postponed, []
-            while postponed:
-                postponed.pop()()
         if unsaved := self._unsaved:
             self._unsaved = [each for each in unsaved if self._saving.is_due(each[0])]
             self._due += [each for result, each in unsaved if not self._saving.is_due(result)]
@@ -135,8 +125,6 @@ class Delivery:
                 latest.keys.append(result.key)
             else:
                 self._cluster.reply(session, link.Failed([result.key], error))
-        elif result in self._unsettled:
-            self._postponed.append(partial(self._report_if_wanted, session, result))
         elif not has_waited and self._good_news.postpones(
             [result], partial(self._tell_stored, session, result)
         ):
@@ -194,8 +182,6 @@ class Delivery:
             collection.unfinished, watcher = len(unfinished), collection.ended
             for result in unfinished:
                 self._lifecycle.watch(result, watcher)
-        elif self._unsettled and not self._unsettled.isdisjoint(results):
-            self._postponed.append(partial(self._due.append, collection))
         elif unsaved := next(filter(self._saving.is_due, results), None):
             self._unsaved.append((unsaved, collection))
         elif not collection.has_waited and self._good_news.postpones(

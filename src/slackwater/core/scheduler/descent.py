@@ -1,18 +1,23 @@
-"""Finds what was made from results. Many are walked at once, as they may share most of that."""
+"""Finds what was made from results, and whether it may still be undone."""
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Iterable
 
+from slackwater.core.state.facts import note_built_on
 from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure
 
-DISPUTED = -1  # in place of a checksum, so that no copy matches: users have seen two generations
+DISPUTED = -1  # in place of a checksum, so that no copy matches: two generations have got out
 
 
-def diverged(used_in: str = "a delivered result") -> Failure:
-    text = "was lost, and came out differently when recomputed after its first version was used"
-    return Failure(Cause.DIVERGED, f"{text} in {used_in}")
+def diverged() -> Failure:
+    return Failure(
+        Cause.DIVERGED,
+        "was lost, and came out differently when recomputed after its first version was used in a "
+        "result that was delivered, is held or was written. Compute the whole job again. To avoid "
+        "this, seed the task or `replicate` its result",
+    )
 
 
 def derived_from(results: Iterable[Result], undisputed: bool = False) -> dict[Task, None]:
@@ -29,28 +34,32 @@ def derived_from(results: Iterable[Result], undisputed: bool = False) -> dict[Ta
     return derived
 
 
-def too_late(
-    results: Collection[Result], derived: dict[Task, None], has_original: Callable[[Task], bool]
-) -> list[Result]:
-    """Those that can't be replaced, since a user has something of theirs. A user's copy that is
-    only out of reach is never given up for another either."""
-    found = {
-        r
-        for r in (*results, *(each for task in derived for each in task.results))
-        if r.delivered or (r.holds and r.holders and not (r.ready or has_original(r.task)))
-    }
-    stack, met = [each.task for each in found], set[Task]()
-    while stack:
-        if (task := stack.pop()) in derived and task not in met:
-            met.add(task)
-            found.update(task.deps)
-            stack += (dep.task for dep in task.deps)
-    return [each for each in results if each in found]
+def too_late(results: Collection[Result], for_retry: bool = False) -> set[Result]:
+    """Those that can't be replaced, since they or something made from them must stand.
+
+    What a walk finds is noted, so thousands of results with one large graph after them need one.
+    """
+    late = {each for each in results if _is_users(each, for_retry) and not each.stays}
+    undecided = [each for each in results if not (each in late or each.task.is_built_on)]
+    for task in derived_from(undecided):
+        if any(_must_stand(each, for_retry) for each in task.results):
+            note_built_on(task)
+    return late | {each for each in results if each.task.is_built_on or each.delivered}
 
 
-def steps_in(tasks: Iterable[Task]) -> int:
-    """What a walk over them costs."""
-    return sum(
-        len(task.deps) + sum(1 + len(each.dependents or ()) for each in task.results)
-        for task in tasks
-    )
+def _is_users(result: Result, for_retry: bool) -> bool:
+    """Whether a user has it or holds it. Its owner's `retry` may redo one that nobody has read."""
+    task = result.task
+    if result.delivered or not (result.checksum and result.holds):
+        return bool(result.delivered)
+    if result.holders and not result.ready:  # the user's copy is only out of reach, or waits
+        return True
+    is_owners_alone = result.holds == 1 and result.key in result.group.session.held
+    may_be_redone = task.is_repeatable or task.is_incidental or (for_retry and is_owners_alone)
+    return result.watched and not may_be_redone
+
+
+def _must_stand(result: Result, for_retry: bool) -> bool:
+    """One that a user waited for and released would not run again, and may have left files."""
+    is_released = result.watched and not (result.refs or result.task.is_incidental)
+    return bool(is_released and result.checksum) or _is_users(result, for_retry)

@@ -26,6 +26,7 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations
+from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
@@ -38,6 +39,7 @@ from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.rescue import remake_awaited
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.saving import Saving
+from slackwater.core.scheduler.second_runs import SecondRuns
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -83,8 +85,9 @@ class Engine:
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
-        self.saving = saving = Saving(cluster, facts, lifecycle, generations)
-        self.delivery = Delivery(cluster, facts, lifecycle, failures, generations, saving)
+        self.saving = saving = Saving(cluster, facts, lifecycle)
+        self.keeping = keeping = Keeping(cluster, facts, self.quota, saving)
+        self.delivery = Delivery(cluster, facts, lifecycle, failures, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
@@ -100,6 +103,7 @@ class Engine:
             claims,
             states.strays,
             draws,
+            keeping,
         )
         self.membership = members = Membership(
             cluster,
@@ -115,6 +119,9 @@ class Engine:
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
+        self.second_runs = SecondRuns(
+            cluster, facts, states, lifecycle, failures, generations, keeping
+        )
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,
@@ -128,6 +135,8 @@ class Engine:
             saving,
             facts,
             draws,
+            keeping,
+            self.second_runs,
         )
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
@@ -164,7 +173,10 @@ class Engine:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
         self.parting.joining(hello.process)
+        self.second_runs.once.joining(hello)
+        self.keeping.note_missed(hello.reports)
         worker = self.membership.join(hello)
+        self.keeping.catch_up()
         for key, checksum in hello.set_aside:
             self.failures.absences.set_aside(worker, key, checksum)
         if worker.resources:
@@ -247,7 +259,7 @@ class Engine:
         self.parting.tick()
         self.arbiter.tick()
         self.lifecycle.tick()
-        self.outcomes.offspring.tick()
+        self.second_runs.offspring.tick()
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)

@@ -27,7 +27,6 @@ class _Wait:
     is_own: bool
     holder: Absence | None = None
     cap: int = 0  # that it does not fit, if it waits for a worker with more
-    is_on_trial: bool = False  # and `Trials` says when it runs again, or fails
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
@@ -35,7 +34,7 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
     orphaned = failure.cause is Cause.LOST and not task.deps
     if failure.cause is Cause.CANCELLED or disputed or orphaned:
         return False
-    return not (task.result.literal or task.in_gang)
+    return not (task.result.literal or task.in_gang or (task.is_once and task.made))
 
 
 class Failures:
@@ -65,16 +64,6 @@ class Failures:
             self._states.recall(task, stop=False)
             if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
                 self.condemn(task, failure)
-
-    def suspend(self, task: Task, failure: Failure) -> None:
-        """It neither runs nor fails until it is told to, but its original may come back."""
-        failure.task = task.name
-        self._states.set_aside(task, MISSING)
-        self._missing[task] = _Wait(failure, True, is_on_trial=True)
-
-    def expect(self, task: Task, holder: Absence) -> None:
-        """A suspended task waits for this worker, so it is shown, and its end is looked for."""
-        self._missing[task].holder = holder
 
     def condemn(self, task: Task, failure: Failure) -> None:
         """Fails a task whatever copies there are."""
@@ -135,9 +124,12 @@ class Failures:
             self.revived += task.results
         self._clear_dependents(task, failure)
 
-    def retry(self, results: list[Result]) -> None:
-        """Takes back the failures that these come from, wherever running again could help."""
-        stack = [result.task for result in results]
+    def retry(self, results: list[Result]) -> list[Task]:
+        """Takes back the failures that these come from, wherever running again could help.
+
+        Returns the tasks that had failed in their own right.
+        """
+        stack, retried = [result.task for result in results], []
         seen = set(stack)
         while stack:
             task = stack.pop()
@@ -152,6 +144,8 @@ class Failures:
                 self._facts.record(task.result, Fact.CLEARED, 1)
                 self._revive(task)
                 self._clear_dependents(task, failure)
+                retried.append(task)
+        return retried
 
     def _revive(self, task: Task) -> None:
         if task.state == FAILED:
@@ -193,8 +187,6 @@ class Failures:
         for task, wait in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]
-            elif wait.is_on_trial:
-                self._may_return(task, wait)
             elif wait.cap and (larger := self._larger(task, wait.cap)):
                 self._cluster.steered[task.key] = larger
                 self._states.wait_again(task)
@@ -210,7 +202,12 @@ class Failures:
         return wait.holder is not None or self._after_restart > 0
 
     def _awaits_room(self, task: Task, failure: Failure) -> bool:
-        if failure.cause is not Cause.MEMORY or task.in_gang or not (task.active and task.needed):
+        if (
+            failure.cause is not Cause.MEMORY
+            or task.in_gang
+            or task.is_once
+            or not (task.active and task.needed)
+        ):
             return False
         here = list(candidates(self._cluster, task))
         staying = [each for each in here if not each.retiring] or here

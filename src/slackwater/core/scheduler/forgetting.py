@@ -16,8 +16,8 @@ class Forgetting:
     """A task goes when its results have no holds and no dependents left, and no other result has
     a future for one of them in its value.
 
-    What it has done can then no longer be redone. So if a user saw its result or was told that it
-    finished, and may have kept what it wrote, its inputs count as delivered.
+    What it has done can then no longer be redone. So if it is marked, or a user saw its result or
+    was told that it finished, and may have kept what it wrote, its inputs count as delivered.
     """
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
@@ -88,8 +88,10 @@ class Forgetting:
     def _forget(self, task: Task) -> None:
         if task.exchange is None:
             result = task.result
-            seen = result.delivered or (
-                result.watched and (result.checksum or task in self._may_have_run)
+            seen = (
+                task.has_effect
+                or result.delivered
+                or (result.watched and (result.checksum or task in self._may_have_run))
             )
             if result.holders:
                 self._cluster.strike_all(result)

@@ -1,19 +1,18 @@
 """Keeps two versions of one result from ever meeting in what users get.
 
 A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Unless they
-have the same meaning, all that was made from the old generation is redone, if no user has it yet.
+have the same meaning, all that was made from the old generation is redone. If a user has, holds
+or has written from any of that, the new generation is refused instead.
 """
 
 from __future__ import annotations
 
 from operator import attrgetter
 
-from slackwater.core.scheduler.debts import Debts
-from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged
+from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
-from slackwater.core.scheduler.trials import Trials
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import Result, Task
@@ -46,12 +45,10 @@ class Generations:
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
-        self._trials = Trials(cluster, states, lifecycle, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
-        self.debts = Debts(cluster, lifecycle, failures.absences)
-        self.unsettled = self.debts.unsettled.keys()
+        self._afresh: set[Task] = set()  # that run again for a user's `retry`
 
-    def accept(self, task: Task, checksum: int, meaning: int = 0) -> bool:
+    def accept(self, task: Task, checksum: int, meaning: int = 0, wrote: bool = False) -> bool:
         """Judges a result made from current inputs. If False, the task has been dealt with."""
         result = task.result
         if result.checksum != checksum:
@@ -59,22 +56,36 @@ class Generations:
                 pass
             elif meaning and meaning == self._meaning(result):
                 self._take_as_equal(result)
-            elif self._trials.allows(result):
-                self._replace(result)
-            else:
+            elif self._is_too_late(result):
+                self.refuse(task, wrote)
                 return False
+            elif not (task.needed or wrote):  # so nothing is given up for it
+                self._lifecycle.requeue(task)
+                return False
+            else:
+                self._replace(result)
             self._facts.record(result, _CHECKSUM, checksum)
         if meaning and meaning != self._meaning(result):
             self._facts.record(result, Fact.MEANING, meaning)
-        self.debts.note_made(task)
         return True
+
+    def refuse(self, task: Task, wrote: bool) -> None:
+        """Its second run differed, and does not count. If that run `wrote`, the original would
+        disagree with what is written, so it never counts again either."""
+        if wrote:
+            self._failures.condemn(task, diverged())
+            self._facts.record(task.result, _CHECKSUM, DISPUTED)
+        else:
+            self._failures.fail(task, diverged())
+
+    def run_afresh(self, tasks: set[Task]) -> None:
+        self._afresh |= tasks
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
         """A running exchange's results are ready, with these sizes and no holders."""
         self.learn_exchange(task)
         for result, size in zip(task.results, sizes, strict=True):
             result.size = size
-        self.debts.note_made(task)
         self._states.finish(task)
 
     def learn(self, task: Task, checksum: int, basis: int, meaning: int) -> None:
@@ -128,21 +139,18 @@ class Generations:
                 self._facts.record(task.result, Fact.SEEN, 1)
                 stack += (dep.task for dep in task.deps)
 
-    def restore(self, marked: list[Task]) -> None:
-        """After a restart, finds the tasks that were undone and have not run again."""
-        for task in marked:
-            if task.made and not task.result.checksum and self.debts.owe(task):
-                self.debts.withhold_inputs(task)
-
     def tick(self) -> None:
         """Lets replaced results go once their client has no work left."""
-        self._trials.tick()
-        self.debts.tick()
+        if self._afresh and not self._lifecycle.activating:
+            self._afresh = {task for task in self._afresh if task.active}
         sessions = {result.group.session for result in self._replaced}
         busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
         for result in [each for each in self._replaced if each.group.session not in busy]:
             if self._replaced.pop(result):
                 self._lifecycle.let_go(result)
+
+    def _is_too_late(self, result: Result) -> bool:
+        return bool(too_late([result], for_retry=result.task in self._afresh))
 
     def _meaning(self, result: Result) -> int:
         known = self._cluster.meanings.get(result.key)
@@ -166,10 +174,7 @@ class Generations:
         for task in derived:
             self._lifecycle.undo(task)
         for task in derived:
-            self.debts.owe(task)
-        for task in derived:
             self._lifecycle.activate(task.result)
-        self.debts.withhold(result)
 
     def _keep_if_replaced_before(self, result: Result) -> None:
         """Redone tasks need their other inputs again. If those are random too, and are let go

@@ -66,7 +66,7 @@ class Lifecycle:
         self._failures = failures
         self._forgetting = forgetting
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
-        self._running_on: dict[Task, float] = {}  # started, and no longer needed: since when
+        self._running_on: dict[Task, None] = {}  # started, and no longer needed
         self._cancelled: set[Job] = set()  # graphs that were, after they had failed
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
@@ -115,15 +115,16 @@ class Lifecycle:
             self._check(states.crowd)
 
     def tick(self) -> None:
-        """Stops the unneeded tasks whose clients have gone since, and ends overlong waits."""
-        for task in self._states.reruns.overdue():
+        """Stops the unneeded tasks whose clients have gone since, and readies freed originals."""
+        for task in self._states.reruns.freed():
             self._states.finish(task)
         for task in self._states.reruns.resumed():
             self._states.strays.uncount(task.key)
-        running_on, self._running_on = self._running_on, {}
-        for task, since in running_on.items():
-            if task.state == RUNNING and not task.result.refs:
-                self._release_running(task, since)
+        running_on = [t for t in self._running_on if t.state == RUNNING and not t.result.refs]
+        self._running_on = dict.fromkeys(running_on)
+        for task in running_on:
+            if task.state == RUNNING:
+                self._release_running(task)
                 if task.group.job in self._cancelled and not task.result.watched:
                     self.call_off(task.result)
         if not (self._states.unneeded or self._failures.spreading):  # so none is yet to be let go
@@ -398,19 +399,20 @@ class Lifecycle:
         if result.literal:
             self._states.gone(result)
         elif task.state == RUNNING and task.worker is not None:
-            self._release_running(task, self._running_on.get(task))
+            self._release_running(task)
             return
         elif IDLE < task.state <= DONE:
             self._states.idle(task)
         if not result.children:
             self._forgetting.candidates.append(task)
 
-    def _release_running(self, task: Task, asked_at: float | None) -> None:
-        since = self._cluster.now if asked_at is None else asked_at
-        if task.result.cancelled is not None or self._states.strays.is_deserted(task, since):
-            self._states.recall(task, stop=True)
+    def _release_running(self, task: Task) -> None:
+        is_cancelled = task.result.cancelled is not None
+        if is_cancelled or self._states.strays.is_deserted(task):
+            self._states.recall(
+                task, stop=True, deserted=not is_cancelled and self._states.strays.may_finish(task)
+            )
             self.requeue(task)
-        else:
-            self._running_on[task] = since
-            if asked_at is None:
-                self._states.recall(task, stop=False)
+        elif task not in self._running_on:
+            self._running_on[task] = None
+            self._states.recall(task, stop=False)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from functools import partial
+
 from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
@@ -11,13 +13,14 @@ from slackwater.core.scheduler.draws import Draws
 from slackwater.core.scheduler.exchanges import with_skew_named
 from slackwater.core.scheduler.gangs import Gangs
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
-from slackwater.core.scheduler.offspring import Offspring
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
-from slackwater.core.scheduler.rescue import calls_off, drop_stranded, remake_inputs
+from slackwater.core.scheduler.rescue import drop_stranded, remake_inputs
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
+from slackwater.core.scheduler.second_runs import SecondRuns, may_have_run
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
@@ -43,6 +46,8 @@ class Outcomes:
         saving: Saving,
         facts: Facts,
         draws: Draws,
+        keeping: Keeping,
+        second_runs: SecondRuns,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -56,37 +61,52 @@ class Outcomes:
         self._saving = saving
         self._facts = facts
         self._draws = draws
-        self.offspring = Offspring(cluster, states, lifecycle)
+        self._keeping = keeping
+        self._second_runs = second_runs
+        self._offspring = second_runs.offspring
+        self._once = second_runs.once
 
     def start(self, assignments: list[Assignment]) -> None:
-        cluster, states = self._cluster, self._states
+        cluster, states, unwritten = self._cluster, self._states, self._keeping.unwritten
         if assignments:
             self._capacity.hold_back(assignments)
         for task, worker, urgent in assignments:
-            # While its earlier run may yet go on, that needs its children.
-            is_clear = task.state == QUEUED and task.key not in cluster.strays
-            if is_clear and task.key in cluster.offspring:
-                self.offspring.stop(task)
-            if is_clear and task.made and states.reruns.puts_off(task):
-                states.strays.hold_up(task.key)
-            if task.key in cluster.strays and task.state == QUEUED:
-                states.set_aside(task, WAITING)  # until that run has ended
             if task.state != QUEUED:
                 continue
+            if may_have_run(cluster, task) and not self._second_runs.admits(task, worker):
+                continue
+            if unwritten and not unwritten.isdisjoint(task.deps):
+                self._await_write(task)
+                continue
             if cluster.speeds.slow:
-                if calls_off(cluster, task):
-                    states.finish(task)
-                    continue
                 remake_inputs(cluster, self._lifecycle, task)
-            if task.key in worker.held or (task.made and states.reruns.is_spared(task)):
-                # It was out of reach here, or its original is back. A run would replace it.
-                states.finish(task)
-            elif (run := run_of(task, urgent, cluster)) is None:
+            if (run := run_of(task, urgent, cluster)) is None:
                 states.strays.rest_if_wide(task)
                 states.wait_again(task)
+                continue
+            states.run(task)
+            if run.once and task.is_once:
+                self._once.sending(task, worker)
+                cluster.history.after_disk(partial(self._send_noted, task, worker, urgent))
             else:
-                states.run(task)
                 cluster.tell(worker, run)
+
+    def _await_write(self, task: Task) -> None:
+        """It may act on what a writer has set up, so no crash may have that one run again."""
+        history, strays = self._cluster.history, self._states.strays
+        strays.hold_up(task.key)
+        self._states.set_aside(task, WAITING)
+        history.after_disk(partial(strays.uncount, task.key))
+        history.urgent = True
+
+    def _send_noted(self, task: Task, worker: Worker, urgent: bool) -> None:
+        """The journal now says that it may have begun. It may have been taken back meanwhile."""
+        is_wanted = worker.open and worker.runs.get(task.key) is False
+        if run := is_wanted and run_of(task, urgent, self._cluster):
+            self._cluster.tell(worker, run)
+        elif task.key in worker.runs or task.key in worker.strays:
+            self._once.clear(task)
+            self.returned(worker, link.Returned([task.key]))
 
     def start_reserved(self, tasks: list[Task]) -> None:
         assignments = []
@@ -113,10 +133,12 @@ class Outcomes:
         if (task := worker.assigned.get(key)) is None:
             if (task := worker.seceded.get(key)) is None:
                 self._draws.heard_late([(key, done.drew)] if done.drew else [])
-                return self._claims.made(worker, done)
+                self._keeping.note_missed([done])
+                self._claims.made(worker, done)
+                return self._keeping.catch_up()
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if cluster.offspring:
-            self.offspring.leave(task)
+            self._offspring.leave(task)
         if not made_from_current_inputs(task, done.basis):
             cluster.discard(worker, key, done.copy)
             return self._lifecycle.requeue(task)
@@ -126,17 +148,18 @@ class Outcomes:
         worker.busy_since = cluster.now
         self._count(task, worker, done)
         result = task.result
-        if done.checksum != result.checksum and self._states.reruns.has_original(task):
-            cluster.discard(worker, key, done.copy)
-            return self._states.finish(task)
-        if not self._generations.accept(task, done.checksum, done.meaning):
+        if not result.checksum:
+            self._generations.accept(task, done.checksum, done.meaning)
+        elif not self._second_runs.accepts(task, done):
             return cluster.discard(worker, key, done.copy)
         result.size, result.data = done.size, None if done.stays else done.data
         if done.stays or result.stays:
             cluster.mark_staying(result, done.stays)
         cluster.record(result, worker, done.copy)
+        self._keeping.keep(task, done)
         self._states.finish(task)
-        cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
+        if not (result.kept or task.has_effect):  # a checksum alone would have it run again, alone
+            cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:
             drop_stranded(self._arbiter, result)
@@ -147,7 +170,7 @@ class Outcomes:
         self._states.strays.reported(worker, erred.key)
         if (task := worker.task(erred.key)) is not None:
             if erred.failure.cause is Cause.RAISED:
-                self.offspring.leave(task)
+                self._offspring.leave(task)
             self._blame(task, worker, erred.failure)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
@@ -159,6 +182,8 @@ class Outcomes:
     def returned(self, worker: Worker, returned: link.Returned) -> None:
         counts = self._cluster.crashes
         for key in returned.keys:
+            if key in self._cluster.begun and _was_let_be(worker, key):
+                self._once.clear(self._cluster.tasks[key])
             self._states.strays.reported(worker, key)
         for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
             is_here = worker.task(task.key) is task
@@ -171,13 +196,7 @@ class Outcomes:
                     return self._blame(task, worker, failure)
             if is_here:
                 self._gangs.returned(task, worker)
-                reruns = self._states.reruns
-                if not returned.crashes:
-                    reruns.handed_back(task)
-                if reruns.is_spared(task):
-                    self._states.finish(task)
-                else:
-                    self._lifecycle.requeue(task)
+                self._second_runs.returned(task, returned)
 
     def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
         if (task := worker.assigned.get(seceded.key)) is not None:
@@ -205,7 +224,7 @@ class Outcomes:
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster = self._cluster
-        if task.in_gang:
+        if task.in_gang or task.is_once:
             return False
         if failure.cause is Cause.NO_ROOM:
             return self._capacity.may_retry(task, worker)
@@ -221,3 +240,9 @@ class Outcomes:
         if may := task.options is not None and used < task.options.retries:
             self._facts.record(task.result, Fact.RETRIES, used + 1)
         return may
+
+
+def _was_let_be(worker: Worker, key: int) -> bool:
+    """Only a run that was told to stop is given back after it has begun, if it runs once."""
+    stray = worker.strays.get(key)
+    return not (stray.stopped if stray else worker.runs.get(key, True))

@@ -7,8 +7,9 @@ and yet there is always room for the next one, however many there are.
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.scheduler.tuning import TIMES_FREE
+from slackwater.core.scheduler.tuning import MOST_KEPT_BYTES, TIMES_FREE
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Batch
 from slackwater.core.state.users import User
 
 RESERVED_BYTES = 8 * MIB  # for the journal's log, and for what it records of accepted work
@@ -34,6 +35,15 @@ class Quota:
     def refund(self, shelf: int, name: int) -> None:
         if charge := self._charges.pop((shelf, name), None):
             charge[0].stored -= charge[1]
+
+    def may_keep(self, user: User, size: int) -> bool:
+        """Results take at most a quarter of a user's quota, and none of a disk that is short."""
+        allowed = min(user.state_quota // 4 or MOST_KEPT_BYTES, MOST_KEPT_BYTES)
+        return user.retained + size <= allowed and not self.is_short(user)
+
+    def refund_kept(self, batch: Batch) -> None:
+        batch.user.stored -= batch.kept
+        batch.user.retained -= batch.kept + batch.saved
 
     def literals(self) -> list[int]:
         """The keys of those that have files of their own."""

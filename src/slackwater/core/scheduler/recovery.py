@@ -11,6 +11,7 @@ from slackwater.core.scheduler.draws import Draws
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
+from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tuning import (
@@ -42,6 +43,7 @@ class Recovery:
         claims: Claims,
         strays: Strays,
         draws: Draws,
+        keeping: Keeping,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
@@ -51,6 +53,7 @@ class Recovery:
         self._claims = claims
         self._strays = strays
         self._draws = draws
+        self._keeping = keeping
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
         self._seconds_left = 0.0
@@ -123,8 +126,8 @@ class Recovery:
         self._failures.await_any_return()
         self._lifecycle.restore(marked)
         self._forgetting.restarted(marked)
-        self._generations.restore(marked)
         self._claims.settle_copies()
+        self._keeping.catch_up()
         self._lifecycle.resume(marked)
         self._failures.absences.restarted()
         cluster.weaken_replicated()

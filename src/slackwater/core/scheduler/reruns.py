@@ -7,36 +7,24 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact, Facts, Remaking
+from slackwater.core.state.facts import Fact, Facts, Remaking, process_mark
 from slackwater.core.state.records import FAILED, MISSING, Result, Task, Worker
 
-RERUN_SECONDS = 60.0  # for which an original waits, beside `allowance`
-RERUN_TIMES = 10
 REST_SECONDS_A_TASK = 2e-5  # between looks at what follows from unfinished runs
-UNTIMED_SECONDS = 60.0  # taken as the usual time of tasks that last finished before a restart
-
-
-def allowance(task: Task) -> float:
-    """Seconds past which a second run is taken to be one that may never end."""
-    return RERUN_TIMES * (task.group.longest or UNTIMED_SECONDS)
 
 
 def _sent_to(process: int) -> int:
-    return Remaking.SENT + process % (1 << 62)
+    return Remaking.SENT - 1 + process_mark(process)
 
 
 class Reruns:
-    """A task that has finished once may write its files again when its result is lost. They are
-    whole only when a run has got to its end, so until then the original is kept but not ready.
-
-    A second run may also never end, as when it waits for what the first took from a queue. So the
-    original is used after all once the run has had several times as long as such tasks take.
-
-    The same goes for the runs of tasks that it was made from, whose files it may stand for.
-    What follows from those runs goes on, as it may put back what they remove. No other begins.
+    """A task whose result was too large to keep may write its files again when that is lost. They
+    are whole only when a run has got to its end, so until then the original is on record but not
+    ready. The same goes for the runs of tasks that it was made from, whose files it may stand for.
+    Meanwhile no run begins that only such originals need.
 
     The journal says which tasks are being made again, so that after a restart the results that
-    had been lost are held up, and no others.
+    had been lost are held up, and no others. Nothing waits for a task that is `repeatable`.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -44,12 +32,10 @@ class Reruns:
         self._facts = Facts(cluster)
         self._is_restoring = False
         self._sent: Counter[Task] = Counter()  # runs since it last finished, that may have begun
-        self._due: dict[Task, float] = {}  # for the latest of those runs to end
         self._behind: tuple[float, set[Task]] | None = None  # as of when
         self._next_look = 0.0
-        self._originals: dict[Task, float] = {}  # that are back: until when each is held up
+        self._originals: dict[Task, None] = {}  # that are back, and held up
         self._needless: set[Task] | None = None  # as of the last look
-        self._walked = 0  # tasks, to find those
         self._put_off: list[Task] = []
 
     @contextmanager
@@ -74,18 +60,17 @@ class Reruns:
             self._note(task, Remaking.NEEDED)
 
     def sent(self, task: Task) -> None:
-        if task.result.checksum:
+        if task.result.checksum and not task.is_repeatable:
             if task.sent_to is not None:  # or else an earlier scheduler sent it
                 self._note(task, _sent_to(task.sent_to))
             self._sent[task] += 1
-            self._due[task], self._behind = self._deadline(task), None
+            self._behind = None
 
     def handed_back(self, task: Task) -> None:
         """Its latest run had not begun."""
         if self._sent[task] > 1:
             self._sent[task] -= 1
         elif self._sent.pop(task, None):
-            del self._due[task]
             self._note(task, Remaking.NEEDED)
 
     def finished(self, task: Task) -> None:
@@ -97,7 +82,6 @@ class Reruns:
         """It has finished, or is forgotten."""
         if self._sent or self._originals:
             self._sent.pop(task, None)
-            self._due.pop(task, None)
             self._originals.pop(task, None)
 
     def is_unfinished(self, task: Task) -> bool:
@@ -108,15 +92,12 @@ class Reruns:
         is_later = task in self._sent and task.sent_to != worker.process
         if task.state in (MISSING, FAILED) or not (is_later or task in self._behind_runs()):
             return False
-        self._originals.setdefault(task, self._deadline(task))
-        self._needless = None
+        self._originals[task], self._needless = None, None
         return True
 
     def puts_off(self, task: Task) -> bool:
         """Whether it would begin a needless second run. If so, it is listed until `resumed`."""
-        if not (self._originals and all(dep.literal for dep in task.deps)):
-            return False
-        if is_needless := task in self._only_for_originals():
+        if is_needless := bool(self._originals) and task in self._only_for_originals():
             self._put_off.append(task)
         return is_needless
 
@@ -129,31 +110,21 @@ class Reruns:
         return [task for task in listed if task not in needless]
 
     def is_spared(self, task: Task) -> bool:
-        """Whether its original is back, and no run of its own needs finishing."""
+        """Whether it has a copy on record, and no run of its own needs finishing."""
         return self.has_original(task) and task not in self._sent
 
     def has_original(self, task: Task) -> bool:
         return task in self._originals and bool(task.result.holders)
 
-    def overdue(self) -> list[Task]:
-        """The tasks whose originals are to be used now. Only a ready one can leave its worker."""
-        now = self._cluster.now
-        if not self._originals or now >= self._next_look:
-            self._needless = None
-        if not self._originals or now < self._next_look:
-            self._behind = None
+    def freed(self) -> list[Task]:
+        """The tasks whose originals have no run left to wait for."""
+        now, self._behind = self._cluster.now, None
+        if self._originals and now < self._next_look:
             return []
-        behind = self._behind_runs()
-        self._next_look = now + REST_SECONDS_A_TASK * (len(behind) + self._walked)
-        for task in behind.intersection(self._originals):
-            self._originals[task] = self._deadline(task)  # its own run is yet to come
-        due = [
-            task
-            for task, until in self._originals.items()
-            if until < now
-            or not (task in self._sent or task in behind)
-            or any(each.retiring for each in task.result.holders or ())
-        ]
+        walked, self._needless = len(self._needless or ()), None
+        behind = self._behind_runs() if self._originals else set()
+        self._next_look = now + REST_SECONDS_A_TASK * (len(behind) + walked)
+        due = [task for task in self._originals if not (task in self._sent or task in behind)]
         for task in due:
             del self._originals[task]
         return [task for task in due if task.active and task.result.holders]
@@ -171,43 +142,28 @@ class Reruns:
             )
         return task.active and task.state != MISSING
 
-    def _deadline(self, task: Task) -> float:
-        return self._cluster.now + RERUN_SECONDS + allowance(task)
-
     def _only_for_originals(self) -> set[Task]:
         """The tasks that only originals which are back need, and no run that has to go on."""
         if self._needless is None:
             self._needless, uses = set(), Counter[Result]()
             stack = [each for each in self._originals if each.active and self.is_spared(each)]
-            untouched = self._untouched(stack)
+            met = set(stack)
             while stack:
                 for dep in stack.pop().deps:
                     uses[dep] += 1
-                    if uses[dep] == dep.refs and dep.task in untouched:
-                        self._needless.add(dep.task)
-                        stack.append(dep.task)
+                    task = dep.task
+                    is_unbegun = task.active and task.exchange is None and task not in self._sent
+                    if uses[dep] == dep.refs and is_unbegun and task not in met:
+                        self._needless.add(task)
+                        stack.append(task)
         return self._needless
 
-    def _untouched(self, originals: list[Task]) -> set[Task]:
-        """Those of their ancestors that can't follow from a second run that has begun."""
-        ancestors, stack = set[Task](), originals.copy()
-        while stack:
-            found = {dep.task for dep in stack.pop().deps if dep.task.active} - ancestors
-            ancestors |= found
-            stack += found
-        self._walked, untouched = len(ancestors), set[Task]()
-        for task in sorted(ancestors.difference(originals), key=lambda each: each.key):
-            is_unbegun = task.exchange is None and task not in self._sent
-            if is_unbegun and all(dep.literal or dep.task in untouched for dep in task.deps):
-                untouched.add(task)
-        return untouched
-
     def _behind_runs(self) -> set[Task]:
-        """The tasks being made again that wait for a run which is unfinished, and not overdue."""
+        """The tasks being made again that wait for a run which is unfinished."""
         now = self._cluster.now
         if self._behind is None or self._behind[0] != now:
             behind = set[Task]()
-            stack = [t for t, due in self._due.items() if now < due and self._is_under_way(t)]
+            stack = list(filter(self._is_under_way, self._sent))
             while stack:
                 for result in stack.pop().results:
                     for task in result.dependents or ():

@@ -1,8 +1,9 @@
 """Makes results a second time, where that is far sooner than getting them from a sick machine.
 
 A copy stays on record until the new one is there, and is what counts if that fails or differs.
-The second run is noted and counted like any recomputation. It repeats side effects, so it takes
-far more proof than a verdict that only moves work. [disk-slows]
+The second run is noted and counted like any recomputation. It is never one of a task that is
+marked, or whose result is small. It still takes far more proof than a verdict that only moves work.
+[disk-slows]
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ from itertools import islice
 from math import inf
 from statistics import fmean
 
+from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement.constraints import tied_to
@@ -130,6 +132,12 @@ def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
     return holder if is_slow and result.key not in cluster.steered else None
 
 
+def _may_have_had_effect(task: Task) -> bool:
+    is_small = task.exchange is None and task.result.size <= INLINE_BYTES
+    is_declared = task.options is not None and task.options.writes
+    return (task.has_effect or is_declared or is_small) and not task.is_repeatable
+
+
 def _remake(
     cluster: Cluster, lifecycle: Lifecycle, results: list[Result], budget: float, most: int | None
 ) -> bool:
@@ -140,10 +148,12 @@ def _remake(
     for task in tasks:  # grows as we go
         budget -= task.group.seconds
         is_plain = not (task.result.literal or task.reserves or tied_to(task))
-        if budget < 0 or not is_plain or (most and len(tasks) > most):
+        if budget < 0 or not is_plain or _may_have_had_effect(task) or (most and len(tasks) > most):
             return False
         for dep in (each for each in task.deps if each.task not in seen):
             seen.add(dep.task)
+            if dep.kept:
+                continue
             if not dep.ready:
                 tasks.append(dep.task)
             elif not dep.hot and (holder := _sick_holder(cluster, dep)) and holder.host in hosts:

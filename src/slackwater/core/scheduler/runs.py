@@ -55,7 +55,10 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
     )
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
-        run.once, run.logs = options.gang is not None, options.logs
+        run.once, run.logs = options.once or options.gang is not None, options.logs
+        run.repeatable = options.repeatable
+    if task.made and not run.repeatable:
+        run.repeats, run.fenced = True, task.is_built_on
     # A worker with a slow disk is given only what fits in memory.
     slow = task.worker and task.worker.spared
     if group.size >= LEAST_FORECAST and cluster.room and not (slow and slow.disk > 1):

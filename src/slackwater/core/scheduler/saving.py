@@ -2,7 +2,7 @@
 
 A result's *lineage* is the tasks and arguments that are kept only so that it could be made again.
 In a loop that grows without end. A saved result becomes a literal, and its lineage is forgotten.
-So does one with futures in it, since a second run would give others.
+So does one with futures in it, since a second run would give others, and one that `Keeping` wants.
 """
 
 from __future__ import annotations
@@ -14,7 +14,6 @@ from itertools import chain
 from slackwater.config.limits import MAX_ITEM_BYTES, PAGE
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore
-from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.tuning import (
     FAILED_SAVE_SECONDS,
@@ -93,21 +92,14 @@ class Saving:
     to `copied`. Only the fact that is journalled after that lets a lineage go.
     """
 
-    def __init__(
-        self,
-        cluster: Cluster,
-        facts: Facts,
-        lifecycle: Lifecycle,
-        generations: Generations,
-    ) -> None:
+    def __init__(self, cluster: Cluster, facts: Facts, lifecycle: Lifecycle) -> None:
         self._cluster = cluster
         self._facts = facts
         self._lifecycle = lifecycle
-        self._unsettled = generations.unsettled
         self.changed: dict[Session, Result | None] = {}  # with its latest result to have finished
         self._resting: dict[Session, float] = {}  # until when
         self._with_futures: dict[Result, None] = {}  # that have just ended
-        self._unique: set[Result] = set()  # those of them that are held
+        self._unique: set[Result] = set()  # that are held, and whose tasks must not run again
         self._chosen: deque[Result] = deque()
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, int] = {}  # checksums, by key
@@ -116,8 +108,16 @@ class Saving:
     def has_futures(self, result: Result) -> None:
         self._with_futures[result] = None
 
+    def secure(self, result: Result) -> None:
+        """Its copies stay until it has been saved."""
+        if not result.holders:
+            return
+        if result not in self._held:
+            self._take(result)
+        self._unique.add(result)
+
     def is_due(self, result: Result) -> bool:
-        """Whether it has futures and is yet to be saved. A second run would give other futures."""
+        """Whether it is yet to be saved, and can't be had from a second run."""
         return result in self._with_futures or result in self._unique
 
     def tick(self) -> None:
@@ -181,9 +181,12 @@ class Saving:
 
     def _choose(self, results: list[Result]) -> None:
         for result in filter(self._is_candidate, results):
-            self._lifecycle.hold(result)
-            self._held.add(result)
-            self._chosen.append(result)
+            self._take(result)
+
+    def _take(self, result: Result) -> None:
+        self._lifecycle.hold(result)
+        self._held.add(result)
+        self._chosen.append(result)
 
     def _is_candidate(self, result: Result) -> bool:
         wanted = result.watched and result.refs > 0 and not result.task.is_incidental
@@ -192,7 +195,7 @@ class Saving:
     def _can_be_saved(self, result: Result) -> bool:
         task = result.task
         plain = task.exchange is None and not (result.stays or result.cancelled)
-        return result.ready and not result.literal and plain and result not in self._unsettled
+        return result.ready and not result.literal and plain
 
     def _let_go(self, result: Result) -> None:
         self._held.remove(result)

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from functools import partial
 
 from slackwater.core.scheduler.leases import Leases
-from slackwater.core.scheduler.reruns import allowance
 from slackwater.core.scheduler.tuning import (
     LINGERING_SECONDS,
     LOCKED_SECONDS,
@@ -21,7 +20,19 @@ from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Recall
 
-DESERTED_SECONDS = 10.0  # beside `allowance`
+
+def _has_closed(cluster: Cluster, task: Task) -> bool:
+    return task.group.session.number not in cluster.sessions
+
+
+def _unrecorded_ancestors(task: Task) -> list[int]:
+    found, stack = dict[Task, None](), [task]
+    while stack:
+        for dep in stack.pop().deps:
+            if not (dep.checksum or dep.task in found):
+                found[dep.task] = None
+                stack.append(dep.task)
+    return [each.key for each in found]
 
 
 class Strays:
@@ -59,17 +70,30 @@ class Strays:
         return stray
 
     def found(
-        self, worker: Worker, key: int, takes_slot: bool, earlier: Stray | None = None
+        self,
+        worker: Worker,
+        key: int,
+        takes_slot: bool,
+        earlier: Stray | None = None,
+        is_void: bool = False,
     ) -> None:
-        """A worker is back with a run that can't be adopted. `earlier` is what was known of it."""
+        """A worker is back with a run that can't be adopted. `earlier` is what was known of it.
+
+        One that `is_void` follows tasks that must run again, and those wait for its end.
+        """
         task = self._cluster.tasks.get(key)
         stray = self.add(worker, key, task, takes_slot)
         if earlier is not None:
             stray.task, stray.result, stray.stopped = earlier.task, earlier.result, earlier.stopped
         # Even its `finally` blocks could harm what a later run has written.
-        at_once = stray.task is None or self.superseded(stray.task, worker)
+        at_once = is_void or stray.task is None or self.superseded(stray.task, worker)
+        if is_void and task is not None:
+            stray.holds_up = _unrecorded_ancestors(task)
+            for each in stray.holds_up:
+                self.hold_up(each)
         stray.stopped |= at_once or self._is_unwanted(stray)
-        self._cluster.tell(worker, Recall([key], stray.stopped, at_once))
+        deserted = stray.stopped and not at_once and self._is_only_deserted(stray)
+        self._cluster.tell(worker, Recall([key], stray.stopped, at_once, deserted))
 
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
@@ -120,13 +144,13 @@ class Strays:
         """Its task starts nowhere until `uncount`."""
         self._cluster.strays[key] += 1
 
-    def is_deserted(self, task: Task, unneeded_since: float) -> bool:
-        """A run may be writing a file, so only a cancellation or its client's end stops it. The
-        second leaves time to one that rewrites what the client has been given whole."""
-        session = task.group.session
-        has_left = task.key <= session.reset_at or session.number not in self._cluster.sessions
-        until = unneeded_since + DESERTED_SECONDS + allowance(task)
-        return has_left and not (task.made and self._cluster.now < until)
+    def is_deserted(self, task: Task) -> bool:
+        """A run may be writing a file, so only a cancellation or its client's end stops it."""
+        return task.key <= task.group.session.reset_at or _has_closed(self._cluster, task)
+
+    def may_finish(self, task: Task) -> bool:
+        """Whether a run that is deserted is in nobody's way, or must not be cut short."""
+        return task.made or _has_closed(self._cluster, task)
 
     def cancel(self, job: Job) -> None:
         for worker in self._workers:
@@ -175,7 +199,7 @@ class Strays:
                 continue
             for key, stray in worker.strays.items():
                 if not stray.stopped and self._is_unwanted(stray):
-                    self._stop(worker, key)
+                    self._stop(worker, key, self._is_only_deserted(stray))
             self._count_slots(worker)
         if self._back:
             self._trust_again()
@@ -202,12 +226,19 @@ class Strays:
             return True
         # A graph's cancellation reaches its inner tasks, but leaves no mark on them.
         is_called_off = job.declared and job.outcome == "cancelled" and not task.made
-        return bool(is_called_off or self.is_deserted(task, stray.since)) and not result.refs
+        return bool(is_called_off or self.is_deserted(task)) and not result.refs
 
-    def _stop(self, worker: Worker, key: int) -> None:
+    def _is_only_deserted(self, stray: Stray) -> bool:
+        task = stray.task
+        assert task is not None
+        is_called_off = task.group.job.outcome == "cancelled" and not task.made
+        is_cancelled = is_called_off or task.in_gang or (stray.result and stray.result.cancelled)
+        return self.may_finish(task) and not is_cancelled
+
+    def _stop(self, worker: Worker, key: int, deserted: bool = False) -> None:
         worker.strays[key].stopped = True
         if worker.alive:
-            self._cluster.tell(worker, Recall([key], stop=True))
+            self._cluster.tell(worker, Recall([key], stop=True, deserted=deserted))
 
     def _count_slots(self, worker: Worker) -> None:
         """Most strays end within a round trip, and are not worth moving other tasks for."""
@@ -223,7 +254,8 @@ class Strays:
             self._end(worker, key)
 
     def _end(self, worker: Worker, key: int) -> None:
-        del worker.strays[key]
+        for each in worker.strays.pop(key).holds_up:
+            self.uncount(each)
         self._freed(worker)
         if not worker.strays:
             del self._workers[worker]

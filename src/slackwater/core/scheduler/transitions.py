@@ -110,6 +110,8 @@ class Transitions:
 
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
+        if task.result.kept:
+            return self.finish(task)
         task.state = _TO[WAITING][task.state]
         _activate(task)
         if task.made:
@@ -197,10 +199,10 @@ class Transitions:
         self._placement.remove(task)
         task.worker, worker.seceded[task.key] = worker, task
 
-    def recall(self, task: Task, stop: bool) -> None:
+    def recall(self, task: Task, stop: bool, deserted: bool = False) -> None:
         """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""
         if task.state == RUNNING and task.worker is not None:
-            self._cluster.tell(task.worker, Recall([task.key], stop))
+            self._cluster.tell(task.worker, Recall([task.key], stop, deserted=deserted))
             if stop and task.key in task.worker.runs:
                 task.worker.runs[task.key] = True
 
@@ -298,7 +300,9 @@ class Transitions:
             self._placement.remove(task)
 
     def _withdraw(self, result: Result) -> None:
-        result.ready, result.data = False, None
+        result.ready = False
+        if not result.kept:
+            result.data = None
         self.gone(result)
         if self._exchanges_of:
             for exchange in list(self._exchanges_of.get(result, ())):

@@ -1,6 +1,6 @@
 """The tuned numbers of running tasks and keeping results. Placement has its own."""
 
-from slackwater.config.limits import HOLD_SECONDS, MIB, STALL_SECONDS
+from slackwater.config.limits import HOLD_SECONDS, KIB, MIB, STALL_SECONDS
 
 # --- Workers that fail
 
@@ -44,6 +44,13 @@ SURVEY_SECONDS_A_RECORD = 5e-5
 SURVEYED_A_SLOT = 4  # tasks, in the windows of large results
 MOST_REFUSERS = 64  # workers that must lack room for a task before the rest are assumed to
 RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to reach the others
+
+# --- Keeping results, so that their tasks don't run again
+
+ALWAYS_KEPT_BYTES = 128  # None, a number or a path: less than its task's own row
+MOST_KEPT_BYTES = 256 * MIB  # of one user's results. Those that come in reports are in memory too
+MOST_SAVED_BYTES = 256 * KIB  # of a marked result; a wide Parquet file's footer has 132 KB
+LEAST_FILE_BYTES = 16 * KIB  # that such a one counts for, which bounds the files and their syncs
 
 # --- Saving a result in place of its lineage
 

@@ -6,7 +6,7 @@ from enum import IntEnum
 from functools import partial
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Job, Meaning, Result
+from slackwater.core.state.records import Job, Meaning, Result, Task
 from slackwater.protocol.base import COUNTER_BITS, Failure
 
 
@@ -34,6 +34,9 @@ class Fact(IntEnum):
     RETRIES = 19  # that it has used
     CRASHES = 20  # of its process, in runs that were given back afterwards
     REMAKING = 21  # how far it is with being made again: a `Remaking`
+    KEPT = 22  # its bytes, or none if they are given up
+    EFFECT = 23  # its task is marked. The value is what saving it counts for, or 0
+    BEGUN = 24  # a task that runs once may have, in the process with this `process_mark`; or 0
 
 
 class Remaking(IntEnum):
@@ -42,6 +45,23 @@ class Remaking(IntEnum):
     OVER = 0
     NEEDED = 1
     SENT = 2  # a run may have begun. Its worker's process is added to this
+
+
+_KEPT = int(Fact.KEPT)
+
+
+def process_mark(process: int) -> int:
+    return 1 + process % (1 << 62)
+
+
+def note_built_on(task: Task) -> None:
+    """It can't be undone, so nothing that it came from can. No task is visited twice."""
+    stack = [task]
+    while stack:
+        for dep in stack.pop().deps:
+            if not dep.task.is_built_on:
+                dep.task.is_built_on = True
+                stack.append(dep.task)
 
 
 def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | bytes) -> None:
@@ -53,7 +73,13 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         else:
             task.failure = value
     elif isinstance(value, bytes):
-        raise TypeError(f"fact {fact} has no bytes")
+        if fact != _KEPT:
+            raise TypeError(f"fact {fact} has no bytes")
+        batch, size = task.batch, len(value)
+        batch.kept += size
+        batch.user.stored += size
+        batch.user.retained += size
+        result.kept, result.data, result.size = size > 0, value or None, size or result.size
     elif not fact:  # CHECKSUM, which every task has
         if result is task.result and bool(value) != bool(result.checksum):
             job = task.group.job
@@ -62,10 +88,22 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             else:
                 job.finished_once[task.key] = task.steps
         result.checksum = value
+        if result.kept:  # those were another generation's bytes
+            result.kept, result.data = False, result.data if result.ready else None
         if value:
             task.made = True
         else:
             cluster.meanings.pop(result.key, None)
+    elif fact == Fact.EFFECT:
+        task.has_effect = True
+        task.batch.saved += value
+        task.batch.user.retained += value
+        note_built_on(task)
+    elif fact == Fact.BEGUN:
+        if value:
+            cluster.begun[task.key] = value
+        else:
+            cluster.begun.pop(task.key, None)
     elif fact == Fact.MADE:
         task.made = True
     elif fact == Fact.SEEN:

@@ -57,6 +57,7 @@ class Result(Struct, gc=False, eq=False):
     size: int = 0
     checksum: int = 0  # outlives the bytes, so that a different recomputation is noticed
     data: bytes | None = None  # the bytes themselves, if they are tiny
+    kept: bool = False  # those are journalled, and stay while it is released: see `Keeping`
     holders: dict[Worker, int] | None = None  # with the numbers of their copies
     hot: bool = False
     refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
@@ -116,6 +117,8 @@ class Task(Struct, gc=False, eq=False):
     unchecked: int = 0  # how many of its deps are not yet known to be ready
     worker: Worker | None = None  # where it is queued or running
     made: bool = False  # it has finished at some time
+    has_effect: bool = False  # it has finished, and was declared or seen to write
+    is_built_on: bool = False  # something that can't be undone is known to have come from it
     failure: Failure | None = None
     sent_to: int | None = None  # the worker's process that this scheduler last had run it
 
@@ -143,6 +146,19 @@ class Task(Struct, gc=False, eq=False):
     @property
     def is_incidental(self) -> bool:
         return self.options is not None and self.options.incidental
+
+    @property
+    def is_once(self) -> bool:
+        return self.options is not None and self.options.once
+
+    @property
+    def is_repeatable(self) -> bool:
+        return self.options is not None and self.options.repeatable
+
+    @property
+    def must_not_repeat(self) -> bool:
+        """Unless its result is lost, and can be had in no other way."""
+        return self.has_effect and not self.is_repeatable
 
     @property
     def in_gang(self) -> bool:
@@ -219,6 +235,9 @@ class Batch:
     key: int
     live: int = 0
     files: int = 0  # the version of the uploaded files that its tasks run with
+    user: User = field(default_factory=lambda: User(""))
+    kept: int = 0  # bytes of its tasks' results in the journal
+    saved: int = 0  # and what those count for that were saved for their marks
     stored_in: int = 0  # the number of the write that has it,
     made_in: int = 0  # and of the one that has its latest checksum
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
@@ -349,6 +368,7 @@ class Stray:
     since: float
     takes_slot: bool
     stopped: bool = False
+    holds_up: Sequence[int] = ()  # the keys of other tasks that wait for its end
 
 
 @dataclass(slots=True, eq=False, repr=False)

@@ -15,7 +15,8 @@ class User:
     number: int = 0  # stands for the name in messages to workers; the same after any restart
     weight: float = 1.0  # its share of a contended resource, relative to other users'
     stored: int = 0  # bytes in the state folder
-    state_quota: int = 0  # most of those, if an operator has set it
+    retained: int = 0  # what it has used of its allowance for results: see `Quota.may_keep`
+    state_quota: int = 0  # most bytes in the state folder, if an operator has set it
     kept_quota: int = 0  # most bytes of its results on workers, likewise
     ticket: int = 0  # names its token, or 0 if it has none
 

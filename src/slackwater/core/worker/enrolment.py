@@ -101,7 +101,7 @@ class Enrolment:
             page,
             list(running),
             health,
-            list(reversed(self._tasks.recent)),
+            [(e.key, e.checksum, e.basis, e.meaning) for e in reversed(self._tasks.recent)],
             self.stamps,
             self._recorders,
             settings.resource_amounts,
@@ -111,6 +111,8 @@ class Enrolment:
             plugins=self._files.registered(),
             heard=self.noted.stamps,
             drew=list(self._tasks.drew),
+            reports=[e for e in self._tasks.recent if e.had_effect or e.data is not None],
+            begun=list(self._tasks.begun),
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

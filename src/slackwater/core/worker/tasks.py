@@ -40,7 +40,8 @@ class Tasks:
 
     def __init__(self, store: Store, slots: Slots, pausing: Pausing, leasing: Leasing) -> None:
         self.assigned: dict[int, Task] = {}
-        self.recent: deque[link.Made] = deque(maxlen=RECENT_RESULTS)
+        self.recent: deque[link.Done] = deque(maxlen=RECENT_RESULTS)
+        self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
@@ -164,7 +165,8 @@ class Tasks:
         run = task.run
         if (held := self._store.copies.get(run.key)) is not None and held.number:
             self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
-            return self.end(task)
+            self._forget(task)
+            return self._outbox.append(link.Returned([run.key], 0, result.checksum))
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
         else:
@@ -183,10 +185,9 @@ class Tasks:
         self._store.add(copy)
         if run.overflow:
             self._store.write_ahead(run.overflow * copy.size)
-        self.recent.append((run.key, copy.checksum, copy.basis, copy.meaning))
         if result.drew:
             self.drew.append((run.key, result.drew))
-        self._outbox.append(
+        self.recent.append(
             link.Done(
                 run.key,
                 copy.number,
@@ -203,6 +204,9 @@ class Tasks:
                 drew=result.drew,
             )
         )
+        self._outbox.append(self.recent[-1])
+        if run.once:
+            self.begun.append(run.key)
 
     def raised(self, slot: Process, raised: process.Raised) -> None:
         task = slot.task
@@ -388,6 +392,8 @@ class Tasks:
         self._withdraw(task)
         self._forget(task)
         key, crashes = task.run.key, task.reasons.count(Reason.CRASHED)
+        if task.run.once and (failure or task.abandoned):
+            self.begun.append(key)
         if task.abandoned:
             self._outbox.append(link.Returned([key]))
         else:

@@ -177,8 +177,10 @@ class Durable:
             self._quota.charge(LITERAL, literal, session.principal.name, length)
 
     def _drop_batch(self, key: int) -> None:
-        if (batch := self.batches.pop(key, None)) and batch.live:
-            self._engine.batches.drop(batch)
+        if batch := self.batches.pop(key, None):
+            if batch.live:
+                self._engine.batches.drop(batch)
+            self._quota.refund_kept(batch)
         self.files.batch_gone(key)
         self._quota.refund(Shelf.BATCH, key)
 

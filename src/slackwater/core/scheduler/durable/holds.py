@@ -28,7 +28,7 @@ class Holds:
         self._quota = engine.quota
         self._saving = engine.saving
         engine.recovery.end_detached = self._end_finished
-        engine.outcomes.offspring.release = self.release
+        engine.second_runs.offspring.release = self.release
         self._wants = Wants(engine.cluster.history)
         self.detached: dict[int, Result] = {}
         self._by_row: dict[tuple[int, int], list[Result]] = {}

@@ -1,0 +1,101 @@
+"""Keeps small results for as long as their tasks' records, so that those tasks never run again.
+
+Nothing can tell for certain whether a task had an effect, but one that runs for its effect returns
+little. So size decides. That a task was declared or seen to write, its *mark*, only adds caution.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+
+from slackwater.core.scheduler.descent import too_late
+from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.saving import Saving
+from slackwater.core.scheduler.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES, MOST_SAVED_BYTES
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import IDLE, Result, Task
+from slackwater.protocol.tasks import Done
+
+_KEPT = int(Fact.KEPT)
+
+
+class Keeping:
+    """A result that came in its report is journalled with its checksum, in the same write. Only
+    what takes a declared writer's result waits for that. A larger one of a marked task is copied by
+    `Saving`."""
+
+    def __init__(self, cluster: Cluster, facts: Facts, quota: Quota, saving: Saving) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._quota = quota
+        self._saving = saving
+        self.unwritten: set[Result] = set()  # of declared writers, on their way to the journal
+        self._missed: list[Done] = []
+
+    def keep(self, task: Task, done: Done) -> None:
+        """Its checksum has just been accepted."""
+        result, options, data = task.result, task.options, done.data
+        is_marked = done.had_effect
+        if options is not None:
+            is_marked = (is_marked or options.writes) and not options.incidental
+        if is_marked and not task.has_effect:
+            self._mark(task, done)
+        if data is None or done.stays or result.kept or (options and options.repeatable):
+            return
+        size = len(data)
+        if size <= ALWAYS_KEPT_BYTES or is_marked or self._quota.may_keep(task.batch.user, size):
+            self._facts.record(result, _KEPT, data)
+            if options and options.writes:
+                self.unwritten.add(result)
+                self._cluster.history.after_disk(partial(self.unwritten.discard, result))
+
+    def note_missed(self, reports: list[Done]) -> None:
+        """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
+        find = self._cluster.tasks.get
+        self._missed += [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
+
+    def catch_up(self) -> None:
+        """Keeps those of the missed results that have been accepted since."""
+        if self._cluster.recovering:
+            return
+        missed, self._missed = self._missed, []
+        for done in missed:
+            task = self._cluster.tasks.get(done.key)
+            if task is not None and task.result.checksum == done.checksum:
+                self.keep(task, done)
+
+    def forget_inputs(self, retried: list[Task]) -> set[Task]:
+        """Has the released ancestors of these run afresh, as what they read may have been mended.
+
+        Not one that is marked, nor one that anything which must stand was made from.
+        Returns those that will run.
+        """
+        ancestors = _released_ancestors(retried, lambda each: not each.task.must_not_repeat)
+        late = too_late([each for each in ancestors if each.kept], for_retry=True)
+        afresh = _released_ancestors(retried, lambda each: each in ancestors and each not in late)
+        for result in afresh:
+            if result.kept:
+                self._facts.record(result, _KEPT, b"")
+        return {result.task for result in afresh}
+
+    def _mark(self, task: Task, done: Done) -> None:
+        cost = max(done.size, LEAST_FILE_BYTES)
+        is_plain = done.data is None and not (done.stays or task.is_repeatable)
+        fits = done.size <= MOST_SAVED_BYTES and self._quota.may_keep(task.batch.user, cost)
+        self._facts.record(task.result, Fact.EFFECT, cost if is_plain and fits else 0)
+        if is_plain and fits:
+            self._saving.secure(task.result)
+
+
+def _released_ancestors(tasks: list[Task], passes: Callable[[Result], bool]) -> dict[Result, None]:
+    found, stack, met = dict[Result, None](), tasks.copy(), set[Task]()
+    while stack:
+        for dep in stack.pop().deps:
+            if dep.task.state == IDLE and not dep.refs and passes(dep):
+                found[dep] = None
+                if dep.task not in met:
+                    met.add(dep.task)
+                    stack.append(dep.task)
+    return found

@@ -1,0 +1,51 @@
+"""Sees that a task which is marked `once` is never started a second time."""
+
+from __future__ import annotations
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts, process_mark
+from slackwater.core.state.records import Task, Worker
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.workers import Register
+
+
+class Once:
+    """The journal says where such a task is sent, before it is. Only the word of that very process
+    that it never began, or its user's `retry`, takes that back."""
+
+    def __init__(self, cluster: Cluster, facts: Facts) -> None:
+        self._cluster = cluster
+        self._facts = facts
+
+    def objection(self, task: Task) -> Failure | None:
+        """Why it can't be sent now."""
+        if task.made:
+            text = (
+                "is marked once, and has finished, but its result is lost. What it did stands. "
+                "Have it return less, or `replicate` its result"
+            )
+            return Failure(Cause.LOST, text)
+        if task.key in self._cluster.begun:
+            text = (
+                "is marked once, and may have begun on a worker that was lost, or in a run that "
+                "was stopped. Check whether it had its effect, and call `retry` to start it again"
+            )
+            return Failure(Cause.CRASHED, text)
+        return None
+
+    def sending(self, task: Task, worker: Worker) -> None:
+        self._facts.record(task.result, Fact.BEGUN, process_mark(worker.process))
+        self._cluster.history.urgent = True
+
+    def clear(self, task: Task) -> None:
+        if task.key in self._cluster.begun:
+            self._facts.record(task.result, Fact.BEGUN, 0)
+
+    def joining(self, hello: Register) -> None:
+        """What was sent to it may have been lost on the way, or given back on a broken link."""
+        if self._cluster.begun:
+            mark, known = process_mark(hello.process), {*hello.running, *hello.begun}
+            for key, process in list(self._cluster.begun.items()):
+                task = self._cluster.tasks[key]
+                if process == mark and key not in known and task.failure is None:
+                    self.clear(task)
