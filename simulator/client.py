@@ -130,7 +130,7 @@ class Client(Peer):
         """As `compute` does with the rest of its graph when one task has raised."""
         for task in tasks:
             del self.held[task.key]
-        self.change(link.Abandon(0, _keys(tasks)))
+        self.change(link.Release(0, _keys(tasks)))
 
     def retry(self, tasks: Sequence[Task]) -> Wait[None]:
         """Returns once it has heard which failures are taken back."""

@@ -28,7 +28,7 @@ class Pins:
                 self._published = set(change.keys)
             case link.Unpublish():
                 self._published = set()
-            case link.Release() | link.Abandon():
+            case link.Release():
                 self._unpin(set(change.keys) - self._published)
             case link.Cancel():
                 self._unpin(change.keys)

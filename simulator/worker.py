@@ -219,8 +219,6 @@ class Worker(Peer):
                 self.slots[index] = Slot(self, index, is_fork=parent is not None)
             case effects.End(index):
                 self.slots[index].kill()
-            case effects.Interrupt(index):
-                self.slots[index].interrupt()
             case effects.Install(folder):
                 self.after(0, self.report, events.Installed(folder))
             case effects.Leased(until):

@@ -6,18 +6,15 @@ from pathlib import Path
 import pytest
 
 from slackwater import fire_and_forget, get_client, wait
+from tests.cluster.runs import has_ended, note_process
 from tests.deploy.processes import eventually
 
 
 def gated(folder, name, *_):
-    """Runs until the test lets it end, and leaves a file that says how it ended."""
-    Path(folder, f"{name}.began").touch()
-    try:
-        while not Path(folder, "go").exists():
-            time.sleep(0.02)
-    except BaseException:
-        Path(folder, f"{name}.stopped").touch()
-        raise
+    """Runs until the test lets it end, and leaves a file that says so."""
+    note_process(Path(folder, f"{name}.began"))
+    while not Path(folder, "go").exists():
+        time.sleep(0.02)
     Path(folder, f"{name}.finished").touch()
     return 20
 
@@ -29,6 +26,9 @@ def files(tmp_path):
 
         def appear(self, *names):
             eventually(lambda: all((tmp_path / name).exists() for name in names), 30)
+
+        def are_stopped(self, *names):
+            eventually(lambda: all(has_ended(tmp_path / f"{name}.began") for name in names), 30)
 
         def go(self):
             (tmp_path / "go").touch()
@@ -46,7 +46,7 @@ def test_an_operator_stops_a_job_whose_futures_were_dropped(fleet, files):
     total = client.submit(sum, client.map(gated, [files.folder] * 2, "ab"))
     files.appear("a.began", "b.began")
     assert fleet.command("cancel", job_called(client, "gated")).returncode == 0
-    files.appear("a.stopped", "b.stopped")
+    files.are_stopped("a", "b")
     eventually(total.cancelled)
 
 
@@ -62,7 +62,7 @@ def test_cancelling_stops_the_inner_tasks_of_a_job_that_has_failed(fleet, files,
         both.cancel()
     else:
         assert fleet.command("cancel", job_called(client, "mine")).returncode == 0
-    files.appear("a.stopped", "b.stopped")
+    files.are_stopped("a", "b")
 
 
 def test_a_released_output_finishes_though_another_was_cancelled(fleet, files):
@@ -72,7 +72,7 @@ def test_a_released_output_finishes_though_another_was_cancelled(fleet, files):
     files.appear("a.began", "b.began", "c.began")
     cancelled.cancel()
     released.release()
-    files.appear("a.stopped")
+    files.are_stopped("a")
     assert client.submit(abs, -1).result(60) == 1  # so the release has been acted on
     files.go()
     files.appear("b.finished")
@@ -87,7 +87,7 @@ def test_restart_spares_what_a_published_result_and_another_user_need(fleet, fil
     his = bob.submit(lambda x: 2 * x, bob.get_dataset("table"))
     files.appear("raw.began", "own.began")
     ann.restart()
-    files.appear("own.stopped")
+    files.are_stopped("own")
     files.go()
     assert (his.result(60), bob.get_dataset("table").result(60)) == (42, 21)
 
@@ -105,7 +105,7 @@ def test_a_stopped_task_spares_the_children_that_it_fired_or_published(fleet, fi
     files.appear("fired.began", "named.began", "awaited.began")
     eventually(lambda: other.list_datasets() and future.status == "pending")
     outer.close()
-    files.appear("awaited.stopped")
+    files.are_stopped("awaited")
     files.go()
     files.appear("fired.finished")
     assert other.get_dataset("model").result(60) == 20

@@ -28,6 +28,8 @@ from slackwater import (
     secede,
     worker_client,
 )
+from tests.cluster.runs import has_ended, note_process
+from tests.deploy.processes import eventually
 
 
 def test_deep_and_wide_nesting_ends(client):
@@ -59,18 +61,14 @@ def test_a_child_s_error_reaches_the_user_and_cancelling_reaches_the_child(clien
     with pytest.raises(ZeroDivisionError):
         client.submit(lambda: get_client().submit(divmod, 1, 0).result()).result()
 
-    def child(started, stopped):
-        try:
-            started.set()
-            time.sleep(60)
-        finally:
-            stopped.set()
+    def child():
+        note_process(tmp_path / "begun")
+        time.sleep(600)
 
-    events = Event(client=client), Event(client=client)
-    parent = client.submit(lambda: get_client().submit(child, *events).result())
-    assert events[0].wait(30)
+    parent = client.submit(lambda: get_client().submit(child).result())
+    eventually((tmp_path / "begun").exists)
     parent.cancel()
-    assert events[1].wait(30)
+    eventually(lambda: has_ended(tmp_path / "begun"), 30)
 
 
 def test_a_task_s_collections_go_to_the_cluster_only_if_it_asks(client):

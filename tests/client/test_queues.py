@@ -5,6 +5,7 @@ import threading
 import pytest
 
 from slackwater import ClusterFull, Queue
+from tests.cluster.runs import has_ended, note_process
 from tests.deploy.processes import eventually
 
 
@@ -12,23 +13,19 @@ def test_the_value_stays_in_the_queue(fleet):
     """A task is cancelled while another of its threads waits for a queue."""
     client = fleet.start(workers=1)
     queue = Queue("jobs", client)
-    began, stopped = fleet.folder / "began", fleet.folder / "stopped"
+    began = fleet.folder / "began"
 
     def wait_for_getter():
         queue.qsize()  # which connects
         getter = threading.Thread(target=queue.get)
         getter.start()
-        try:
-            began.touch()
-            threading.Event().wait()
-        finally:
-            stopped.touch()
-            getter.join()
+        note_process(began)
+        getter.join()
 
     task = client.submit(wait_for_getter)
     eventually(began.exists)
     task.cancel()
-    eventually(stopped.exists)
+    eventually(lambda: has_ended(began))
     queue.put("job")
     client.submit(int).result(60)  # by when the task's only slot is free
     assert queue.get(timeout=30) == "job"

@@ -9,6 +9,7 @@ import pytest
 
 from slackwater import Queue, get_client, wait, worker_client
 from tests.cluster.fleet import given_up
+from tests.cluster.runs import has_ended, note_process
 from tests.deploy.processes import eventually
 
 
@@ -272,15 +273,12 @@ def test_a_child_that_another_client_holds_finishes_after_its_parent_is_lost(fle
 
 def test_the_children_of_a_stopped_child_end_before_the_parent_runs_again(fleet):
     client = fleet.start(4)
-    begun, ended = fleet.folder / "begun", fleet.folder / "ended"
+    begun = fleet.folder / "begun"
 
     def grandchild():
-        try:
-            begun.touch()
-            while True:
-                time.sleep(0.02)
-        finally:
-            ended.touch()
+        note_process(begun)
+        while True:
+            time.sleep(0.02)
 
     def child():
         with worker_client() as inner:
@@ -288,7 +286,7 @@ def test_the_children_of_a_stopped_child_end_before_the_parent_runs_again(fleet)
 
     def parent():
         if begun.exists():
-            return ended.exists()
+            return has_ended(begun)
         inner = get_client()
         return inner.submit(str, inner.submit(child, workers=["w1"])).result()
 

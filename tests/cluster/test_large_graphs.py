@@ -14,6 +14,7 @@ from dask import delayed
 
 from slackwater import Lock, ResultDiverged, get_client, get_worker
 from tests.cluster.fleet import given_up, worker_names
+from tests.cluster.runs import has_ended, note_process
 from tests.deploy.processes import eventually
 
 SUMS, ROOMY = 150, "4GiB"
@@ -217,11 +218,8 @@ def test_a_part_that_raises_frees_no_other_parts_future(fleet):
 
 def stuck_at_five(n, folder):
     if n == 5:
-        try:
-            Path(folder, "began").touch()
-            until(f"{folder}/never")
-        finally:
-            Path(folder, "stopped").touch()
+        note_process(Path(folder, "began"))
+        until(f"{folder}/never")
     return n
 
 
@@ -232,7 +230,7 @@ def test_a_stuck_part_holds_back_no_other_and_can_be_cancelled(fleet):
     assert [each.result(30) for each in sums] == [16 * n + 6 for n in range(SUMS) if n != 1]
     eventually((fleet.folder / "began").exists)
     stuck.cancel()
-    eventually((fleet.folder / "stopped").exists)
+    eventually(lambda: has_ended(fleet.folder / "began"))
 
 
 def under_lock(n):

@@ -1,57 +1,199 @@
-"""Only `cancel` stops a running task, and it leaves nothing half done for later tasks."""
+"""A run that is stopped finishes, or is killed with its programs. It is never unwound."""
 
-import importlib
 import os
+import signal
+import socket
+import subprocess
 import sys
 import time
 
+import dask
 import pytest
 
+from slackwater import KilledWorker, Lock, Semaphore, WorkerPlugin, get_client
 from tests.cluster.rig import Rig, eventually
+from tests.cluster.runs import has_ended, note_process
+
+COMMITTER = """
+import os, pathlib, signal, sys
+folder = pathlib.Path(sys.argv[1])
+signal.signal(signal.SIGTERM, lambda *_: (folder / "committed").touch())
+(folder / "note").write_text(str(os.getpid()))
+(folder / "note").rename(folder / "begun")
+sys.stdin.read()
+(folder / "committed").touch()
+"""
 
 
 @pytest.fixture(scope="module")
 def rig():
-    with Rig(1) as rig:
+    with Rig(1, slots=2, cap=512 << 20) as rig:
         yield rig
 
 
-def write_slowly(path, seconds):
-    path.write_text(str(os.getpid()))
-    try:
-        time.sleep(seconds)
-        path.with_suffix(".finished").touch()
-    finally:
-        path.with_suffix(".unwound").touch()
+class Upload:
+    """As a file in an object store, it commits what it has however it is let go."""
+
+    def __init__(self, folder):
+        self.folder = folder
+
+    def __enter__(self):
+        signal.signal(signal.SIGTERM, self.__exit__)
+        return self
+
+    def __exit__(self, *_):
+        (self.folder / "committed").touch()
+
+    __del__ = __exit__
+
+
+def await_go(folder):
+    while not (folder / "go").exists():
+        time.sleep(0.01)
+
+
+def upload(folder, *_):
+    with Upload(folder):
+        note_process(folder / "begun")
+        await_go(folder)
+
+
+def write(folder, then=lambda: None):
+    with open(folder / "output", "w", buffering=1) as output:
+        print("first", file=output)
+        note_process(folder / "begun")
+        await_go(folder)
+        then()
+        print("last", file=output)
+
+
+def process_of(folder):
+    """Waits for the run to begin."""
+    eventually((folder / "begun").exists)
+    return folder / "begun"
+
+
+def await_end(process):
+    eventually(lambda: has_ended(process), seconds=30)
 
 
 def test_a_task_that_is_no_longer_wanted_finishes(rig, tmp_path):
-    future = rig.client.submit(write_slowly, path := tmp_path / "task", 0.5)
-    eventually(path.exists)
+    future = rig.client.submit(upload, tmp_path)
+    process_of(tmp_path)
     del future
-    eventually(path.with_suffix(".unwound").exists)
-    assert path.with_suffix(".finished").exists()
-
-
-def test_a_cancelled_task_unwinds_and_its_process_is_replaced(rig, tmp_path):
-    future = rig.client.submit(write_slowly, path := tmp_path / "task", 60)
-    eventually(lambda: path.exists() and path.read_text())
-    future.cancel()
-    assert rig.client.submit(os.getpid, pure=False).result() != int(path.read_text())
-    assert path.with_suffix(".unwound").exists() and not path.with_suffix(".finished").exists()
-
-
-def test_an_import_is_not_cut_short(rig, tmp_path):
-    def load():
-        sys.path.append(str(tmp_path))
-        importlib.import_module("slow")
-        time.sleep(60)
-
-    begun, ended = tmp_path / "begun", tmp_path / "ended"
-    lines = f"open({str(begun)!r}, 'w')", "import time; time.sleep(1)", f"open({str(ended)!r}, 'w')"
-    (tmp_path / "slow.py").write_text("\n".join(lines))
-    future = rig.client.submit(load)
-    eventually(begun.exists)
-    future.cancel()
     rig.client.submit(os.getpid, pure=False).result()
-    assert ended.exists()
+    (tmp_path / "go").touch()
+    eventually((tmp_path / "committed").exists)
+
+
+@pytest.mark.parametrize("end", ["cancel", "close", "restart"])
+def test_a_stopped_run_commits_nothing(rig, tmp_path, end):
+    client = rig.connect()
+    future = client.submit(upload, tmp_path)
+    process = process_of(tmp_path)
+    getattr(future if end == "cancel" else client, end)()
+    await_end(process)
+    assert not (tmp_path / "committed").exists()
+
+
+@pytest.mark.parametrize("has_plugin", [False, True])
+def test_a_worker_that_exits_commits_nothing(tmp_path, has_plugin):
+    class Plugin(WorkerPlugin):
+        def teardown(self, worker):
+            pass
+
+    with Rig(1) as own:
+        if has_plugin:
+            own.client.register_plugin(Plugin())
+        future = own.client.submit(upload, tmp_path)
+        process = process_of(tmp_path)
+        os.kill(own.pids["0"], signal.SIGINT)
+        await_end(process)
+        del future
+    assert not (tmp_path / "committed").exists()
+
+
+@pytest.mark.parametrize("has_own_session", [False, True])
+def test_its_program_is_neither_asked_to_end_nor_sees_its_input_end(rig, tmp_path, has_own_session):
+    def pipe():
+        command = [sys.executable, "-c", COMMITTER, tmp_path]
+        child = subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=has_own_session)
+        child.wait()
+
+    future = rig.client.submit(pipe)
+    process = process_of(tmp_path)
+    future.cancel()
+    await_end(process)
+    assert not (tmp_path / "committed").exists()
+
+
+def test_a_departed_clients_run_finishes_its_file_and_keeps_its_own_client(rig, tmp_path):
+    writer, bystander = tmp_path / "writer", tmp_path / "bystander"
+    writer.mkdir(), bystander.mkdir()
+
+    def write_with_client():
+        client = get_client()
+        write(writer, then=lambda: client.submit(abs, -1).result())
+
+    client = rig.connect()
+    futures = client.submit(write_with_client), client.submit(upload, bystander)
+    process_of(writer)
+    process = process_of(bystander)
+    client.close()
+    await_end(process)  # so the worker has heard
+    rig.client.submit(time.sleep, 1, pure=False).result()  # in which clients are looked over
+    (writer / "go").touch()
+    eventually(lambda: (writer / "output").read_text() == "first\nlast\n")
+    del futures
+
+
+def test_a_cancelled_run_that_never_closes_its_file_is_killed(rig, tmp_path):
+    future = rig.client.submit(write, tmp_path)
+    process = process_of(tmp_path)
+    future.cancel()
+    await_end(process)
+    assert (tmp_path / "output").read_text() == "first\n"
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_a_run_is_left_to_finish_while_its_process_keeps_a_result(rig, tmp_path, is_released):
+    kept = rig.client.submit(socket.socket, pure=False)
+    future = rig.client.submit(upload, tmp_path, kept)
+    process = process_of(tmp_path)
+    future.cancel()
+    rig.client.submit(abs, -1, pure=False).result()  # so the worker has heard
+    if is_released:
+        del kept, future
+        await_end(process)
+    else:
+        (tmp_path / "go").touch()
+        assert rig.client.submit(lambda _: os.getpid(), kept).result() == int(process.read_text())
+    assert (tmp_path / "committed").exists() != is_released
+
+
+def test_a_killed_runs_locks_and_children_are_released(rig, tmp_path):
+    def parent():
+        with Lock("door"), Semaphore(1, "seat"):
+            get_client().submit(upload, tmp_path).result()
+
+    future = rig.client.submit(parent)
+    child = process_of(tmp_path)
+    future.cancel()
+    for shared in Lock("door", client=rig.client), Semaphore(1, "seat", client=rig.client):
+        assert shared.acquire(timeout=60)
+        shared.release()
+    await_end(child)
+    assert not (tmp_path / "committed").exists()
+
+
+def test_a_task_that_may_run_once_is_not_started_again_after_a_crash(rig, tmp_path):
+    def crash():
+        with open(tmp_path / "ledger", "a") as ledger:
+            ledger.write("x")
+        os._exit(7)
+
+    with dask.annotate(once=True):
+        future = rig.client.submit(crash)
+    with pytest.raises(KilledWorker, match=r"exit code 7.*only once.*Check what it had done"):
+        future.result(60)
+    assert (tmp_path / "ledger").read_text() == "x"

@@ -86,7 +86,7 @@ def test_each_request_is_for_the_roles_that_may_make_it(role):
         assert not error or "only an operator" in error or "is ann's" in error
     for what, change in CHANGES.items():
         assert (at_anns_things(role)[0].change(*change) is None) == (role in OWNERS), what
-    for kind in (clients.Cancel, clients.Abandon, clients.Release):
+    for kind in (clients.Cancel, clients.Release):
         client, result = at_anns_things(role)
         client.change(kind, [result.key])
         assert bool(result.error) == (kind is clients.Cancel and role == "ann"), kind

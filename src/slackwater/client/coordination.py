@@ -34,7 +34,6 @@ from slackwater.protocol.clients import Settle
 from slackwater.protocol.coordination import Item, Outcome, receipt_number
 from slackwater.system.liveness import this_process
 from slackwater.task import worker
-from slackwater.task.stopping import stop_other_thread
 from slackwater.task.worker import blocked
 
 BRIEF_SECONDS = 0.5  # a task tells its worker of a longer wait
@@ -91,8 +90,6 @@ class _Shared:
             result.done, result.count = outcome.done, outcome.count
             result.values = [revive(item.data, client) for item in outcome.items if item.data]
             if outcome.tentative:
-                if isinstance(step, steps.Take):
-                    stop_other_thread()
                 result.went_back = not self._keep(result.receipt)
         except BaseException:
             result.settle(undo=self._takes_back)

@@ -223,10 +223,6 @@ class Holds:
         with self._lock:
             ids = list(self._by_id)
         self.revive(ids)
-        self.disown(ids, reason)
-
-    def disown(self, ids: list[int], reason: CancelledError) -> None:
-        """Their futures are cancelled, and the caller releases them. They may be leased anew."""
         self.end(ids, reason)
         with self._lock:
             for id in ids:

@@ -4,17 +4,13 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator
-from concurrent.futures import CancelledError
 from contextlib import contextmanager
-from functools import partial
 from threading import Lock
 
 from slackwater.client import coordination, defaults
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
 from slackwater.client.connection import Connection
-from slackwater.client.session import UNNUMBERED, pieces
-from slackwater.protocol.clients import Abandon
 from slackwater.task import worker
 
 _lock = Lock()
@@ -39,23 +35,8 @@ def lend_client(task: worker.Task) -> Client:
         defaults.add(_client)
         if task.sets_up:  # its forks could not use the link
             task.at_end.append(_client.close)
-        task.cancel_children = partial(_cancel_from, _client, _client.session.next_id)
         task.at_end.append(coordination.release_abandoned)
         return _client
-
-
-def _cancel_from(client: Client, first_id: int) -> None:
-    """Only releasing them would let those that have started run on, and their own children.
-
-    Those that were fired and forgotten, or that a name or another client holds, are spared.
-    """
-    session = client.link.session
-    own = range(first_id, session.next_id)
-    leases = [session.holds.with_id(id) for id in session.holds.keys_by_id() if id in own]
-    pending = [each.hold.id for each in leases if each and each.hold.status == "pending"]
-    session.holds.disown(pending, CancelledError("the task that submitted it was cancelled"))
-    for piece in pieces(sorted(pending, reverse=True)):  # each before its inputs
-        session.commit(Abandon(UNNUMBERED, piece))
 
 
 def _serves(client: Client, token: str) -> bool:

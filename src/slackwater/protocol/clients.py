@@ -132,12 +132,6 @@ class Cancel(Change):
     keys: list[int]
 
 
-class Abandon(Change):
-    """Releases these keys, and stops those of their tasks that nobody else wants."""
-
-    keys: list[int]
-
-
 class Contain(Change):
     """A literal, or a task's result, has futures in it. They last as long as it does."""
 
@@ -319,7 +313,7 @@ _Tasks = (
     Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered | SeenFinished
 )
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
-FromClient = (ClientHello | _Tasks | _Names | Abandon | Contain) | (
+FromClient = (ClientHello | _Tasks | _Names | Contain) | (
     Ask | Goodbye | Ping | Confirmed | Unreadable | Part | CloseJob
 )
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (

@@ -5,8 +5,6 @@ The process blocks on a Need until the worker answers. For its memory, see memor
 
 from __future__ import annotations
 
-import signal
-
 from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded, Stale
@@ -170,7 +168,7 @@ class Raising(Message):
 
 class Raised(Message):
     failure: Failure
-    tainted: bool = False  # as in Result, or the task was interrupted
+    tainted: bool = False  # as in Result
     spent: list[int] = []  # inputs that stay, and must be made again if it runs a second time
 
 
@@ -184,6 +182,5 @@ INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no
 PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of
 NO_SUCH_PLUGIN = "there is no such plugin"  # why an empty one is refused
-INTERRUPT_SIGNAL = signal.SIGRTMIN + 4  # the task unwinds, and is reported as CANCELLED
 TEARDOWN_SECONDS = 30.0  # at most
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

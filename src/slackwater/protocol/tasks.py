@@ -49,7 +49,7 @@ class Run(Message):
 class Recall(Message):
     """Give these tasks back if they have not started.
 
-    With `stop`, end them even if they have started, and with `at_once` without unwinding.
+    With `stop`, those that have started soon finish or are killed. `at_once` kills them now.
     """
 
     keys: list[int]

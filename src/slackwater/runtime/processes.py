@@ -23,7 +23,6 @@ from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.live import Hold, Stale
 from slackwater.protocol.memory import NeedMemory
 from slackwater.protocol.slots import (
-    INTERRUPT_SIGNAL,
     TEARDOWN_SECONDS,
     Close,
     Execute,
@@ -34,7 +33,7 @@ from slackwater.protocol.slots import (
     ToSlot,
 )
 from slackwater.runtime.gate import Gate
-from slackwater.runtime.measures import command_line, process_tree
+from slackwater.runtime.measures import command_line, has_changed_open_file, process_tree
 from slackwater.system.kinship import adopt_orphans
 from slackwater.system.linux import pidfd_open
 
@@ -42,8 +41,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 RETRY_SECONDS = 0.5  # after a process could not be started
-UNWIND_SECONDS = 2.0  # for a task, so that its process can tear plugins down
-CLEAN_UP_SECONDS = 0.3  # for what a dead task process leaves in its group
+CLEAN_UP_SECONDS = 0.3  # for the trackers that a dead task process leaves in its group
 ENDING_SECONDS = 2.0  # for what has been killed to give up its memory
 _PROGRAM = (sys.executable, "-m", "slackwater.task")
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
@@ -86,6 +84,7 @@ class TaskProcess:
         self.has_spoken = False
         self._killed = False
         self._in_task = False
+        self._task_began = 0.0
         self._channel: Channel | None = None
         self._held: list[ToSlot] = []
         self._said = said
@@ -105,12 +104,8 @@ class TaskProcess:
             self._held.append(message)
         else:
             if isinstance(message, Execute | Hold):
-                self._in_task = isinstance(message, Execute)
+                self._in_task, self._task_began = isinstance(message, Execute), time.time()
             self._channel.send(message)
-
-    def send_signal(self, number: int) -> None:
-        if self.pid:
-            _signal(self.pid, number)
 
     def kill(self) -> None:
         self._killed = True
@@ -120,14 +115,21 @@ class TaskProcess:
     def is_between_tasks(self) -> bool:
         return self.is_up and not self._in_task
 
+    @property
+    def is_writing(self) -> bool:
+        """Whether its task, or a program of that task's, has a file half written."""
+        return self._in_task and self.pid > 0 and has_changed_open_file(self.pid, self._task_began)
+
+    async def finish_task(self, seconds: float) -> None:
+        """Waits for the end of its task, for at most so long."""
+        deadline = time.monotonic() + seconds
+        while self._in_task and not self.life.done() and time.monotonic() < deadline:
+            await asyncio.wait([self.life], timeout=0.01)
+
     async def close(self, is_final: bool) -> None:
-        """Ends it once it has torn its plugins down."""
+        """Ends it once it has torn its plugins down, or at once if it is in a task."""
         self.silence()
         self.tell(Close(is_final))
-        for _ in range(int(UNWIND_SECONDS / 0.1)):
-            if self._in_task and not self.life.done():
-                self.send_signal(INTERRUPT_SIGNAL)
-                await asyncio.wait([self.life], timeout=0.1)
         if not self._in_task:
             await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
         self._end_tree()
@@ -136,13 +138,17 @@ class TaskProcess:
         self._killed = True
 
     def _end_tree(self) -> None:
-        """Spares multiprocessing's trackers, which remove shared memory that the dead left."""
-        if self.pid:
-            tree = list(process_tree(self.pid))
-            _signal(-self.pid, signal.SIGTERM)  # a crashed process's orphans; trackers ignore it
-            for pid in tree:
-                if pid == self.pid or b".resource_tracker " not in command_line(pid):
-                    _signal(pid, signal.SIGKILL)
+        """All are stopped first, or one would take another's end for the end of its input.
+
+        Spares multiprocessing's trackers, which remove shared memory that the dead left.
+        """
+        doomed = []
+        for pid in process_tree(self.pid) if self.pid else ():
+            if pid == self.pid or b".resource_tracker " not in command_line(pid):
+                _signal(pid, signal.SIGSTOP)
+                doomed.append(pid)
+        for pid in doomed:
+            _signal(pid, signal.SIGKILL)
 
     def _send_held(self) -> None:
         held, self._held = self._held, []
@@ -287,6 +293,10 @@ def _signal(target: int, number: int) -> bool:
 
 
 async def _end_family(group: int, gate: Gate) -> None:
+    """Kills a crashed process's orphans, and then waits for its trackers."""
+    deadline = time.monotonic() + ENDING_SECONDS
+    while gate.end_family() and time.monotonic() < deadline:
+        await asyncio.sleep(0.01)
     deadline = time.monotonic() + CLEAN_UP_SECONDS
     while _signal(-group, 0) and time.monotonic() < deadline:
         await asyncio.sleep(0.01)
@@ -294,6 +304,3 @@ async def _end_family(group: int, gate: Gate) -> None:
             while os.waitpid(-group, os.WNOHANG)[0]:
                 pass
     _signal(-group, signal.SIGKILL)
-    deadline = time.monotonic() + ENDING_SECONDS
-    while gate.end_family() and time.monotonic() < deadline:
-        await asyncio.sleep(0.01)

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.protocol.base import Cause, Output
+from slackwater.protocol.base import Output
 from slackwater.protocol.observing import (
     STACK_WANTED,
     STACKS_FILE,
@@ -73,7 +73,7 @@ class Recorder(logging.Handler):
                 return stream == "worker-log"
             case Output():
                 self.note(_LEVELS[message.stream], message.text.rstrip("\n"))
-            case Raised(failure) if failure.cause is not Cause.CANCELLED:
+            case Raised(failure):
                 self.note(
                     logging.ERROR, f"{failure.task} failed: {failure.traceback or failure.text}"
                 )

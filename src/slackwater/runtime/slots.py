@@ -6,6 +6,7 @@ import asyncio
 import logging
 import os
 import shutil
+import signal
 import time
 from collections.abc import Callable
 from functools import partial
@@ -25,7 +26,6 @@ from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.observing import Timed
 from slackwater.protocol.slots import (
-    INTERRUPT_SIGNAL,
     Access,
     Execute,
     FromSlot,
@@ -52,6 +52,7 @@ from slackwater.task.environment import task_environment
 
 log = logging.getLogger(__name__)
 
+CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
@@ -102,7 +103,13 @@ class SlotDriver:
     async def close(self) -> None:
         self._closed = True
         processes = list(self._processes.values())
-        if self._machine.slots.setup.tears_down:
+        tears_down = self._machine.slots.setup.tears_down
+        for process in processes:
+            process.silence()
+            if not (tears_down or process.is_writing):
+                process.kill()
+        await asyncio.gather(*(each.finish_task(CLOSING_SECONDS) for each in processes))
+        if tears_down:
             await self._tear_down()
         for process in processes:
             process.kill()
@@ -174,8 +181,8 @@ class SlotDriver:
                     raise RuntimeError(f"can't start a task process: {error}") from error
             case effects.End():
                 self._end(effect.slot)
-            case effects.Interrupt():
-                self._processes[effect.slot].send_signal(INTERRUPT_SIGNAL)
+            case effects.Cull():
+                self._cull(effect.slot)
             case effects.Leased():
                 self._renew(effect.until)
             case effects.Install():
@@ -184,6 +191,13 @@ class SlotDriver:
             case effects.Uninstall():
                 self._unstored.pop(effect.folder, None)
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
+
+    def _cull(self, index: int) -> None:
+        task, process = self._machine.slots.at(index).task, self._processes[index]
+        if task and task.abandoned and not process.is_writing:  # it may have ended meanwhile
+            process.kill()
+            self._report(events.SlotDied(index, -signal.SIGKILL))
+            self._loop.call_soon(self._step)
 
     def _renew(self, until: float) -> None:
         """The machine's clock misses a suspension, which may have come since it asked."""

@@ -44,7 +44,7 @@ from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.setup import SetUp
-from slackwater.task.stopping import Stopper, leave_stopping_to_the_worker
+from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
@@ -58,7 +58,6 @@ class Slot:
     ) -> None:
         self._setup = SetUp(files)
         self._descriptors = link, arena
-        self._stopper = Stopper()
         self._link = Link(link)
         self._console = Console(self._link)
         self._witness = Witness(self._link)
@@ -109,7 +108,7 @@ class Slot:
     def _prepare(self, order: Prepare) -> None:
         self._setup.begin()
         self._setup.use(order.context)
-        self._stopper.after_user_code()
+        cancel_timers()
         self._link.send(self._setup.finish(None))
         self._shrink()
 
@@ -162,7 +161,6 @@ class Slot:
         if may_end and has_many_zombies():  # they go with this process
             self._give_up()
         allowance.begin_task()
-        self._stopper.stopped = False
         self._console.begin_task()
         imports.reset()
         link.task, link.seconds_waited = order.key, 0.0
@@ -191,7 +189,7 @@ class Slot:
             outcome = Raised(Failure(Cause.RAISED, f"RuntimeError: {obstacle}", error))
         else:
             outcome = Execution(order, link, allowance, self._kept).run()
-        self._stopper.after_user_code()
+        cancel_timers()
         if staying.is_touched:
             self._kept.surrender(began)
         self._witness.end_task()
@@ -199,8 +197,6 @@ class Slot:
         self._prefaulter.in_task = False
         if order.sets_up:
             link.send(self._setup.finish(partial(self._repeatable, order)))
-        if self._stopper.stopped:  # whatever it made of the exception is not its result
-            outcome = Raised(Failure(Cause.CANCELLED, "was cancelled"))
         if isinstance(outcome, Raised) and len(outcome.failure.exception) > LARGE_EXCEPTION:
             whole = outcome.failure.exception
             link.exchange(Raising(replace(outcome.failure, exception=shorten_exception(whole))))
@@ -208,8 +204,7 @@ class Slot:
         seconds = program.laps.stop()
         if notable := timed(*program.laps.slowest, imports.seconds):
             link.send(notable)
-        # An exception from outside can leave any library half-way through a change.
-        tainted = not self._kept.arena.let_go() or (self._stopper.stopped and not staying.kept)
+        tainted = not self._kept.arena.let_go()
         self._kept.arena.end_forks()
         if tainted and staying.kept:  # so this process can't be ended
             self._kept.arena.leave_to_task()

@@ -1,4 +1,4 @@
-"""How tasks are stopped: only by the worker, and so that their `finally` and `with` blocks run."""
+"""Keeps signals from raising in a task, whose `with` blocks would then commit half its work."""
 
 from __future__ import annotations
 
@@ -6,54 +6,14 @@ import os
 import signal
 import threading
 from types import FrameType
-from typing import ClassVar
-
-from slackwater import program
-from slackwater.protocol.slots import INTERRUPT_SIGNAL
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
-# An exception in these could leave half a message on the link, or half of a package imported.
-_DELICATE = (
-    *(os.path.join(os.path.dirname(__file__), name) for name in ("link.", "console.")),
-    "<frozen importlib.",
-)
 
 
-class TaskCancelled(BaseException):
-    """Not a KeyboardInterrupt, which some libraries answer by returning what they have so far."""
-
-
-class Stopper:
-    """Raises TaskCancelled at most once a task, and only in the user's own code.
-
-    The worker repeats its signal, so one that comes at a bad moment is simply ignored.
-    """
-
-    current: ClassVar[Stopper | None] = None  # set only in task processes
-
-    def __init__(self) -> None:
-        self.stopped = False
-        Stopper.current = self
-        signal.signal(INTERRUPT_SIGNAL, self._interrupt)
-
-    def after_user_code(self) -> None:
-        """A timer that it left would stop somebody else's task."""
-        for timer in signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF:
-            signal.setitimer(timer, 0)
-
-    def _interrupt(self, number: int, frame: FrameType | None) -> None:
-        while frame and not self.stopped and not frame.f_code.co_filename.startswith(_DELICATE):
-            if frame.f_code is program.Step.run.__code__:
-                self.stopped = True
-                raise TaskCancelled
-            frame = frame.f_back
-
-
-def stop_other_thread() -> None:
-    """The signal stops only a task's main thread. Others call this before they take anything."""
-    is_main = threading.current_thread() is threading.main_thread()
-    if Stopper.current and Stopper.current.stopped and not is_main:
-        raise TaskCancelled
+def cancel_timers() -> None:
+    """One that user code has left would stop somebody else's task."""
+    for timer in signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF:
+        signal.setitimer(timer, 0)
 
 
 def leave_stopping_to_the_worker() -> None:

@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, Any
 
 from slackwater import program
 from slackwater.protocol.slots import Access, Identity, NeedAccess, Secede
-from slackwater.task.stopping import TaskCancelled
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
 if TYPE_CHECKING:
@@ -75,7 +74,6 @@ class Task:
         self.has_elders = False  # see Execute
         self.access: Access | None = None
         self.at_end: list[Callable[[], object]] = []
-        self.cancel_children: Callable[[], object] | None = None
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
         self.may_repeat_draws = False  # of another task that was given the same generator
@@ -122,10 +120,8 @@ class seceded(contextlib.AbstractContextManager[None]):
         if self._task is not None:
             self._task.count_waiters(1)
 
-    def __exit__(self, kind: object, *_: object) -> None:
+    def __exit__(self, *_: object) -> None:
         if self._task is not None:
-            if kind is TaskCancelled and self._task.cancel_children is not None:
-                self._task.cancel_children()
             self._task.count_waiters(-1)
 
 

@@ -214,7 +214,11 @@ class Clients:
         )
 
     def _is_in_use(self, session: Session) -> bool:
-        return bool(session.tasks) or session.number in self._cluster.sessions
+        """A stopped run counts, or its client's error would unwind it."""
+        if session.tasks or session.number in self._cluster.sessions:
+            return True
+        strays = (stray for w in self._cluster.workers.values() for stray in w.strays.values())
+        return any(each.task and each.task.group.session is session for each in strays)
 
     def _read(self, session: Session, connection: _Connection) -> None:
         inbox = connection.inbox

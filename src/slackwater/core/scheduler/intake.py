@@ -102,11 +102,6 @@ class Intake:
                         failure = Failure(Cause.CANCELLED, "was cancelled")
                         self._lifecycle.linger(result)
                         self._lifecycle.cancel(result, failure)
-            case link.Abandon():
-                self._release(session, change.keys)
-                for result in self._cluster.results(change.keys):
-                    if result.group.session is session:
-                        self._lifecycle.call_off(result)
             case link.Contain():
                 if container := self._cluster.result(change.key):
                     for result in self._cluster.results(change.futures):

@@ -221,7 +221,7 @@ class Admission:
         spare //= 2 * slots.count
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
-        task.waiting_since, task.losses_when_staged = None, -1
+        task.waiting_since, task.losses_when_staged, task.has_begun = None, -1, True
         placed = None if task.stepwise else slots.pin(slot, task, run.inputs)
         order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
         slots.execute(slot, task, order)

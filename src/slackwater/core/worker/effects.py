@@ -165,8 +165,8 @@ class End(Struct, gc=False):
     slot: int
 
 
-class Interrupt(Struct, gc=False):
-    """Raise an exception in the slot's task, so that it unwinds and ends as CANCELLED."""
+class Cull(Struct, gc=False):
+    """Unless its task has a file half written, kill a process and report that it died."""
 
     slot: int
 
@@ -189,6 +189,6 @@ class Uninstall(Struct, gc=False):
     folder: str
 
 
-SlotEffect = Tell | Start | End | Interrupt | Leased | Install | Uninstall
+SlotEffect = Tell | Start | End | Cull | Leased | Install | Uninstall
 CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
 Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit

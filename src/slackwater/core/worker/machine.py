@@ -65,7 +65,7 @@ class WorkerMachine:
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
         self._leasing = Leasing(store, settings.drain_timeout)
-        self._tasks = tasks = Tasks(store, slots, pausing, self._leasing)
+        self._tasks = tasks = Tasks(store, slots, pausing)
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)

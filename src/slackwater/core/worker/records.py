@@ -38,6 +38,8 @@ class Task:
     has_seceded: bool = False  # as far as the scheduler knows
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0
+    is_deserted: bool = False  # see Recall.deserted
+    has_begun: bool = False  # its own code may have run
     reused: list[Input] = field(init=False)  # large inputs that other tasks may take too
     loaded: frozenset[int] = frozenset()  # the keys of those that a holder has
 

@@ -8,16 +8,14 @@ from __future__ import annotations
 from enum import Enum
 
 from slackwater.config.limits import MOST_CRASHES
-from slackwater.protocol.base import Cause
+from slackwater.protocol.base import Cause, Failure
 
 
 class Reason(Enum):
     """The most times for one task, what it fails with after that, and the user's words for it."""
 
     MOVED = 1_000, Cause.CRASHED, "its process became a holder, or had a changed value"
-    INTERRUPTED = 100, Cause.CANCELLED, "the signal that cancelled another task reached it"
-    HELD = 10, Cause.RAISED, "it raised after being held still while the scheduler was away"
-    OVERHELD = 10, Cause.CRASHED, "it had a file lock while its worker was cut off"
+    OVERHELD = 10, Cause.CRASHED, "its worker was frozen or cut off for longer than its lease"
     HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
@@ -33,3 +31,12 @@ class Reason(Enum):
     @property
     def is_for_memory(self) -> bool:
         return self.cause in (Cause.MEMORY, Cause.NO_ROOM)
+
+
+def not_started_again(failure: Failure) -> Failure:
+    """For a task that may run only once, in place of a failure that would lead to another run."""
+    way_out = "Check what it had done, and then retry it"
+    if failure.cause in (Cause.MEMORY, Cause.NO_ROOM):
+        way_out += " with more memory, or with resources that keep other tasks off its worker"
+    text = f"{failure.text}. It may run only once and had begun, so it was not started again"
+    return Failure(Cause.CRASHED, f"{text}. {way_out}", task=failure.task)

@@ -5,14 +5,13 @@ from __future__ import annotations
 from collections import deque
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Copy, Interrupt
+from slackwater.core.worker.effects import Copy, Cull
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
-from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.records import Task
-from slackwater.core.worker.restarts import Reason
+from slackwater.core.worker.restarts import Reason, not_started_again
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -25,7 +24,10 @@ from slackwater.protocol.workers import Source
 
 RECENT_RESULTS = 1_024
 MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
-UNWIND_SECONDS = 5.0  # for a cancelled task's `finally` blocks
+# The most that a stopped run is left to finish: after a cancellation, and when nobody is in a hurry
+# or its process keeps results.
+BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
+REWRITING_SECONDS = 3_600.0  # for a deserted second run, which may have taken a whole file apart
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -38,7 +40,7 @@ def may_run_again(slot: Process) -> bool:
 class Tasks:
     """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
-    def __init__(self, store: Store, slots: Slots, pausing: Pausing, leasing: Leasing) -> None:
+    def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
         self.assigned: dict[int, Task] = {}
         self.recent: deque[link.Done] = deque(maxlen=RECENT_RESULTS)
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
@@ -47,7 +49,6 @@ class Tasks:
         self._store = store
         self._slots = slots
         self._pausing = pausing
-        self._leasing = leasing
         self._outbox = store.outbox
 
     def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
@@ -89,15 +90,13 @@ class Tasks:
                 self._slots.secede(slot, message)
 
     def tick(self) -> None:
-        """Has cancelled tasks unwind, or else ends them, and keeps up with what long ones hold."""
+        """Ends stopped runs in time, and keeps up with what long ones hold."""
         now = self._store.now
         for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
-            if task.abandoned and now > task.stopped_at + UNWIND_SECONDS:
-                self.end(task)
-            elif task.abandoned:
-                self._store.effects.append(Interrupt(slot.index))
+            if task.abandoned:
+                self._wind_up(slot, task)
             elif now > slot.started + LONG_TASK_SECONDS and slot.waiting_since is None:
                 self._slots.recount(slot, older_than=LONG_TASK_SECONDS)
 
@@ -136,17 +135,35 @@ class Tasks:
 
     def recall(self, recall: link.Recall) -> None:
         for task in filter(None, map(self.assigned.get, recall.keys)):
-            if stops := recall.stop and not task.abandoned:
+            if recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
-            processes = self._processes_of(task)
-            # Killing a process that keeps results or set-up would lose them, so there it unwinds.
-            kills = recall.at_once and not (task.run.sets_up or any(p.kept for p in processes))
-            if kills or task in self._slots.queue:
+                task.is_deserted = recall.deserted
+            elif recall.stop and task.is_deserted and not recall.deserted:  # and is cancelled now
+                task.is_deserted, task.stopped_at = False, self._store.now
+            if task in self._slots.queue or self._is_superseded(recall, task):
                 self.end(task)
-                continue
-            for slot in processes:
-                if stops:
-                    self._store.effects.append(Interrupt(slot.index))
+            elif recall.stop:
+                for slot in self._processes_of(task):
+                    self._wind_up(slot, task)
+
+    def _is_superseded(self, recall: link.Recall, task: Task) -> bool:
+        """Set-up never is, as it is for this worker alone."""
+        return recall.at_once and not task.run.sets_up
+
+    def _wind_up(self, slot: Process, task: Task) -> None:
+        """A stopped run finishes or is killed. An exception would have its `with` blocks commit.
+
+        It is left to finish only for a while, and only if killing it would lose or spoil something.
+        """
+        keeps_results = any(self._store.has(each) and each.number for each in slot.kept)
+        seconds = PATIENT_SECONDS if keeps_results or task.is_deserted else BRIEF_SECONDS
+        is_dear = keeps_results or task.run.sets_up or self._slots.setup.tears_down
+        if task.is_deserted and task.run.repeats:
+            seconds, is_dear = REWRITING_SECONDS, True
+        if self._store.now > task.stopped_at + seconds:
+            self.end(task)
+        elif slot.is_blocked or not is_dear:  # or it would take a lock, or a value from a queue
+            self._store.effects.append(Cull(slot.index))
 
     def source(self, source: Source) -> None:
         """If there is none, the tasks that wait for that input go back."""
@@ -217,17 +234,10 @@ class Tasks:
         self._fail(slot, task, raised.failure)
 
     def _fail(self, slot: Process, task: Task, failure: Failure) -> None:
-        was_held = slot.started < self._leasing.lapsed_at and not (
-            task.run.once or task.run.sets_up
-        )
-        if failure.cause is Cause.CANCELLED:
-            self.restart(task, Reason.INTERRUPTED)
-        elif failure.cause is Cause.MEMORY:
+        if failure.cause is Cause.MEMORY:
             too_large = self._too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
             self.end(task, too_large)
-        elif was_held and failure.cause is Cause.RAISED and task.may_restart(Reason.HELD):
-            self.restart(task, Reason.HELD)  # its own timeouts, and its servers', ran on
         else:
             self.end(task, failure)
 
@@ -259,10 +269,10 @@ class Tasks:
         self, task: Task, reason: Reason, has_run: bool = True, last_words: str = ""
     ) -> None:
         """Queues a task that has left its process, or fails it if it may not start again."""
+        task.has_begun = has_run
         if not task.may_restart(reason) or (has_run and task.run.once):
-            cause = Cause.MEMORY if task.run.once and reason.is_for_memory else reason.cause
             text = last_words or f"was stopped, because {reason.words}"
-            return self.end(task, Failure(cause, text))
+            return self.end(task, Failure(reason.cause, text))
         task.reasons += (reason,)
         task.losses_when_staged = -1
         if has_run and not task.abandoned:
@@ -392,8 +402,10 @@ class Tasks:
         self._withdraw(task)
         self._forget(task)
         key, crashes = task.run.key, task.reasons.count(Reason.CRASHED)
-        if task.run.once and (failure or task.abandoned):
+        if task.run.once and task.has_begun:
             self.begun.append(key)
+            if not (failure and failure.cause is Cause.RAISED):
+                failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if task.abandoned:
             self._outbox.append(link.Returned([key]))
         else:
