@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 from dask.base import get_annotations
 
+from slackwater.dask_compat.writing.drafts import save_array
 from slackwater.graph import GraphError
 from slackwater.protocol.clients import Options
 
@@ -177,11 +178,8 @@ def test_a_chain_ends_at_each_task_that_runs_once(run, machine):
 
 
 def test_a_chain_ends_at_a_writer_and_takes_in_the_steps_before(run, machine, tmp_path):
-    (written,) = bag().repartition(1).map(str).to_textfiles(tmp_path, compute=False)
     made = dask.delayed(np.ones)(3)
-    run(dask.delayed(effect)([written, dask.delayed(np.save)(tmp_path / "ones.npy", made)]))
-    machine.tasks.clear()
-    run(dask.delayed(effect)(dask.delayed(np.save)(tmp_path / "ones.npy", made)))
+    run(dask.delayed(effect)(dask.delayed(save_array)(f"{tmp_path}/ones.npy", made)))
     assert [(task.steps, mark_of(task)) for task in machine.tasks] == [(2, "writes"), (1, None)]
 
 

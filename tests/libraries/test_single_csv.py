@@ -11,12 +11,8 @@ import pytest
 
 from tests.deploy.processes import eventually
 
-STILL_APPENDS = pytest.mark.xfail(
-    strict=True, reason="others may append too", raises=AssertionError
-)
 
-
-@pytest.mark.parametrize("mode", ["wt", pytest.param("a", marks=STILL_APPENDS)])
+@pytest.mark.parametrize("mode", ["wt", "a"])
 def test_a_killed_writer_repeats_no_rows(fleet, mode):
     path, halted = fleet.folder / "one.csv", fleet.folder / "halted"
 

@@ -13,9 +13,9 @@ from slackwater.dask_compat import (
     partitions,
     relative_paths,
     seeds,
-    single_csv,
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
+from slackwater.dask_compat.writing import csv, hdf, sql
 from slackwater.system.imports import after_import
 
 
@@ -46,7 +46,9 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)
     after_import("dask.dataframe.dask_expr._rolling", marks.install_for_windows)
     after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
-    after_import("dask.dataframe.io.csv", single_csv.install)
+    after_import("dask.dataframe.io.csv", csv.install)
+    after_import("dask.dataframe.io.hdf", hdf.install)
+    after_import("dask.dataframe.io.sql", sql.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)
     after_import("dask.bag.core", seeds.install_for_bags)

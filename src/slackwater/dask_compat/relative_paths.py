@@ -10,11 +10,13 @@ import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from types import FunctionType, SimpleNamespace
 from typing import Any
 from urllib.parse import quote
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.writing.drafts import save_array
 
 Function = Callable[..., Any]
 
@@ -76,7 +78,11 @@ def _imread(original: Function, filename: Any, imread: Any = None, *args: Any, *
 
 
 def _to_npy_stack(original: Function, dirname: Any, *args: Any, **kwargs: Any) -> Any:
-    return original(_absolute(dirname) if is_on() else dirname, *args, **kwargs)
+    if not is_on():
+        return original(dirname, *args, **kwargs)
+    names = original.__globals__ | {"np": SimpleNamespace(save=save_array)}
+    whole = FunctionType(original.__code__, names, None, original.__defaults__)
+    return whole(_absolute(dirname), *args, **kwargs)
 
 
 def _from_npy_stack(original: Function, dirname: Any, *args: Any, **kwargs: Any) -> Any:
@@ -102,18 +108,22 @@ def anchored(function: Function, name: str) -> Function:
 
 
 def call_sql(function: Function, folder: str, /, data: Any, uri: str, *args: Any, **kw: Any) -> Any:
+    return function(data, sql_url(uri, folder), *args, **kw)
+
+
+def sql_url(uri: str, folder: str) -> Any:
     from sqlalchemy import make_url
     from sqlalchemy.util import asbool
 
     url = make_url(uri)
     if url.get_backend_name() != "sqlite":
-        return function(data, uri, *args, **kw)
+        return url
     scheme, path = "", url.database or ""
     if path.startswith("file:") and asbool(url.query.get("uri")):
         scheme, path, folder = "file:", path.removeprefix("file:"), quote(folder)
     if path not in ("", ":memory:"):
         url = url.set(database=scheme + os.path.join(folder, path))
-    return function(data, url, *args, **kw)
+    return url
 
 
 def call_to_hdf(

@@ -1,43 +1,14 @@
-"""Gives each partition of a single CSV file its own place, so that it can be written twice.
-
-Dask appends each one, so a task that ran again would repeat its rows. Stored tasks name these.
-"""
+"""Tasks that version 0.4 stored name these. They give each partition its place in one file."""
 
 from __future__ import annotations
 
 import copy
 import io
 import os
-from types import FunctionType, SimpleNamespace
+from types import SimpleNamespace
 from typing import Any
 
-from dask.base import compute
-from dask.delayed import delayed
-
-from slackwater.dask_compat.diverting import by_name, divert
-from slackwater.dask_compat.exchanges.switch import declaring, is_on, runs_exchanges
-
 _End = tuple[str, int | None]  # a path, and where the rows so far end, if it has positions
-
-
-def install(module: Any) -> None:
-    divert(module.to_csv, _to_csv)
-
-
-def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
-    """With `mode="a"` others may be adding to the file too, so no place is a partition's own."""
-    options = by_name(original, args, kwargs)
-    computes = options.get("compute", True)
-    given = {"scheduler": options.get("scheduler"), **(options.get("compute_kwargs") or {})}
-    is_ours = is_on() or (computes and runs_exchanges(given["scheduler"]))
-    if not (is_ours and options.get("single_file")) or "a" in options.get("mode", "w"):
-        return original(*args, **kwargs)
-    names = original.__globals__ | {"_write_csv": write_csv}
-    build = FunctionType(original.__code__, names, None, original.__defaults__)
-    with declaring():
-        (last,) = build(**options | {"compute": False})
-    whole = delayed(end_csv, pure=False)(last)
-    return [*compute(whole, **given)] if computes else [whole]
 
 
 def write_csv(frame: Any, file: Any, *, depend_on: _End | None = None, **options: Any) -> _End:

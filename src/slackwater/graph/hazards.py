@@ -20,6 +20,7 @@ from dask.utils import SerializableLock
 
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.relative_paths import anchored
+from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
 
@@ -63,8 +64,8 @@ def guarded(value: Any) -> Any:
     if type(value).__module__.startswith("xarray.backends") and hasattr(value, "datastore"):
         _check_netcdf(value)  # a target of writes: what is only read comes wrapped
     function = value.func if type(value) is partial else value
-    if type(function) is not FunctionType:
-        return value
+    if (drafting := with_drafts(value)) is not value or type(function) is not FunctionType:
+        return drafting
     if str(function.__module__).startswith("distributed.shuffle"):
         raise GraphError(
             "this 'p2p' graph was built for dask.distributed; make the Client before "

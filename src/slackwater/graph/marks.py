@@ -36,7 +36,7 @@ def with_mark(options: Options | None, mark: int, name: Hashable) -> Options | N
     """`name` is that of the task, for a refusal."""
     if mark & _ADDS and mark & _REPEATABLE:
         raise GraphError(
-            f"task {name_of(name)} adds rows to what is there, so it can't be 'repeatable'; "
+            f"task {name_of(name)} adds rows to a file or table, so it can't be 'repeatable'; "
             "call the writer outside that annotation"
         )
     if mark & _ONCE:

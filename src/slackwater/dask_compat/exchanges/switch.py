@@ -22,6 +22,11 @@ def is_on() -> bool:
     return runs_exchanges(get)
 
 
+def is_for_us(scheduler: object) -> bool:
+    """Whether a call that may have named a scheduler is run by Slackwater."""
+    return is_on() if scheduler is None else runs_exchanges(scheduler)
+
+
 def runs_exchanges(scheduler: object) -> bool:
     """Of a client, or its `get`."""
     return getattr(getattr(scheduler, "__self__", scheduler), "runs_exchanges", False) is True

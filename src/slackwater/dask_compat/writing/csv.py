@@ -1,0 +1,122 @@
+"""`to_csv` into one file, or onto existing ones: parts are written side by side, then committed."""
+
+from __future__ import annotations
+
+import copy
+import os
+from functools import partial
+from types import FunctionType, SimpleNamespace
+from typing import Any
+
+from slackwater.dask_compat.diverting import by_name, divert
+from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
+from slackwater.dask_compat.writing import jobs, stages
+from slackwater.dask_compat.writing.drafts import is_disk, open_draft
+from slackwater.dask_compat.writing.jobs import call
+from slackwater.dask_compat.writing.stages import Stage
+
+_Begun = tuple[str, int, list[str]]  # the token, the bytes that stay, and the writes that it ends
+_Part = tuple[Any, Any, dict[str, Any]]  # a partition, its file, and pandas' options
+_TRIED = "tried"  # so the file may be an earlier run's
+_MOST_OLDER = 16  # so that a `_Begun` is small enough to be kept
+
+
+def install(module: Any) -> None:
+    divert(module.to_csv, _to_csv)
+
+
+def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
+    options = by_name(original, args, kwargs)
+    computes, is_single = options.get("compute", True), options.get("single_file")
+    given = {"scheduler": options.get("scheduler"), **(options.get("compute_kwargs") or {})}
+    is_shared = is_single or "a" in options.get("mode", "w")
+    if not (is_shared and is_for_us(given["scheduler"] if computes else None)):
+        return original(*args, **kwargs)
+    files: dict[str, list[_Part]] = {}
+
+    def note(frame: Any, file: Any, depend_on: Any = None, **rest: Any) -> None:
+        files.setdefault(file.path, []).append((frame, file, rest))
+
+    names = original.__globals__ | {"delayed": lambda *_, **__: note}
+    with declaring():
+        FunctionType(original.__code__, names, None, original.__defaults__)(
+            **options | {"compute": False}
+        )
+    firsts = [parts[0][1] for parts in files.values()]
+    if not all(map(_can_be_staged, firsts)):
+        return original(*args, **kwargs)
+
+    def build(token: Any) -> list[Any]:
+        return [_written(token, parts) for parts in files.values()]
+
+    if not computes:
+        return jobs.lazily(build)
+    return jobs.at_once(build, partial(stages.clear, firsts[0].fs, list(files)), given)
+
+
+def _can_be_staged(file: Any) -> bool:
+    """Nothing can be added to the end of a zip archive."""
+    is_possible = file.compression != "zip" or "a" not in file.mode
+    return is_possible and stages.can_be_staged(file.fs, file.path)
+
+
+def _written(token: Any, parts: list[_Part]) -> Any:
+    file = parts[0][1]
+    begun = call(begin, file, token)
+    staged = [call(stage_csv, part[0], begun, file, at, part[2]) for at, part in enumerate(parts)]
+    return call(end, file, call(commit_csv, file, begun, staged))
+
+
+def begin(file: Any, token: str) -> _Begun:
+    if "x" in file.mode and file.fs.exists(file.path):
+        raise FileExistsError(file.path)
+    if is_disk(file.fs) and file.fs.auto_mkdir:
+        os.makedirs(os.path.dirname(file.path), exist_ok=True)
+    stage = Stage(file.fs, file.path, token)
+    stage.begin()
+    if "a" in file.mode:
+        return token, stage.size(), []
+    return token, 0, stage.others()[:_MOST_OLDER]
+
+
+def stage_csv(frame: Any, begun: _Begun, file: Any, number: int, options: dict[str, Any]) -> None:
+    """Each part is compressed by itself, as on Dask. But a zip archive has one member for all."""
+    token, size, _ = begun
+    with Stage(file.fs, file.path, token).draft(number) as draft:
+        draft.name, draft.start = file.path, size + number
+        if file.compression == "zip":
+            file = _into(draft, file)
+            file.compression = None
+        with _into(draft, file) as opened:
+            frame.to_csv(opened, **options)
+
+
+def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
+    stage = Stage(file.fs, file.path, begun[0])
+    if "a" in file.mode:
+        stage.append(len(staged))
+        return begun
+    stage.check(len(staged))
+    with stage.locked():
+        stage.finish_others()
+        if is_new := "x" in file.mode and not stage.has(_TRIED):
+            stage.note(_TRIED)
+        with open_draft(file.fs, file.path, "xb" if is_new else "wb") as draft:
+            target = _into(draft, file)
+            target.mode, target.compression = "wb", "zip" if file.compression == "zip" else None
+            with target as opened:
+                opened.writelines(stage.pieces(len(staged)))
+    return begun
+
+
+def end(file: Any, begun: _Begun) -> str:
+    """A task of its own, since the commit needs the stage until it is known to have finished."""
+    for token in (begun[0], *begun[2]):
+        Stage(file.fs, file.path, token).clear()
+    return str(os.path.normpath(file.path))
+
+
+def _into(draft: Any, file: Any) -> Any:
+    placed = copy.copy(file)
+    placed.fs = SimpleNamespace(open=lambda *_, **__: draft)
+    return placed

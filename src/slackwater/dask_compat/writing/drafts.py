@@ -1,0 +1,206 @@
+"""Leaves each file whole or absent: it is written as a draft, which only success commits."""
+
+from __future__ import annotations
+
+import copy
+import errno
+import hashlib
+import io
+import os
+import secrets
+import shutil
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import numpy as np
+
+_DRAFT = "draft-"
+
+
+def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    """Calls one of Dask's writers, with drafts for the files that it opens."""
+    from fsspec.core import OpenFile
+    from fsspec.spec import AbstractFileSystem
+
+    with ExitStack() as drafts:
+
+        def drafting(value: Any) -> Any:
+            if isinstance(value, AbstractFileSystem):
+                return _drafting(value, drafts)
+            if isinstance(value, OpenFile) or (value is function and hasattr(value, "fs")):
+                value = copy.copy(value)
+                value.fs = _drafting(value.fs, drafts)
+            return value
+
+        return drafting(function)(*map(drafting, args), **kwargs)
+
+
+def save_array(path: str, array: Any) -> None:
+    with on_disk(path) as draft:
+        np.save(draft.file, array)
+
+
+def _drafting(fs: Any, drafts: ExitStack) -> Any:
+    def open_file(path: str, mode: str = "rb", **options: Any) -> Any:
+        if mode not in ("wb", "xb", "ab") or (mode == "ab" and is_disk(fs)):
+            return fs.open(path, mode, **options)
+        if is_disk(fs) and getattr(fs, "auto_mkdir", False):
+            fs.makedirs(fs._parent(path), exist_ok=True)
+        return drafts.enter_context(open_draft(fs, path, mode, **options))
+
+    twin = object.__new__(type(fs))  # a copy would be the one instance that fsspec caches
+    vars(twin).update(vars(fs), open=open_file)
+    return twin
+
+
+def is_disk(fs: Any) -> bool:
+    """Arrow's file systems have a `type_name`, and are wrapped."""
+    return "file" in protocols(fs) or getattr(getattr(fs, "fs", fs), "type_name", "") == "local"
+
+
+def protocols(fs: Any) -> set[str]:
+    return {fs.protocol} if isinstance(fs.protocol, str) else set(fs.protocol)
+
+
+def home_of(path: str) -> str:
+    """The hidden folder for what is on its way to a file. Dask's patterns skip any folder."""
+    folder, name = os.path.split(path)
+    digest = hashlib.blake2b(os.fsencode(name), digest_size=8).hexdigest()
+    return os.path.join(folder, f".slackwater-{digest}")
+
+
+def create_in(home: str, create: Callable[[], Any]) -> Any:
+    """Whoever finds a home empty removes it, at any moment."""
+    while True:
+        with suppress(FileExistsError):
+            os.mkdir(home)
+        with suppress(FileNotFoundError):
+            return create()
+
+
+def leave(home: str) -> None:
+    with suppress(OSError):
+        os.rmdir(home)
+
+
+def open_draft(fs: Any, path: str, mode: str = "wb", **options: Any) -> Draft:
+    from fsspec.spec import AbstractBufferedFile
+
+    if is_disk(fs):
+        return on_disk(fs._strip_protocol(path), mode)
+    file = fs.open(path, mode, **options)
+    return _Upload(file, path) if isinstance(file, AbstractBufferedFile) else Draft(file, path)
+
+
+def on_disk(path: str, mode: str = "wb") -> Draft:
+    if not can_be_replaced(path) or (mode == "xb" and os.path.lexists(path)):
+        return Draft(open(path, mode), path)  # which raises what it would have raised for Dask
+    return _Hidden(path, mode)
+
+
+def can_be_replaced(path: str) -> bool:
+    """Not a pipe or a device, nor what we may not write to, nor in a folder that we may not."""
+    if os.path.exists(path) and not (os.path.isfile(path) and os.access(path, os.W_OK)):
+        return False
+    return os.access(os.path.dirname(os.path.realpath(path)), os.W_OK)
+
+
+class Draft(io.BufferedIOBase):
+    """A file that is committed if its `with` block succeeds. Closing it commits nothing.
+
+    This kind is for what can only be written in place.
+    """
+
+    mode = "wb"
+    start = 0  # the bytes that will come before it. Only the first get a byte order mark
+
+    def __init__(self, file: Any, name: str) -> None:
+        self.file, self.name, self._has_ended = file, name, False
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any, /) -> int:
+        self.file.write(data)
+        return memoryview(data).nbytes
+
+    def seekable(self) -> bool:
+        return bool(self.file.seekable())
+
+    def tell(self) -> int:
+        return self.start + int(self.file.tell())
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET, /) -> int:
+        if not self.seekable():
+            raise io.UnsupportedOperation("seek")
+        self.file.seek(offset - self.start * (whence == os.SEEK_SET), whence)
+        return self.tell()
+
+    def __exit__(self, kind: Any, *_: Any) -> None:
+        if self._has_ended:
+            return
+        self._has_ended = True
+        self.close()
+        try:
+            if kind is None:
+                return self._commit()
+        except BaseException:
+            with suppress(Exception):
+                self._discard()
+            raise
+        with suppress(Exception):  # the first error is the one to report
+            self._discard()
+
+    def _commit(self) -> None:
+        self.file.close()
+
+    def _discard(self) -> None:
+        self.file.close()
+
+
+class _Upload(Draft):
+    """An object appears when its file is closed, even by the garbage collector."""
+
+    def _discard(self) -> None:
+        self.file.closed = True
+        self.file.discard()
+
+
+class _Hidden(Draft):
+    """Its commit removes the drafts that were there first, so no older run can follow it."""
+
+    def __init__(self, path: str, mode: str) -> None:
+        self._path, self._is_new = os.path.realpath(path), mode == "xb"
+        self._home = home_of(self._path)
+        self._own = os.path.join(self._home, _DRAFT + secrets.token_hex(8))
+        self._older: list[str] = []
+        super().__init__(create_in(self._home, self._create), path)
+
+    def _create(self) -> Any:
+        self._older = [name for name in os.listdir(self._home) if name.startswith(_DRAFT)]
+        file = open(self._own, "xb")  # noqa: SIM115
+        with suppress(OSError):  # there is no older file, or no modes in its file system
+            shutil.copymode(self._path, self._own)
+        return file
+
+    def _commit(self) -> None:
+        self.file.close()
+        if self._is_new and os.path.lexists(self._path):
+            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), self.name)
+        for name in self._older:
+            with suppress(OSError):
+                os.unlink(os.path.join(self._home, name))
+        try:
+            os.replace(self._own, self._path)
+        except FileNotFoundError:
+            if not os.path.exists(self._path):  # or else a later run has written it
+                raise
+        leave(self._home)
+
+    def _discard(self) -> None:
+        with suppress(OSError):
+            self.file.close()
+        with suppress(FileNotFoundError):
+            os.unlink(self._own)
+        leave(self._home)

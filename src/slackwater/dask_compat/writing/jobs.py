@@ -1,0 +1,41 @@
+"""Runs a write that keeps notes beside its target, under a name that is new each time."""
+
+from __future__ import annotations
+
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from dask.base import compute, get_scheduler
+from dask.delayed import delayed
+
+CLEARING_SECONDS = 10  # for which a failed write's error waits
+
+
+def new_token() -> str:
+    return secrets.token_hex(12)
+
+
+def call(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+    """A delayed call that is never taken for another, whatever `delayed_pure` is set to."""
+    return delayed(function, pure=False)(*args, **kwargs)
+
+
+def lazily(build: Callable[[Any], list[Any]]) -> list[Any]:
+    """A task draws the token, since this graph may be computed more than once."""
+    return build(call(new_token))
+
+
+def at_once(
+    build: Callable[[Any], list[Any]], clear: Callable[[str], None], options: dict[str, Any]
+) -> list[Any]:
+    """Nobody can retry this if it fails, so a task then clears its notes away."""
+    token = new_token()
+    try:
+        return [*compute(*build(token), **options)]
+    except BaseException:
+        with suppress(Exception):
+            client = get_scheduler(scheduler=options.get("scheduler")).__self__
+            client.submit(clear, token).result(CLEARING_SECONDS)
+        raise

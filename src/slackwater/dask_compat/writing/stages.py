@@ -1,0 +1,191 @@
+"""Gathers a file's parts in a hidden folder beside it, for a commit that can be repeated."""
+
+from __future__ import annotations
+
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from slackwater.config.limits import MIB
+from slackwater.dask_compat.writing.drafts import (
+    can_be_replaced,
+    create_in,
+    home_of,
+    is_disk,
+    leave,
+    open_draft,
+    protocols,
+)
+
+PIECE_BYTES = 4 * MIB
+_STAGE = "parts-"
+_PLAN = "plan"  # where the parts are being added to the file, and how many there are
+_DONE, _SPOILT = "done", "spoilt"
+
+
+def can_be_staged(fs: Any, path: str) -> bool:
+    if not is_disk(fs):
+        return "s3" in protocols(fs)
+    return can_be_replaced(path) or not os.path.exists(os.path.dirname(path))
+
+
+class Stage:
+    def __init__(self, fs: Any, path: str, token: str) -> None:
+        self.fs, self.path, self._is_disk = fs, path, is_disk(fs)
+        self._home = home_of(os.path.realpath(path) if self._is_disk else path)
+        self._folder = f"{self._home}/{_STAGE}{token}"
+        fs.invalidate_cache()  # other processes have written since it last looked
+
+    def __truediv__(self, name: object) -> str:
+        return f"{self._folder}/{name}"
+
+    def begin(self) -> None:
+        if self._is_disk:
+            create_in(self._home, self._make_folder)
+
+    def _make_folder(self) -> None:
+        with suppress(FileExistsError):
+            os.mkdir(self._folder)
+
+    def others(self) -> list[str]:
+        """The tokens of other writes to this file, which may have died."""
+        try:
+            names = map(os.path.basename, self.fs.ls(self._home, detail=False))
+        except (FileNotFoundError, PermissionError):
+            return []
+        others = sorted({*names} - {os.path.basename(self._folder)})
+        return [name.removeprefix(_STAGE) for name in others if name.startswith(_STAGE)]
+
+    def size(self) -> int:
+        """Of the file as it is."""
+        try:
+            return int(self.fs.size(self.path))
+        except FileNotFoundError:
+            return 0
+
+    def has(self, name: object) -> bool:
+        return bool(self.fs.isfile(self / name))
+
+    def note(self, name: str, text: str = "") -> None:
+        with self.draft(name) as draft:
+            draft.write(text.encode())
+
+    def draft(self, name: object) -> Any:
+        if self._is_disk and not os.path.isdir(self._folder):
+            raise self._missing()
+        return open_draft(self.fs, self / name)
+
+    def check(self, count: int) -> None:
+        with suppress(FileNotFoundError):
+            found = set(map(os.path.basename, self.fs.ls(self._folder, detail=False)))
+            if found.issuperset(map(str, range(count))):
+                return
+        raise self._missing()
+
+    def _missing(self) -> OSError:
+        return OSError(
+            f"{self.path} lacks rows that were written for it. Do the workers share it, and did "
+            f"nothing else replace it or remove {self._folder}?"
+        )
+
+    def pieces(self, count: int) -> Iterator[bytes]:
+        for number in range(count):
+            with self.fs.open(self / number, "rb") as part:
+                while piece := part.read(PIECE_BYTES):
+                    yield piece
+
+    def append(self, count: int) -> None:
+        """Adds the parts to the file once, however often this is begun."""
+        with self.locked():
+            self.finish_others()
+            if not self.has(_PLAN):
+                self.check(count)
+                self.note(_PLAN, f"{self.size()} {count}")
+            self._follow_plan()
+            if self.has(_SPOILT):
+                raise OSError(
+                    f"something else changed {self.path} after a run had begun to append to it "
+                    "and was stopped, so it may have some of these rows. Check it before you "
+                    "append them again"
+                )
+
+    def finish_others(self) -> None:
+        """A killed run may have left half a row. Only a disk's lock says that it is not at work."""
+        for token in self.others() if self._is_disk else ():
+            Stage(self.fs, self.path, token)._follow_plan()
+
+    def _follow_plan(self) -> None:
+        if not self.has(_PLAN) or self.has(_DONE) or self.has(_SPOILT):
+            return
+        start, count = map(int, self.fs.cat_file(self / _PLAN).split())
+        self.note(_DONE if self._complete(start, self.pieces(count)) else _SPOILT)
+
+    def _complete(self, start: int, pieces: Iterator[bytes]) -> bool:
+        """Adds what the file lacks of these bytes. False if it has others in their place."""
+        size, rest = self.size(), b""
+        if size < start:
+            return False
+        while start < size and (piece := next(pieces, b"")):
+            stop = min(start + len(piece), size)
+            if self.fs.cat_file(self.path, start=start, end=stop) != piece[: stop - start]:
+                return False
+            start, rest = stop, piece[stop - start :]
+        rest = rest or next(pieces, b"")
+        if rest or not size:
+            opened = open if self._is_disk else lambda *args: open_draft(self.fs, *args)
+            with opened(self.path, "ab") as file:
+                file.write(rest)
+                for piece in pieces:
+                    file.write(piece)
+        return True
+
+    def clear(self) -> None:
+        """An append that has begun is finished first, if it can be."""
+        if self._is_disk and not os.path.isdir(self._folder):
+            return
+        with self.locked():
+            if self._is_disk:
+                with suppress(OSError):
+                    self._follow_plan()
+                # In one step, so that parts that are still being written can't keep it there.
+                with suppress(FileNotFoundError):
+                    os.rename(self._folder, gone := f"{self._folder}-cleared")
+                    shutil.rmtree(gone, ignore_errors=True)
+            else:
+                with suppress(FileNotFoundError, PermissionError):
+                    self.fs.rm(self.fs.find(self._folder))
+
+    @contextmanager
+    def locked(self) -> Iterator[None]:
+        """Keeps other commits to a file on a disk away."""
+        if not self._is_disk:
+            yield
+            return
+        path = f"{self._home}/lock"
+        while True:
+            with create_in(self._home, lambda: open(path, "ab")) as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                if not _is_at(lock, path):  # its last holder removed it
+                    continue
+                try:
+                    yield
+                finally:
+                    os.unlink(path)
+                    lock.close()
+                    leave(self._home)
+                return
+
+
+def _is_at(file: Any, path: str) -> bool:
+    try:
+        return os.path.samestat(os.fstat(file.fileno()), os.stat(path))
+    except FileNotFoundError:
+        return False
+
+
+def clear(fs: Any, paths: list[str], token: str) -> None:
+    for path in paths:
+        Stage(fs, path, token).clear()
