@@ -7,8 +7,9 @@ from slackwater.protocol import workers
 from tests.core.graph_rig import Rig, holders, sent
 
 
-def rig_with(*names, size=8 * MIB):
+def rig_with(*names, size=8 * MIB, waits=False):
     rig = Rig(*names)
+    rig.waits = waits
     rig.engine.manager.policies += [Safeguard(), DropOnDemand()]
     result = rig.submit(on=names[0])
     rig.finish(result, size=size)
@@ -85,3 +86,21 @@ def test_no_search_goes_on_for_a_copy_that_no_worker_could_take(monkeypatch):
     rig.pass_time(1)
     answer_acquires(rig, table)
     assert holders(table) == {"a", "b", "d"}
+
+
+def test_a_small_result_that_a_user_holds_is_kept_on_two_machines():
+    rig, model = rig_with(*"abcd", waits=True)
+    for _ in range(3):
+        rig.pass_time(1)
+        answer_acquires(rig, model)
+        rig.pass_time(1)
+        assert len(holders(model)) == 2
+        rig.kill(min(holders(model)))
+
+
+def test_a_large_collection_is_not_doubled():
+    rig, _ = rig_with("a", "b", waits=True)
+    for _ in range(2):
+        rig.finish(rig.submit(on="a"), size=8 * MIB)
+    rig.pass_time(1)
+    assert not rig.engine.arbiter.coming

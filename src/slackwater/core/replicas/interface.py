@@ -83,6 +83,11 @@ class Node:
                 yield Result(held, self._arbiter)
 
 
+def _is_held(record: records.Result) -> bool:
+    is_elsewhere = record.data is not None or record.literal or record.stays
+    return record.holds > 0 and record.watched and not is_elsewhere
+
+
 @dataclass(frozen=True, slots=True)
 class Result:
     """A finished task's result, read-only."""
@@ -101,6 +106,11 @@ class Result:
     @property
     def hot(self) -> bool:
         return self._record.hot
+
+    @property
+    def held(self) -> bool:
+        """A user has a future for it, or has published it, and only workers have its bytes."""
+        return _is_held(self._record)
 
     @property
     def block(self) -> bool:
@@ -169,8 +179,13 @@ class View:
         return (Node(worker, self._arbiter) for worker in self._cluster.speeds.slow if worker.alive)
 
     def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
-        """Results made since the last cycle, and hot ones that lost a holder."""
+        """Results made since the last cycle, and hot or held ones that lost a holder."""
         return self._existing(each for each in self._changed if each.group.seconds >= least_seconds)
+
+    def newly_held(self, most_bytes: int) -> Iterator[Result]:
+        """Those of `changed` that are `held`, if they and their siblings have at most so much."""
+        held = (each for each in self._changed if each.holds and _is_held(each))
+        return self._existing(each for each in held if each.size * each.group.live <= most_bytes)
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""

@@ -13,8 +13,11 @@ from slackwater.core.replicas.tuning import (
     COSTLY_SECONDS,
     FEW_SIBLINGS,
     GUARDED_AT_ONCE,
+    HELD_AT_ONCE,
     HOT_RESULTS,
     MOST_NODES,
+    SMALL_HELD_BYTES,
+    SPARE_LOAD,
 )
 
 
@@ -67,12 +70,36 @@ class Spread(Policy):
 
 
 class Safeguard(Policy):
-    """Keeps hot and costly results on two machines, so that losing one costs little."""
+    """Keeps hot and costly results on two machines, so that losing one costs little.
+
+    So it does with small results that users hold, in memory that is to spare. If one of those is
+    lost, and comes out differently, nothing can take its place.
+    """
 
     def __init__(self) -> None:
         self._guarded: dict[Result, None] = {}  # looked at in turn, since any may lose a copy
+        self._held: dict[Result, None] = {}  # and not yet seen on two machines
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
+        return chain(self._copy_precious(view), self._copy_held(view))
+
+    def _copy_held(self, view: View) -> Iterator[Suggestion]:
+        self._held.update(dict.fromkeys(view.newly_held(SMALL_HELD_BYTES)))
+        if not self._held:
+            return
+        roomy = list(islice(_roomy(view, SPARE_LOAD), MOST_NODES)) if view.machines > 1 else []
+        targets = cycle(roomy)
+        for result in list(islice(self._held, HELD_AT_ONCE)):
+            del self._held[result]
+            if not (result.copies and result.held) or _on_several_machines(result):
+                continue
+            self._held[result] = None
+            home = next(result.holders()).machine
+            others = (each for each in islice(targets, len(roomy)) if each.machine != home)
+            if not result.coming and (target := next(others, None)):
+                yield Add(result, target, "a user holds it, and it is small and on one machine")
+
+    def _copy_precious(self, view: View) -> Iterator[Suggestion]:
         new = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
         self._guarded.update(dict.fromkeys(new))
         in_turn = list(islice(self._guarded, GUARDED_AT_ONCE))
