@@ -10,7 +10,7 @@ from simulator.clock import Violation
 from simulator.outside import Attempt, Doing, Interrupted
 from simulator.space import Content
 from simulator.work import Task, checksum_of, tiny_bytes
-from slackwater.config.limits import MIB
+from slackwater.config.limits import HOLD_SECONDS, MIB
 from slackwater.core.worker.events import SlotDied
 from slackwater.protocol import slots as link
 from slackwater.protocol.base import Cause, Failure
@@ -97,10 +97,14 @@ class Slot:
             raise Violation(f"{task} went on at {worker.name}, after it had started elsewhere")
         return True
 
-    def die(self, code: int) -> None:
+    def end_if_overheld(self) -> None:
+        if self.task is not None and self._worker.clock.now > self._worker.lease + HOLD_SECONDS:
+            self.die(-9, overheld=True)
+
+    def die(self, code: int, overheld: bool = False) -> None:
         if not self._ended:
             self._ended, self.resident = True, 0
-            self._worker.report(SlotDied(self._index, code))
+            self._worker.report(SlotDied(self._index, code, overheld=overheld))
 
     def kill(self) -> None:
         """It holds its memory for a moment longer."""

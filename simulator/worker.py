@@ -13,6 +13,7 @@ from simulator.clock import Action, Violation
 from simulator.following import Stream, fetch
 from simulator.gathering import Gathering, Pieces, measure
 from simulator.peer import Peer
+from simulator.pleas import call
 from simulator.promises import WorkerWatch
 from simulator.slot import MESSAGE_SECONDS, Slot
 from simulator.space import Content, Space
@@ -133,6 +134,8 @@ class Worker(Peer):
 
     def _tick(self) -> None:
         self.senders.tick()
+        for slot in list(self.slots.values()):
+            slot.end_if_overheld()
         if self._reading_until > self.world.clock.now:
             self.machine.health.reading += self.world.pace.worker_tick
         self.after(self.world.pace.worker_tick, self._tick)
@@ -222,9 +225,13 @@ class Worker(Peer):
             case effects.Install(folder):
                 self.after(0, self.report, events.Installed(folder))
             case effects.Leased(until):
+                for slot in list(self.slots.values()):
+                    slot.end_if_overheld()
                 self.lease = until
                 for slot in self.slots.values():
                     slot.go_on()
+            case effects.Call(address, plea):
+                call(self, address, plea)
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
             case effects.Fill(bytes(data), offset, _):

@@ -12,9 +12,10 @@ from contextlib import closing
 import pytest
 
 from slackwater import Queue, get_worker, wait
-from slackwater.config.limits import HOLD_SECONDS
 from tests.cluster.fleet import given_up
-from tests.deploy.processes import eventually
+from tests.deploy.processes import eventually, free_port
+
+OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
 
 
 @pytest.mark.xfail(strict=True, reason="nothing on a frozen node can end the run that has the lock")
@@ -62,14 +63,13 @@ def test_a_task_with_an_event_loop_or_a_client_outlasts_a_frozen_scheduler(fleet
     ]
     eventually(lambda: rows.exists() and len(rows.read_text().split()) == 2)
     fleet.freeze("scheduler")
-    time.sleep(HOLD_SECONDS + 8)
+    time.sleep(OUTAGE_SECONDS)
     fleet.thaw("scheduler")
     gate.touch()
     wait(futures, timeout=60)
     assert sorted(rows.read_text().split()) == ["first", "loop"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stall looks like a cut")
 def test_a_task_with_a_file_lock_outlasts_a_frozen_scheduler(fleet):
     client = fleet.start(1)
     rows, gate = fleet.folder / "rows", fleet.folder / "gate"
@@ -84,14 +84,13 @@ def test_a_task_with_a_file_lock_outlasts_a_frozen_scheduler(fleet):
     future = client.submit(record)
     eventually(lambda: rows.exists() and rows.read_text())
     fleet.freeze("scheduler")
-    time.sleep(HOLD_SECONDS + 8)
+    time.sleep(OUTAGE_SECONDS)
     fleet.thaw("scheduler")
     gate.touch()
     future.result(60)
     assert rows.read_text() == "row\n"
 
 
-@pytest.mark.xfail(strict=False, reason="a held run with only a shared lock is never killed")
 def test_a_transaction_that_has_only_read_does_not_fail_the_next_run(fleet):
     """A run on a worker that is cut off does not fail its successor by a shared lock."""
     fleet.scheduler()
@@ -120,9 +119,6 @@ def test_a_transaction_that_has_only_read_does_not_fail_the_next_run(fleet):
 
 
 # What holding a task still, while its worker's lease has lapsed, does to a healthy task.
-
-
-OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
 
 
 def test_a_scheduler_restart_does_not_run_out_a_tasks_timeout(fleet):
@@ -220,14 +216,14 @@ def test_a_long_absence_of_the_scheduler_repeats_no_task(fleet, fault):
     result = fleet.start(1, "--worker-timeout=2").submit(work)
     eventually(lambda: log.exists() and log.read_text())
     getattr(fleet, fault)("scheduler")
-    time.sleep(HOLD_SECONDS + 4)
+    time.sleep(OUTAGE_SECONDS)
     (fleet.restart if fault == "kill" else fleet.thaw)("scheduler")
     gate.touch()
     result.result(60)
     assert log.read_text() == "begun\n"
 
 
-def test_a_task_under_a_last_lease_starts_nowhere_else(fleet):
+def test_a_task_that_may_be_running_out_of_reach_starts_nowhere_else(fleet):
     log, gate = fleet.folder / "log", fleet.folder / "gate"
 
     def work():
@@ -237,16 +233,15 @@ def test_a_task_under_a_last_lease_starts_nowhere_else(fleet):
             time.sleep(0.05)
 
     fleet.scheduler("--recovery-wait=1")
-    fleet.worker("w0", wired=True, flags=["--drain-timeout=300"])
-    client = fleet.client()
-    result = client.submit(work)
+    fleet.worker("w0", wired=True, flags=[f"--contact-address=127.0.1.1:{free_port()}"])
+    result = fleet.client().submit(work)
     eventually(log.exists)
     fleet.stop("scheduler")
     fleet.cut("w0")
     fleet.restart("scheduler")
     fleet.worker("w1", machine=1)
-    for number in range(3):
-        assert client.submit(abs, -number).result(60) == number
+    eventually(lambda: "retire --gone w0" in fleet.log("scheduler"))
+    assert fleet.client().submit(abs, -1).result(60) == 1
     assert log.read_text() == "begun\n"
     fleet.kill("w0")
     gate.touch()
@@ -274,7 +269,7 @@ def test_a_connection_that_an_earlier_task_left_open_restarts_nothing(fleet):
     future = client.submit(append)
     eventually(rows.exists)
     fleet.freeze("scheduler")
-    time.sleep(HOLD_SECONDS + 8)
+    time.sleep(OUTAGE_SECONDS)
     fleet.thaw("scheduler")
     gate.touch()
     future.result(60)
@@ -282,7 +277,7 @@ def test_a_connection_that_an_earlier_task_left_open_restarts_nothing(fleet):
 
 
 def test_two_runs_do_not_overlap_when_a_cut_off_worker_is_replaced(fleet):
-    """A task must not start again while its first run goes on under a last lease."""
+    """A task must not start again while its first run goes on without a scheduler."""
     fleet.scheduler()
     fleet.worker("w0", wired=True)
     client, path = fleet.client(), fleet.folder / "beats"
@@ -325,7 +320,7 @@ def test_a_lock_that_set_up_took_restarts_nothing(fleet):
     future = client.submit(append)
     eventually(rows.exists)
     fleet.freeze("scheduler")
-    time.sleep(HOLD_SECONDS + 8)
+    time.sleep(OUTAGE_SECONDS)
     fleet.thaw("scheduler")
     gate.touch()
     future.result(60)

@@ -225,13 +225,17 @@ def test_a_restarted_scheduler_knows_which_workers_were_given_up(was_given_up):
         assert [each.at_once for each in desk.heard("a", workers.Recall)] == [True] * was_given_up
 
 
-def test_no_lease_is_granted_before_the_runs_have_been_judged():
+@pytest.mark.parametrize("was_given_up", [False, True])
+def test_a_worker_that_was_given_up_gets_no_lease_before_its_runs_are_judged(was_given_up):
     desk = Desk()
     desk.worker("a")
     key = desk.client(1).submit()
-    desk.wait(1)
+    desk.handle(WorkerSpoke("a", [Renew(0.0)]))
+    if was_given_up:
+        desk.handle(Closed("a"))
+    desk.wait(6 if was_given_up else 1)
     later = desk.restarted()
     later.worker("a", running=[key])
     later.machine.engine.worker_said(later.cluster.workers["a"], [Renew(0.0)])
     later.wait(2)
-    assert not later.cluster.recovering and not later.heard("a", Lease)
+    assert not later.cluster.recovering and bool(later.heard("a", Lease)) != was_given_up

@@ -28,5 +28,5 @@ MIN_MEMORY_LIMIT = 96 * MIB
 LEAST_TIMED_BYTES = 256 * KIB  # of a copy or a write; timing a smaller one measures latency
 MOST_CRASHES = 2  # after which a task starts again: three runs in all, as in Dask
 HEARTBEAT_SECONDS = 0.5
-HOLD_SECONDS = 10.0  # after which a cut-off worker ends the held runs that may have locks
+HOLD_SECONDS = 0.4  # past its lease, after which a run is killed: just before a second may start
 STALL_SECONDS = 4.0  # a transfer that moves no byte for this long has failed

@@ -8,7 +8,6 @@ import threading
 from collections.abc import AsyncIterator
 from concurrent.futures import Future
 from functools import partial
-from math import inf
 
 from msgspec.msgpack import Decoder
 
@@ -59,17 +58,11 @@ class Schedulers:
         self._name = ""  # what the leader calls itself, which may not be how it was reached
         self._found: Channel | None = None  # to a new leader, which is spared a second handshake
         self._watching: asyncio.Task[None] | None = None
-        self._refused_at: dict[str, float] = {}
         self.leader = self._given[0]  # the one that was last reached
 
     @property
     def addresses(self) -> list[str]:
         return list(dict.fromkeys(self._given + self._learnt))
-
-    @property
-    def down_at(self) -> float:
-        """When each had last refused a call, so that none was leading. On the loop's clock."""
-        return min(self._refused_at.get(each, -inf) for each in self.addresses)
 
     def learn(self, named: list[str] | None) -> None:
         """Takes what a Ping says: the leader, and then its standbys."""
@@ -122,8 +115,6 @@ class Schedulers:
                     )
                 except OSError as error:
                     unanswered.discard(address)
-                    if isinstance(error, ConnectionRefusedError):
-                        self._refused_at[address] = asyncio.get_running_loop().time()
                     # Another cluster may have taken over an address that was only learnt.
                     final = isinstance(error, WrongToken | WrongVersion)
                     if final and address not in self._given:

@@ -59,11 +59,10 @@ class Recall(Message):
 
 
 class Renew(Message):
-    """Asks for a lease. Without one, a worker's tasks are held still."""
+    """Asks for a lease. Without one, a worker's tasks may not run."""
 
     asked: float  # on the worker's own clock
     seconds: float = 0.0  # that it must last, if the link is so slow that the usual won't do
-    drain_timeout: float = 0.0  # the worker's, which a last lease must cover
 
 
 class Lease(Message):
@@ -71,7 +70,7 @@ class Lease(Message):
 
     asked: float
     seconds: float
-    is_last: bool = False  # the scheduler is stopping; it holds until the worker reaches another
+    stamp: float = 0.0  # see `protocol.truces`
 
 
 class File(Message):

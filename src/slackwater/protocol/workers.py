@@ -23,6 +23,7 @@ from slackwater.protocol.tasks import Recall as Recall
 from slackwater.protocol.tasks import Returned as Returned
 from slackwater.protocol.tasks import Run as Run
 from slackwater.protocol.tasks import Seceded as Seceded
+from slackwater.protocol.truces import Fence, Fenced, Heeded, Jury
 
 
 class Held(Record):
@@ -66,6 +67,7 @@ class Register(Message):
     drew: list[Drawn] = []  # its latest results that did, oldest first
     reports: list[Done] = []  # of those in `recent` that had an effect, or have their data
     begun: list[int] = []  # its latest tasks that run once, and have ended after they may have
+    jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces
 
 
 class Health(Message):
@@ -233,5 +235,7 @@ ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | Measur
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited
 OfHoldings = Inventory | Bequest | Inherited
-FromWorker = OfHoldings | Register | Health | FromWatchers | FromStore | FromTasks
-ToWorker = WorkerWelcome | Rejected | OfFolder | Stop | Ping | Probe | ToStore | ToTasks
+OfItself = Register | Health | Heeded | Fenced
+ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence
+FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
+ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks

@@ -8,6 +8,7 @@ import ctypes
 import mmap
 import os
 import secrets
+import time
 from collections.abc import Callable
 from functools import cache
 
@@ -41,7 +42,7 @@ class Gate:
         self._native = _native()
         self.path = f"/proc/{os.getpid()}/fd/{self._file}"
         page.bell = f"/proc/{os.getpid()}/fd/{self.bell}".encode()
-        page.limit, page.largest = limit, cap
+        page.limit, page.largest, page.longest_hold = limit, cap, int(HOLD_SECONDS * 1e6)
         page.mark = _UNLIMITED + secrets.randbits(61)
         page.arena, page.arena_inode = arena, os.fstat(arena).st_ino
         devices = [os.fstat(arena).st_dev, *sorted(memory_devices())][:MOST_DEVICES]
@@ -69,7 +70,7 @@ class Gate:
 
     @property
     def was_overheld(self) -> bool:
-        """Whether the guard killed the tree, as its locks may have kept a second run out."""
+        """Whether the guard killed the tree, as its lease had lapsed."""
         return bool(self._page.overheld)
 
     @property
@@ -94,9 +95,8 @@ class Gate:
         for descriptor in (self._file, self.bell, self._bell_write_end):
             os.close(descriptor)
 
-    def begin_task(self, limit: int, is_expendable: bool = False) -> None:
+    def begin_task(self, limit: int) -> None:
         page = self._page
-        page.longest_hold = int(HOLD_SECONDS * 1e6) if is_expendable else 0
         page.refused = page.peak = page.waited = page.stage = page.denied = page.cleared = 0
         page.limit, page.in_task = limit, 1
         if page.dozing:
@@ -104,13 +104,13 @@ class Gate:
             the_guard().wake()
 
     def renew(self, until: float) -> None:
-        """Tasks may run until that time on CLOCK_BOOTTIME."""
-        self._page.lease = int(until * 1e6)
-        self._page.answers += 1
+        """Tasks may run until that time on CLOCK_BOOTTIME, unless they are due to be killed."""
+        page, now = self._page, time.clock_gettime(time.CLOCK_BOOTTIME)
+        if page.fenced and now * 1e6 > page.lease + page.longest_hold:
+            return  # the guard may have been frozen too, and not have seen that yet
+        page.lease = int(until * 1e6)
+        page.answers += 1
         wake_sleepers(self._answers)
-
-    def reprieve(self) -> None:
-        self._page.reprieves += 1
 
     def allow(self, limit: int, denied: bool, cleared: int = 0) -> None:
         page = self._page

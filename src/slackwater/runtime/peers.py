@@ -24,6 +24,7 @@ from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
+from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
 from slackwater.runtime.rates import Rate
@@ -38,7 +39,8 @@ EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
 THREADED_BYTES = 32 * MIB
 SENDERS = 4
 TURN_SECONDS = 0.05
-_REQUEST: Decoder[Get | Follow | GetSections] = Decoder(Get | Follow | GetSections)
+_Request = Get | Follow | GetSections | Plea | Fence
+_REQUEST: Decoder[_Request] = Decoder(_Request)
 
 
 def _send_briefly(link: socket.socket, view: memoryview) -> int:
@@ -61,6 +63,7 @@ class Peers:
         token: str,
         report: Callable[[Event], None],
         step: Callable[[], None],
+        answer: Callable[[Plea | Fence], Truce | Fenced],
         packs: bool = False,
     ) -> None:
         """`report` tells the machine of an event, and `step` has it act on those so far.
@@ -76,6 +79,7 @@ class Peers:
         self._schedulers = schedulers
         self._report = report
         self._step = step
+        self._answer = answer
         self._pool = Pool(token, IDLE_LINKS)
         self._senders = ThreadPoolExecutor(SENDERS, "sender")
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
@@ -111,6 +115,8 @@ class Peers:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
             if isinstance(request, GetSections):
                 await self._sections.serve(channel, request)
+            elif isinstance(request, Plea | Fence):
+                channel.send(self._answer(request))
             elif isinstance(request, Follow):
                 send = partial(self._pass_on, channel, request.start, request.packed)
                 if not await self._lend(request.key, request.checksum, send, True):

@@ -33,6 +33,7 @@ from slackwater.protocol.tasks import Lease
 from slackwater.protocol.trunk import Mail, Setup
 from slackwater.runtime import StartError
 from slackwater.runtime.crashes import noting_crashes
+from slackwater.runtime.dismissing import dismiss_missing
 from slackwater.runtime.job_log import log_jobs
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
@@ -56,8 +57,6 @@ HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as 
 BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
-LAST_WRITE_SECONDS = 2.0  # for which a scheduler that is stopping waits for its disk,
-LAST_MAIL_SECONDS = 0.2  # and then for link processes to pass its leases on
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 
@@ -105,7 +104,6 @@ class Scheduler:
         self._unpinged: list[Channel] = []
         self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
-        self._confirmed = 0  # the number of a write
         self._awake = False
         self._alarm: asyncio.TimerHandle | None = None
         self._backlog = self._tick_took = 0.0
@@ -154,25 +152,13 @@ class Scheduler:
                     self._token,
                 )
             )
+            self._errands.start(dismiss_missing(self._machine, self._handle, self._token))
             self._errands.start(self._relay.keep_literals_whole())
             gc.freeze()
             ready(listener.port, pages.port)
             await self._stopped
             self._perform(self._machine.ready(now() + 1))  # so that all that is pending is written
-            await self._grant_last_leases()
-
-    async def _grant_last_leases(self) -> None:
-        """Without them, workers that are stopping too could finish no task."""
-        last = self._handle(events.Stopping())
-        if last.write is None:
-            return
-        self._perform(Ready(write=last.write))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(LAST_WRITE_SECONDS):
-                while self._confirmed < last.write.number:
-                    await asyncio.sleep(TICK_SECONDS)
-            self._post(last)
-            await asyncio.sleep(LAST_MAIL_SECONDS)
+            self._perform(self._handle(events.Stopping()))
 
     def _handle(self, event: Event[T]) -> T:
         self._wake()
@@ -337,7 +323,6 @@ class Scheduler:
         self._handle(events.DiskState(self._journal.free, error))
 
     def _written(self, number: int) -> None:
-        self._confirmed = number
         self._report_storage()
         self._handle(events.Written(number))
 

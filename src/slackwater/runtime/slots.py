@@ -12,13 +12,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import HOLD_SECONDS, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
-from slackwater.core.worker.tasks import may_run_again
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
@@ -201,14 +200,12 @@ class SlotDriver:
 
     def _renew(self, until: float) -> None:
         """The machine's clock misses a suspension, which may have come since it asked."""
-        self._lease, self._suspended = until + self._suspended, _seconds_suspended()
+        before, self._suspended = self._suspended, _seconds_suspended()
+        self._lease = until + before
+        if self._suspended > before + HOLD_SECONDS:
+            self._report(events.Signal.SUSPENDED)
         for process in self._processes.values():
             process.gate.renew(self._lease)
-
-    def reprieve(self) -> None:
-        """No task of this worker's has been started elsewhere, so held ones may stay."""
-        for process in self._processes.values():
-            process.gate.reprieve()
 
     def _running(self) -> list[Running]:
         return [
@@ -234,7 +231,7 @@ class SlotDriver:
             process.gate.allow(message.allowance, message.denied, message.cleared)
         else:
             if isinstance(message, Execute):
-                process.gate.begin_task(message.allowance, may_run_again(slot))
+                process.gate.begin_task(message.allowance)
                 message.logs = slot.task.run.logs if slot.task else None
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)

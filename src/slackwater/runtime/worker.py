@@ -42,6 +42,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.peers import Peers
+from slackwater.runtime.pleas import Pleas
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.sightings import Sightings
@@ -105,9 +106,18 @@ class Worker:
         self._gathering = Gathering(
             settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
         )
+        self._pleas = Pleas(machine, token, self._step)
         packs = "links" in settings.compressed
         self._peers = Peers(
-            arena, spill, sections, schedulers, token, self._report, self._step, packs
+            arena,
+            spill,
+            sections,
+            schedulers,
+            token,
+            self._report,
+            self._step,
+            self._pleas.answer,
+            packs,
         )
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
@@ -230,7 +240,6 @@ class Worker:
 
     async def _keep_time(self) -> None:
         heard = silent_ticks = 0.0
-        down_at = self._schedulers.down_at
         while True:
             calm = 0.0 if self._slots.must_watch else self._machine.calm_until - time.monotonic()
             await asyncio.sleep(pause := max(calm, TICK_SECONDS))
@@ -255,12 +264,8 @@ class Worker:
                 is_silent = channel.last_heard == heard
                 silent_ticks = silent_ticks + pause / TICK_SECONDS if is_silent else 0
                 heard = channel.last_heard
-                if not is_silent:
-                    self._slots.reprieve()
                 if silent_ticks > SILENT_TICKS:
                     channel.abort()
-            elif down_at != (down_at := self._schedulers.down_at):
-                self._slots.reprieve()
 
     def _is_congested(self) -> bool:
         return self._channel is not None and self._channel.unsent > MOST_UNSENT
@@ -322,6 +327,8 @@ class Worker:
                     self._peers.fetch(effect.copy, effect.address)
                 case effects.Send():
                     self._peers.lent(effect)
+                case effects.Call():
+                    self._pleas.call(effect)
                 case effects.Punch():
                     (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
                 case effects.Check():

@@ -33,7 +33,7 @@ class Written(ctypes.Structure):
 class Page(ctypes.Structure):
     _fields_ = (
         *_cells("limit denied largest refused free_heap untidy tidying peak waited stage in_task"),
-        *_cells("lease fenced longest_hold reprieves overheld disk_calls"),
+        *_cells("lease fenced longest_hold overheld disk_calls"),
         *_cells("shared correction surveyed in_maps foreign surge burst exposed cleared"),
         *_cells("stopped outgrew dozing closed"),
         *_cells("root mark first_files own_files arena arena_inode"),

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
+import time
 from pathlib import Path
 
 from slackwater.protocol.coordination import Process
@@ -29,6 +31,14 @@ def has_ended(process: Process) -> bool:
     except OSError:
         return False
     return int(fields[_STARTED]) != process.started or (fields[0], fields[_THREADS]) == ("Z", "1")
+
+
+def time_used(process: Process) -> int | None:
+    """Nanoseconds of processor time, if that can be seen from here."""
+    if process.place == _place() and 0 < process.pid < 1 << 28:
+        with contextlib.suppress(OSError):
+            return time.clock_gettime_ns(~process.pid * 8 + 2)  # clock_getcpuclockid's answer
+    return None
 
 
 def boot_id() -> str:

@@ -161,12 +161,19 @@ class Clients:
         if self._cluster.retiring and not self._cluster.staying:
             workers += [each.process for each in self._engine.failures.absences.peers()]
         suspects = [*self._coordination.suspects(), *self._engine.failures.suspects()]
-        return [*suspects, *absent, *fenced, *filter(None, workers)]
+        return [
+            *suspects,
+            *absent,
+            *fenced,
+            *filter(None, workers),
+            *self._engine.leases.suspects(),
+        ]
 
     def process_ended(self, process: Process) -> None:
         self._coordination.process_ended(process)
         self._engine.failures.absences.process_ended(process)
         self._engine.states.strays.process_ended(process)
+        self._engine.leases.process_ended(process)
         for session in [each for each, its in self._in_tasks.items() if its == process]:
             self.end(session, for_good=True)
 

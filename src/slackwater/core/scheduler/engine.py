@@ -30,7 +30,6 @@ from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.membership import Membership
 from slackwater.core.scheduler.outcomes import Outcomes
-from slackwater.core.scheduler.parting import Parting
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.probes import Probes
 from slackwater.core.scheduler.quota import Quota
@@ -50,6 +49,7 @@ from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.tasks import Renew
+from slackwater.protocol.truces import Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
@@ -91,7 +91,6 @@ class Engine:
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
-        self.parting = Parting(cluster, states.strays)
         self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
         self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
@@ -145,6 +144,8 @@ class Engine:
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
             Renew: self.leases.renew,
+            Heeded: self.leases.heeded,
+            Fenced: self.leases.juries.fenced,
             workers.Spilled: claims.spilled,
             workers.Damaged: claims.damaged,
             workers.Declined: self._declined,
@@ -172,10 +173,10 @@ class Engine:
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
-        self.parting.joining(hello.process)
         self.second_runs.once.joining(hello)
         self.keeping.note_missed(hello.reports)
         worker = self.membership.join(hello)
+        self.leases.joined(worker, hello)
         self.keeping.catch_up()
         for key, checksum in hello.set_aside:
             self.failures.absences.set_aside(worker, key, checksum)
@@ -252,11 +253,12 @@ class Engine:
         cluster = self.cluster
         before = self.membership.listening
         self.membership.tick(elapsed)
+        self.leases.tick()
         self.accounts.cycle()
         if cluster.recovering:
             self.recovery.pass_time(elapsed)
             return
-        self.parting.tick()
+        self.recovery.tick()
         self.arbiter.tick()
         self.lifecycle.tick()
         self.second_runs.offspring.tick()

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
+from slackwater.core.scheduler.leases import Missing
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
@@ -170,5 +171,12 @@ class Ready:
 
 
 @dataclass(slots=True)
+class Dismissed(Event[None]):
+    """This lost worker's lease has run out, as it said itself or as its process showed."""
+
+    missing: Missing
+
+
+@dataclass(slots=True)
 class Stopping(Event[Ready]):
-    """Gives a last write, and the leases to send once that is on disk. `ready` may not follow."""
+    """Gives a last write. `ready` may not follow."""

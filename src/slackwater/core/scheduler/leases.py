@@ -2,29 +2,107 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from itertools import islice
 from math import inf
 
+from slackwater.core.scheduler.juries import MOST_JURORS, Juries
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
+from slackwater.core.state.stored import StoredWorker
+from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Lease, Renew
+from slackwater.protocol.truces import Fence, Heeded
+from slackwater.protocol.workers import Register
+
+WARNING_SECONDS = 10.0  # of waiting for a jury that can't be reached
+MOST_SUSPECTS = 16  # of an earlier scheduler's workers; only the end of all of them is of use
+
+
+@dataclass(frozen=True, slots=True)
+class Missing:
+    """A lost worker whose lease a truce may still be keeping up."""
+
+    name: str
+    address: str
+    identity: Process | None
+    fences: tuple[Fence, ...] = field(hash=False)  # that would stop that
+
+
+@dataclass(slots=True)
+class _Terms:
+    """On which truces may extend a worker's lease."""
+
+    juries: list[int]  # the latest that it is known to heed, and those that it was sent since
+    stamp: float  # the latest that it was sent
+    returned: float  # when it joined, if it had been in the cluster before
 
 
 class Leases:
-    """The only writer of `Worker.lease_ends`, but for the last leases of `Parting`."""
+    """The only writer of `Worker.lease_ends`."""
 
     def __init__(self, cluster: Cluster) -> None:
+        self.juries = Juries(cluster, self._appoint_all)
         self._cluster = cluster
+        self._terms: dict[Worker, _Terms] = {}
+        self._away: dict[str, Missing] = {}  # an earlier scheduler's workers, by address
+        self._lost: dict[Missing, Worker] = {}  # and this one's, past the leases that it granted
+        self._stuck_since = inf  # as too few of a jury are here
+        self._has_warned = False
+        self._eligible: list[tuple[Worker, bool]] = []  # when a jury was last considered
+
+    @property
+    def are_any_inherited(self) -> bool:
+        """Whether a worker that has not come back since the restart may still be running tasks."""
+        return bool(self._away)
+
+    def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
+        """The roster is written less promptly than juries are, and has only names."""
+        if not (self._cluster.tasks and (juries := self.juries.inherited)):
+            return
+        fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
+        away = {at: Missing(at, at, None, fences) for each in juries for at in each.addresses}
+        for each in known:
+            if each.name in unknown or each.address in away:
+                unknown.discard(each.name)
+                away[each.address] = Missing(each.name, each.address, each.process, fences)
+        self._away = away | {name: Missing(name, "", None, fences) for name in sorted(unknown)}
+
+    def stopping(self) -> None:
+        """No task is sent after this. If none is out, the next scheduler has no one to fence."""
+        if not (self._cluster.recovering or any(each.has_tasks for each in self._terms)):
+            self.juries.forget_all()
+
+    def joined(self, worker: Worker, hello: Register) -> None:
+        self._away.pop(worker.address, None)
+        if hello.jury is None:
+            return
+        now = self._cluster.now
+        juries = [hello.jury] if hello.running and hello.jury in self.juries else []
+        self._terms[worker] = _Terms(juries, now, now if hello.jury else -inf)
+        self._appoint(worker)
+        if len(self._terms) <= MOST_JURORS:  # or else the next cycle is soon enough
+            self._consider_jury()
+
+    def heeded(self, worker: Worker, heeded: Heeded) -> None:
+        juries = self._terms[worker].juries
+        del juries[: juries.index(heeded.jury)]
+        if heeded.left:
+            worker.lease_ends = max(worker.lease_ends, self._cluster.now + heeded.left)
 
     def renew(self, worker: Worker, renew: Renew) -> None:
-        """Not while recovering: the worker must first be told which of its runs may go on."""
+        """A worker that was given up must first be told which of its runs may begin."""
         cluster = self._cluster
-        worker.renewal = renew
-        if not cluster.recovering:
-            usual = LEASE_SHARE * cluster.settings.worker_timeout
-            seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
-            worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
-            cluster.tell(worker, Lease(renew.asked, seconds))
+        if cluster.recovering and worker.name in cluster.given_up:
+            return
+        usual = LEASE_SHARE * cluster.settings.worker_timeout
+        seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
+        worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
+        if terms := self._terms.get(worker):
+            terms.stamp = cluster.now
+        cluster.tell(worker, Lease(renew.asked, seconds, cluster.now))
 
     def inherit(self, worker: Worker) -> None:
         """It has joined with runs, perhaps under an earlier scheduler's lease."""
@@ -36,9 +114,121 @@ class Leases:
         worker.lease_ends = max(worker.lease_ends, earlier.lease_ends)
 
     def has_run_out(self, worker: Worker) -> bool:
-        """Whether a lost worker's runs are certain to be held still. Asked until they are."""
-        return worker.lease_ends <= self._cluster.now
+        """Whether a lost worker's runs are certain never to go on. Asked until they are."""
+        if worker.lease_ends > self._cluster.now:
+            return False
+        if (terms := self._terms.get(worker)) is None or not self.was_granted(worker):
+            return True
+        fences = tuple(self.juries.fence_for(number, terms.stamp) for number in terms.juries)
+        if self._are_up(fences, worker.lease_ends, self._has_settled):
+            terms.juries = []
+        else:
+            self._lost[Missing(worker.name, worker.address, worker.identity, fences)] = worker
+        return not terms.juries
 
     def was_granted(self, worker: Worker) -> bool:
         """If not, none of its runs has begun."""
         return worker.lease_ends != -inf
+
+    def suspects(self) -> list[Process]:
+        return list(
+            islice(filter(None, (each.identity for each in self._away.values())), MOST_SUSPECTS)
+        )
+
+    def process_ended(self, process: Process) -> None:
+        for each in [each for each in self._away.values() if each.identity == process]:
+            self.dismissed(each)
+
+    def missing(self) -> list[Missing]:
+        """Those that the driver should try to dismiss, as another worker could have their tasks."""
+        is_wanted = any(map(self._has_settled, self._cluster.workers.values()))
+        return [each for each in self._out_of_reach() if each.address] if is_wanted else []
+
+    def dismissed(self, missing: Missing) -> None:
+        self._away = {key: each for key, each in self._away.items() if each != missing}
+        if (worker := self._lost.pop(missing, None)) and (terms := self._terms.get(worker)):
+            terms.juries = []
+
+    def named(self, name: str) -> list[Missing]:
+        """Those with this name, address or host."""
+        bare = name.strip().removeprefix("tcp://")
+        return [
+            each
+            for each in [*self._away.values(), *self._lost]
+            if bare in (each.name, each.address, each.address.rpartition(":")[0].strip("[]"))
+        ]
+
+    def give_up(self, name: str) -> list[str]:
+        for each in (found := self.named(name)):
+            self.dismissed(each)
+        return [each.name for each in found]
+
+    def tick(self) -> None:
+        cluster, juries = self._cluster, self.juries
+        self._terms = {w: terms for w, terms in self._terms.items() if w.alive or w.strays}
+        self._lost = {
+            each: w for each, w in self._lost.items() if w in self._terms and self._terms[w].juries
+        }
+        self._consider_jury()
+        if self._away and not cluster.recovering:
+            # The workers that are back must hear of a new jury before the old ones are ended.
+            may_ask = not juries.is_changing or bool(cluster.history.error)
+            granted = cluster.started + cluster.settings.worker_timeout
+            if self._are_up(next(iter(self._away.values())).fences, granted, lambda _: may_ask):
+                self._away = {}
+        if not self._away:
+            juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
+        self._warn_if_stuck()
+
+    def _are_up(
+        self, fences: tuple[Fence, ...], granted: float, may_ask: Callable[[Worker], bool]
+    ) -> bool:
+        """Sends for those that are not."""
+        unfinished = [each for each in fences if not self.juries.is_fenced(each, granted)]
+        for fence in unfinished:
+            self.juries.send(fence, may_ask)
+        return not unfinished
+
+    def _out_of_reach(self) -> list[Missing]:
+        """Those whose juries can't be fenced now."""
+        waiting = [] if self._cluster.recovering else [*self._away.values(), *self._lost]
+        numbers = {fence.jury for each in waiting for fence in each.fences}
+        beyond = {n for n in numbers if n in self.juries and not self.juries.is_in_reach(n)}
+        return [each for each in waiting if any(fence.jury in beyond for fence in each.fences)]
+
+    def _has_settled(self, juror: Worker) -> bool:
+        """Workers that were cut off together come back one by one, under their truce."""
+        terms, cluster = self._terms.get(juror), self._cluster
+        return terms is not None and cluster.now > terms.returned + cluster.settings.worker_timeout
+
+    def _consider_jury(self) -> None:
+        eligible = [(worker, worker.retiring) for worker in self._terms if worker.alive]
+        if eligible != self._eligible and not self.juries.is_changing:
+            self._eligible = eligible
+            self.juries.choose(worker for worker, _ in eligible)
+
+    def _appoint_all(self) -> None:
+        for worker in self._terms:
+            self._appoint(worker)
+        self._consider_jury()
+
+    def _appoint(self, worker: Worker) -> None:
+        if worker.alive and (jury := self.juries.summons(worker)):
+            terms = self._terms[worker]
+            terms.stamp = jury.stamp
+            terms.juries.append(jury.number)
+            self._cluster.tell(worker, jury)
+
+    def _warn_if_stuck(self) -> None:
+        cluster = self._cluster
+        if not (stuck := self._out_of_reach()):
+            self._stuck_since, self._has_warned = inf, False
+            return
+        self._stuck_since = min(self._stuck_since, cluster.now)
+        if cluster.now > self._stuck_since + WARNING_SECONDS and not self._has_warned:
+            self._has_warned, names = True, " ".join(each.name for each in stuck)
+            cluster.warnings.append(
+                "most of the workers that renew leases are lost, so tasks may still be running "
+                f"there. They wait for up to {cluster.settings.longest_outage:g} s (longest_outage)"
+                f". If these workers have ended, run: slackwater retire --gone {names}"
+            )

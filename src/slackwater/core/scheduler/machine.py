@@ -77,6 +77,7 @@ class SchedulerMachine:
             events.Inspect: lambda event: questions.inspect(event.verb, event.arguments),
             events.ClientBusy: lambda event: self.clients.is_busy(event.session),
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
+            events.Dismissed: lambda event: engine.leases.dismissed(event.missing),
             events.HolderUnreadable: self._holder_unreadable,
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
@@ -205,16 +206,14 @@ class SchedulerMachine:
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated
-        self.engine.parting.lead()
+        self.engine.leases.lead(self.durable.roster, self.engine.failures.absences.stored.values())
         recovery.await_workers(self.durable.roster)
         recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)
 
     def _stopping(self, _: events.Stopping) -> Ready:
-        link_of = {worker: link for link, worker in self.links.workers.items()}
-        ready = Ready(mail=[(link_of[w], [lease]) for w, lease in self.engine.parting.grant()])
-        ready.write = self._next_write(self.cluster.now) if ready.mail else None
-        return ready
+        self.engine.leases.stopping()
+        return Ready(write=self._next_write(self.cluster.now))
 
     def _written(self, event: events.Written) -> None:
         for session, message in self.cluster.history.confirm(event.number):

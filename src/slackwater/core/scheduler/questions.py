@@ -284,7 +284,7 @@ class Questions:
         for name in names:
             here = self._cluster.find_workers([name])
             is_unreadable = any(w.unreachable or absences.has_unreadable(w) for w in here)
-            if not (absences.named(name) or is_unreadable):
+            if not (absences.named(name) or is_unreadable or self._engine.leases.named(name)):
                 why = "it is connected" if here else "no lost worker of that name is waited for"
                 raise OrderFailed(f"can't give up {name!r}: {why}")
         unreadable = [
@@ -292,7 +292,9 @@ class Questions:
             for worker in self._cluster.find_workers(names)
             if absences.give_up_unreadable(worker) | reachability.give_up(worker)
         ]
-        return [each for name in names for each in absences.give_up(name)] + unreadable
+        gone = [each for name in names for each in absences.give_up(name)]
+        gone += [each for name in names for each in self._engine.leases.give_up(name)]
+        return list(dict.fromkeys(gone)) + unreadable
 
     def _cancel_job(self, asker: Session, name: str) -> Order:
         job, user = self._reports.job(name), asker.user

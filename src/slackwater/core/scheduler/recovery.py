@@ -60,6 +60,7 @@ class Recovery:
         self._clients_due = 0.0  # when the wait for clients begins
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
         self._stalls = 0
+        self._held_up: list[int] = []
         self._noting = 0  # the write that says which workers did not come back
         self.hints: list[link.Made] = []  # results that the journal may have missed
         self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
@@ -132,6 +133,16 @@ class Recovery:
         self._failures.absences.restarted()
         cluster.weaken_replicated()
         self._claims.settle_tasks()
+        if self._strays.leases.are_any_inherited:
+            self._held_up = list(cluster.tasks)
+            for key in self._held_up:
+                self._strays.hold_up(key)
+
+    def tick(self) -> None:
+        """A worker that is not back may be running any task, until its lease has run out."""
+        if not self._strays.leases.are_any_inherited:
+            while self._held_up:
+                self._strays.uncount(self._held_up.pop())
 
     def _marked(self) -> list[Task]:
         """The few that have an error, are held or watched, or are exchanges. Only they have a state

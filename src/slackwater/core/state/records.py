@@ -21,7 +21,6 @@ from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import HUNG_DISK
-from slackwater.protocol.tasks import Renew
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -414,8 +413,7 @@ class Worker:
     strays: dict[int, Stray] = field(default_factory=dict)
     stray_slots: int = 0
     all_slots: int = field(init=False)
-    lease_ends: float = float("-inf")  # after which its tasks are certain to be held still
-    renewal: Renew | None = None  # its latest request
+    lease_ends: float = float("-inf")  # the latest that it was granted; a truce may go on longer
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0

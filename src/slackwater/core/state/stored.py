@@ -43,8 +43,9 @@ class Shelf(IntEnum):
     PAST_DAY = 14  # name: a hash of its user and day
     WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
     WANTS = 16  # name: a hash of its session and batch
-    LAST_LEASES = 20  # those that a scheduler granted as it stopped
+    LAST_LEASES = 20  # only in format 4, and not used
     DRAW = 21  # name: a hash of a session and a mark; the first step that drew those numbers
+    JURIES = 30  # those whose truces may be extending a lease
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
@@ -134,13 +135,11 @@ class StoredWorker(Struct, array_like=True):
     is_empty: bool = False  # it is absent, and has no result that is needed
 
 
-class StoredLease(Struct, array_like=True):
-    name: str
-    address: str
-    process: int
-    identity: Process | None
-    keys: list[int]
-    seconds: float
+class StoredJury(Struct, array_like=True):
+    number: int
+    processes: list[int]  # of its jurors
+    addresses: list[str]
+    longest: float  # as in Jury
 
 
 class StoredFolder(Struct, array_like=True):
@@ -207,7 +206,8 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),
     Shelf.WORKER: Decoder(StoredWorker),
-    Shelf.LAST_LEASES: Decoder(list[StoredLease]),
+    Shelf.LAST_LEASES: Decoder(),
+    Shelf.JURIES: Decoder(list[StoredJury]),
     Shelf.DRAW: Decoder(str),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),

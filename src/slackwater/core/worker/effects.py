@@ -9,6 +9,7 @@ from msgspec import Struct
 from slackwater.protocol.exchanges import Holders, MeasureSections
 from slackwater.protocol.memory import ToGate
 from slackwater.protocol.slots import ToSlot
+from slackwater.protocol.truces import Plea
 from slackwater.protocol.workers import Source
 
 DISK_FULL = "the spill disk is full"  # the error of a Write that freeing other space would cure
@@ -171,8 +172,15 @@ class Cull(Struct, gc=False):
     slot: int
 
 
+class Call(Struct, gc=False):
+    """Put this to another worker's `answer`, and report what that gives. Either may be lost."""
+
+    address: str
+    plea: Plea
+
+
 class Leased(Struct, gc=False):
-    """Tasks may run until then. Afterwards, hold them still."""
+    """Tasks may run until then. Afterwards, hold them still, and kill them past HOLD_SECONDS."""
 
     until: float
 
@@ -191,4 +199,5 @@ class Uninstall(Struct, gc=False):
 
 SlotEffect = Tell | Start | End | Cull | Leased | Install | Uninstall
 CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
-Effect = StopGathering | CopyEffect | Catalogue | Uncatalogue | SlotEffect | MeasureSections | Exit
+NodeEffect = Catalogue | Uncatalogue | Call | Exit
+Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect

@@ -82,7 +82,7 @@ class Enrolment:
         return taken
 
     def greeting(
-        self, link_up: Connected, health: link.Health
+        self, link_up: Connected, health: link.Health, jury: int
     ) -> Iterator[link.Inventory | link.Register]:
         running = self._tasks.assigned
         inventory, settings = self._store.inventory(), self._settings
@@ -113,6 +113,7 @@ class Enrolment:
             drew=list(self._tasks.drew),
             reports=[e for e in self._tasks.recent if e.had_effect or e.data is not None],
             begun=list(self._tasks.begun),
+            jury=jury,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

@@ -11,6 +11,7 @@ from slackwater.core.worker.recorders import Recorders
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot
+from slackwater.protocol.truces import Truce
 from slackwater.protocol.workers import Awaited, ToWorker
 
 
@@ -33,6 +34,7 @@ class Connected(Struct, gc=False):
 
 class Signal(Enum):
     DISCONNECTED = auto()  # the link to the scheduler has broken
+    SUSPENDED = auto()  # the machine has been, and its clock missed that time
     TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
     TICK = auto()  # about ten times a second
     READS_HUNG = auto()  # at each tick, while reads of the disk have been waiting for too long
@@ -137,7 +139,7 @@ class SlotDied(Struct, gc=False):
     code: int
     was_refused: bool = False  # it had asked for one block larger than the cap
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
-    overheld: bool = False  # it was killed while held still, to free its locks
+    overheld: bool = False  # it was killed as its lease had lapsed
 
 
 class StuckOnDisk(Struct, gc=False):
@@ -153,7 +155,7 @@ class Ended(Struct, gc=False):
 
 
 NodeEvent = Found | Connected | Signal | Rates | Measured
-PeerEvent = Received | Requested | Lagging | Sent | Awaited
+PeerEvent = Received | Requested | Lagging | Sent | Awaited | Truce
 CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack
 Event = (
     ToWorker

@@ -1,12 +1,15 @@
-"""The lease under which a worker's tasks run. The scheduler's end is `core.scheduler.strays`."""
+"""The lease under which a worker's tasks run. The scheduler's end is `core.scheduler.leases`."""
 
 from __future__ import annotations
 
 from math import inf
 
+from slackwater.config.limits import HOLD_SECONDS
 from slackwater.core.worker.effects import Leased
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.truces import SHORT_SHARE, Truces
 from slackwater.protocol.tasks import Lease, Renew
+from slackwater.protocol.truces import Fence, Fenced, Heeded, Jury
 
 RENEWALS = 8  # in the length of one lease
 FIRST_SECONDS = 0.4  # between requests, until one has been answered
@@ -16,42 +19,79 @@ ROUND_TRIPS = 3  # that a lease must last, or a slow link would bring only lapse
 class Leasing:
     """A lease counts from when it was asked for, so it ends here before it does at the scheduler.
 
-    Only a worker that has tasks asks. The driver holds them still whenever the lease has lapsed.
+    Only a worker that has tasks asks. If the scheduler is late, truces extend the lease. Once it
+    has lapsed, the driver ends the runs that had begun, and only a scheduler can grant another.
     """
 
-    def __init__(self, store: Store, drain_timeout: float) -> None:
+    def __init__(self, store: Store) -> None:
+        self.truces = Truces(store)
+        self.jury: Jury | None = None
         self._store = store
-        self._drain_timeout = drain_timeout
         self._asked = -inf
         self._pause = FIRST_SECONDS
         self._round_trip = 0.0
-        self._ends = self.lapsed_at = -inf  # the second is the latest end that was not met
-        self._ends_without_last: float | None = None  # while it has a last lease
+        self._ends = self._granted = self._stamp = -inf
 
     @property
     def due(self) -> float:
-        return self._asked + self._pause
+        """When it next has something to ask, if there are tasks."""
+        renewal = self._asked + self._pause if self._store.connected else inf
+        return min(renewal, self._short_at)
 
-    def connected(self) -> None:
+    def connected(self, has_tasks: bool) -> None:
+        """The scheduler takes a worker that joins with no task to have no lease."""
         self._asked, self._pause = -inf, min(self._pause, FIRST_SECONDS)
-        if self._ends_without_last is not None:
-            self._ends, self._ends_without_last = self._ends_without_last, None
-            self._store.effects.append(Leased(self._ends))
+        if not has_tasks:
+            self.lapse()
 
-    def ask_if_due(self) -> None:
+    def lapse(self) -> None:
+        if self._ends > self._store.now:
+            self._store.effects.append(Leased(self._store.now))
+        self._ends = -inf
+
+    def advance(self) -> None:
+        """While there are tasks."""
         store = self._store
-        if store.now >= self.due and store.connected:
+        if store.now >= self._asked + self._pause and store.connected:
             self._asked = store.now
-            store.outbox.append(
-                Renew(store.now, ROUND_TRIPS * self._round_trip, self._drain_timeout)
-            )
+            store.outbox.append(Renew(store.now, ROUND_TRIPS * self._round_trip))
+        if store.now >= self._short_at:
+            self.extend()
 
     def granted(self, lease: Lease) -> None:
-        if lease.is_last:
-            self._ends_without_last = self._ends
-        else:
-            self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
-        if self._store.now > self._ends:
-            self.lapsed_at = self._ends
-        self._ends = lease.asked + lease.seconds
-        self._store.effects.append(Leased(self._ends))
+        self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
+        self._granted, self._stamp = lease.asked, lease.stamp
+        self._last_until(lease.asked + lease.seconds)
+
+    def appointed(self, jury: Jury) -> None:
+        self.jury, self._stamp = jury, jury.stamp
+        self.truces.appointed(jury)
+        self._store.outbox.append(Heeded(jury.number, self.left))
+
+    def fence(self, fence: Fence) -> Fenced:
+        left = self.truces.fence(fence)
+        if self.jury and self.jury.number == fence.jury and self._stamp <= fence.floor:
+            left = max(left, self.left)
+        return Fenced(fence.jury, fence.floor, left)
+
+    def extend(self) -> None:
+        assert self.jury is not None
+        ends, floor = self.truces.seek(self.jury.number)
+        if self._stamp > floor:
+            self._last_until(min(ends, self._granted + self.jury.longest))
+
+    @property
+    def left(self) -> float:
+        """Seconds until its runs are certain to have been ended."""
+        return max(self._ends + HOLD_SECONDS - self._store.now, 0.0)
+
+    @property
+    def _short_at(self) -> float:
+        if self.jury is None or not self.left:
+            return inf
+        return self._ends - SHORT_SHARE * self.jury.seconds
+
+    def _last_until(self, ends: float) -> None:
+        if ends > self._ends:
+            self._ends = ends
+            self._store.effects.append(Leased(ends))

@@ -34,6 +34,7 @@ from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
+from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
 
@@ -64,7 +65,7 @@ class WorkerMachine:
         self._effects, self._outbox = store.effects, store.outbox
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
-        self._leasing = Leasing(store, settings.drain_timeout)
+        self._leasing = leasing = Leasing(store)
         self._tasks = tasks = Tasks(store, slots, pausing)
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
@@ -82,7 +83,10 @@ class WorkerMachine:
         self._handlers: dict[type, Callable[[Any], object]] = {
             Run: tasks.accept,
             Recall: tasks.recall,
-            Lease: self._leasing.granted,
+            Lease: leasing.granted,
+            Jury: leasing.appointed,
+            Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
+            Truce: leasing.truces.heard,
             File: slots.files.add,
             link.Source: tasks.source,
             link.Acquire: self._acquire,
@@ -110,6 +114,15 @@ class WorkerMachine:
         self.store.now = now
         self._handlers.get(type(event), self._handle_other)(event)
 
+    def answer(self, question: Plea | Fence, now: float) -> Truce | Fenced:
+        """For a caller on a data link. Like `handle`, it is followed by `ready`."""
+        self.store.now, leasing = now, self._leasing
+        return (
+            leasing.truces.asked(question)
+            if isinstance(question, Plea)
+            else leasing.fence(question)
+        )
+
     def ready(self, now: float) -> Ready:
         """Decides what follows from the events since the last call."""
         self.store.now = now
@@ -120,13 +133,14 @@ class WorkerMachine:
             self._outbox.clear()
             self.store.connected = True
             self.slots.connected(self.settings, self._connecting.address)
-            greeting = self._enrolment.greeting(self._connecting, self._measure())
+            jury = self._leasing.jury.number if self._leasing.jury else 0
+            greeting = self._enrolment.greeting(self._connecting, self._measure(), jury)
+            self._leasing.connected(bool(self.assigned))
             self._connecting = None
-            self._leasing.connected()
         elif self._outbox and self.store.newly_written:
             self.store.report_moves()  # while the scheduler still knows whose results they are
         if self.assigned:
-            self._leasing.ask_if_due()
+            self._leasing.advance()
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:
@@ -203,9 +217,12 @@ class WorkerMachine:
                 self._connecting = event
             case events.Signal.DISCONNECTED:
                 self.store.connected = False
+                self._leasing.truces.disconnected()
                 self._vouching.forget_questions()
                 self._assembling.disconnected()
                 self._hand_back()
+            case events.Signal.SUSPENDED:
+                self._leasing.lapse()
             case events.Signal.TERMINATED:
                 self.health.draining = True
                 self._departure.begin(released=False)
@@ -237,10 +254,18 @@ class WorkerMachine:
             self.admission.advance(pausing.queue_depth)
         self._vouching.advance()
         self._timesheet.update()
-        if self._departure.deadline < inf and self._departure.advance(bool(self.assigned)):
+        if self._departure.deadline < inf and self._departure.advance(self._is_needed):
             self._effects.append(Exit(self._departure.count_unsaved(), self.store.disk.error))
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle(spare=self.slots.exposed)
+
+    @property
+    def _is_needed(self) -> bool:
+        """For its own tasks or, while there is no scheduler, for other workers' leases."""
+        store = self.store
+        return bool(self.assigned) or (
+            not store.connected and store.now < self._leasing.truces.needed_until
+        )
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now

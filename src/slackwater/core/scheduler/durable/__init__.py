@@ -111,8 +111,8 @@ class Durable:
                 self._engine.failures.absences.apply(name, value)
             case Shelf.DRAW:
                 self._engine.draws.apply(name, value)
-            case Shelf.LAST_LEASES:
-                self._engine.parting.stored = value or []
+            case Shelf.JURIES:
+                self._engine.leases.juries.apply(value)
             case Shelf.FOLDER:
                 self.folder = value
             case Shelf.JOB:
@@ -127,6 +127,7 @@ class Durable:
             Shelf.DATASET: dict(self.datasets.values()),
             Shelf.FILE: self.files.versions,
             Shelf.FOLDER: {0: self.folder},
+            Shelf.JURIES: {0: self._engine.leases.juries.stored},
             Shelf.ITEM: self.shared.items,
             Shelf.RECEIPT: self.shared.receipts.get(session_of(name), {}),
         }

@@ -17,7 +17,6 @@
  *
  *   family.c    finds a tree's processes, and ends them
  *   survey.c    measures a tree through /proc, for the worker and the guard
- *   locks.c     tells whether a held tree may be keeping others out
  *   guard.c     a process of its own, which stops a tree that passes its limit
  */
 #define _GNU_SOURCE
@@ -88,8 +87,7 @@ struct page {
     cell in_task;
     cell lease;  /* until when tasks may run, in microseconds of CLOCK_BOOTTIME, */
     cell fenced; /* which counts while the root has this set */
-    cell longest_hold; /* in microseconds, if it may hold locks; 0 if it must not be ended for that */
-    cell reprieves;    /* rises when the worker knows of no second run, and that time starts again */
+    cell longest_hold; /* microseconds past that, after which the run is not trusted */
     cell overheld;     /* the guard has ended it for that */
     cell disk_calls;   /* the root adds 1 before and after each call to the spill disk */
     cell shared;     /* shared memory ever mapped */
@@ -150,6 +148,7 @@ void *zeroed(char *block, int64_t size);
 void start_ticking(void);
 void start_trimmer(void);
 int must_hold(struct page *tree);
+int must_end(struct page *tree);
 void obey_lease(int unused);
 void start_obeying(void);
 const struct timespec *follow_lease(void);
@@ -162,7 +161,6 @@ int is_zombie(int pid);
 void add_relative(struct relatives *list, struct relative relative);
 void list_family(int root, struct family *family);
 void forget_family(struct family *family);
-int may_hold_locks(struct family *family);
 void mark_family(struct page *tree);
 EXPORT int slackwater_end_family(struct page *tree);
 int64_t paid_for(struct page *tree, struct file file);

@@ -5,8 +5,8 @@
  * announce. The worker sees that as any other wait for memory. No signal but SIGKILL ends a system
  * call, so a tree that grows although it is stopped is killed if the node would pass its cap.
  *
- * It also stops a tree for as long as its worker's lease has lapsed (see lease.c), or ends it if
- * its locks may be in the way of a second run. It ends every tree once the worker has gone.
+ * It also stops a tree whose worker's lease has lapsed (see lease.c), and soon kills it: its servers
+ * may have hung up, and a second run needs its locks. It ends every tree once the worker has gone.
  *
  * The worker starts it by preloading this library into an interpreter that never gets to run, and
  * sends it each tree's page on its standard input. See runtime/guard.py and journal/guard.md.
@@ -54,7 +54,6 @@ struct tree {
     int64_t ran, queued, crowding; /* the last is how many times slower it runs for queueing */
     int64_t waited_under;          /* its limit, if it was waiting for more at the last look */
     int64_t held_at;               /* its last look, while it is stopped for the lease */
-    int64_t held_since, reprieves; /* the start of that or the latest reprieve, and their count */
     int answers, was_running;
 };
 
@@ -175,13 +174,8 @@ static void hold(struct tree *tree, int64_t now, int has_run) {
         tree->halted_at = holding_of(page).held, tree->halted_cpu = tree->cpu;
     }
     if (tree->held_at) page->waited += now - tree->held_at;
-    if (!tree->held_at || tree->reprieves != page->reprieves)
-        tree->held_since = now, tree->reprieves = page->reprieves;
     tree->held_at = now;
-    if (page->longest_hold && now > tree->held_since + page->longest_hold) {
-        tree->held_since = now;
-        if (may_hold_locks(&tree->family)) page->overheld = 1, halt(tree, SIGKILL);
-    }
+    if (must_end(page) && (has_run || !page->overheld)) page->overheld = 1, halt(tree, SIGKILL);
 }
 
 /* Returns whether the tree is running. */

@@ -1,4 +1,5 @@
-/* Holds a task still while its worker's lease has lapsed, as it may have been started elsewhere.
+/* Holds a task still while its worker's lease has lapsed, until it is renewed in time or the
+ * guard kills the task, which may be started elsewhere.
  *
  * The guard stops the whole tree from outside. But the guard may have been frozen too, and thaw
  * later than the task. So each thread of a task process has a timer that rings when the lease ends,
@@ -24,17 +25,18 @@ static struct alarm *alarms;
 static PER_THREAD struct alarm own;
 static int64_t set_for; /* 0 between tasks */
 
-static int has_lapsed(struct page *tree) {
+static int64_t lapsed_for(struct page *tree) {
     struct timespec now;
     clock_gettime(CLOCK_BOOTTIME, &now);
-    return now.tv_sec * 1000000 + now.tv_nsec / 1000 >= tree->lease;
+    return now.tv_sec * 1000000 + now.tv_nsec / 1000 - tree->lease;
 }
 
-int must_hold(struct page *tree) { return tree->fenced && has_lapsed(tree); }
+int must_hold(struct page *tree) { return tree->fenced && lapsed_for(tree) >= 0; }
+int must_end(struct page *tree) { return tree->fenced && lapsed_for(tree) > tree->longest_hold; }
 
 static void await_renewal(void) {
     int saved = errno;
-    for (int32_t answers; answers = page->answers, has_lapsed(page) && !page->closed;) {
+    for (int32_t answers; answers = page->answers, lapsed_for(page) >= 0 && !page->closed;) {
         if (syscall(SYS_faccessat, AT_FDCWD, page->bell, F_OK) && errno == ENOENT && !page->closed)
             kill(getpid(), SIGKILL); /* the worker is gone, so no renewal will come */
         syscall(SYS_futex, &page->answers, FUTEX_WAIT, answers, &(struct timespec){0, LOOK_NS});
