@@ -70,3 +70,12 @@ def test_a_standby_is_sent_writes_only_while_every_note_that_may_survive_names_i
         assert not heirs.is_noted(B) and not heirs.is_fed("link")
         heirs.noted()
     assert heirs.is_fed("link")
+
+
+def test_a_rival_with_an_empty_folder_or_a_leader_with_an_old_one_is_in_doubt():
+    own = answer(A, [B], heard=())
+    empty = Answer(C, Ancestry(), [], 2, [1])
+    assert roll_call.forgetful(own, [answer(B), empty], B) == []  # which is nobody's rival
+    assert roll_call.forgetful(own, [answer(B, [C]), empty], B) == [C]
+    assert roll_call.forgetful(own, [answer(B, position=39)], B) == [B]
+    assert roll_call.forgetful(own, [answer(B, position=39)], None) == []  # a standby may lag

@@ -14,10 +14,8 @@ from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run
 from tests.deploy.processes import eventually, free_port
 
-BUG = pytest.mark.xfail(strict=True, reason="nothing that is running knows of the later standby")
 
-
-@pytest.mark.parametrize("has_worker", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("has_worker", [True, False])
 def test_an_old_standby_waits_for_one_that_joined_after_it_stopped(fleet, has_worker):
     """An old standby never leads without one that has later work, even if the two never met."""
     schedulers = Schedulers(fleet)
@@ -49,6 +47,7 @@ def test_an_old_standby_waits_for_one_that_joined_after_it_stopped(fleet, has_wo
     eventually(lambda: "no scheduler leads" in fleet.log("a"))
     schedulers.start("c")
     eventually(lambda: " leads" in fleet.log("c"))
+    assert ("a worker names" if has_worker else "slackwater lead") in fleet.log("c")
     schedulers.start("b")
     assert Variable("v", fleet.client()).get(60) == "new"
 
@@ -312,6 +311,9 @@ def test_etcd_is_emptied_and_the_scheduler_without_a_folder_starts_last(fleet, i
     schedulers.start("a")
     eventually(lambda: "no scheduler leads" in fleet.log("a"))
     schedulers.start("b")
+    if is_silent:  # so nobody can say who has joined "b", until it speaks
+        eventually(lambda: "slackwater lead" in fleet.log("a"))
+        fleet.thaw("w0")
     assert kept_value(fleet) == "kept"
 
 

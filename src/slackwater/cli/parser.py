@@ -130,6 +130,9 @@ def build_parser() -> Parser:
     shared.set_defaults(module="shared")
     shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")
 
+    lead = command("lead", "vacancy", "let a scheduler that waits for an operator take over")
+    lead.add_argument("scheduler", metavar="ADDRESS", help="as its log and `status` give it")
+
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     return parser
 

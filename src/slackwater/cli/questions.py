@@ -13,6 +13,7 @@ import msgspec
 
 from slackwater.cli import CommandError, tables
 from slackwater.cli.locate import scheduler_address
+from slackwater.cli.vacancy import why_none_leads
 from slackwater.client import Client
 from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
@@ -123,10 +124,19 @@ def connected(options: argparse.Namespace) -> Iterator[Client]:
     if not 0 < options.timeout < math.inf:
         raise SettingError(f"timeout must be a number of seconds above 0, not {options.timeout}")
     try:
-        with Client(address, timeout=options.timeout, set_as_default=False) as client:
+        with _client(address, options.timeout) as client:
             yield client
     except (ClusterError, ValueError) as error:
         raise CommandError(str(error)) from None
+
+
+def _client(address: str, timeout: float) -> Client:
+    try:
+        return Client(address, timeout=timeout, set_as_default=False)
+    except OSError:
+        if reason := why_none_leads(address):
+            raise CommandError(reason) from None
+        raise
 
 
 def printed_as_json(options: argparse.Namespace, answer: Any) -> bool:

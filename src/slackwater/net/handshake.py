@@ -49,6 +49,7 @@ class Purpose(IntEnum):
     SIDECAR = 4  # carries calls to a process beside the scheduler
     PROBE = 5  # a control link on which the leader first gives its own address
     SCHEDULERS = 6  # asks a worker which its last leader named
+    VACANCY = 7  # asks a scheduler why it waits for an operator, or ends that wait
 
 
 class Verdict(IntEnum):

@@ -39,6 +39,7 @@ class Listener:
         self.port: int = port or sock.getsockname()[1]
         # Is offered each worker's connection with its preamble, and closes those that it takes.
         self.divert: Callable[[Channel, bytes], Awaitable[None]] | None = None
+        self.only_for: Purpose | None = None  # all others are then hung up on, ungreeted
         self._socket = sock
         self._token = token
         self._handle = handle
@@ -133,6 +134,8 @@ class Listener:
         self._strangers.limit_stay(guest, _SILENT_TICKS)
         preamble = preamble or await channel.receive_exactly(PREAMBLE.size)
         applicant = Applicant(channel, self._token, preamble)
+        if self.only_for not in (None, applicant.purpose):
+            raise ConnectionError("it came for something that is not served here")
         self._strangers.limit_stay(guest, _PROVING_TICKS)
         if applicant.is_worker and self.divert is not None:
             await self.divert(channel, preamble)

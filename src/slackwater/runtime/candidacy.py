@@ -43,11 +43,16 @@ class Candidacy:
         self.standing = standing
         self.has_watched = False  # ever since it last heard from a leader whose heir it was
         self.looked_at = -inf
+        self.doubt = ""  # why it waits for an operator, while that is all that it waits for
         self._name, self._folder_name = settings.cluster_name, settings.state_dir
         self._peer, self._token, self._workers = peer, token, workers
         self._most_given_up = settings.give_up
         self._former_schedulers = settings.former_schedulers
-        self._hearsay: asyncio.Task[list[Peer]] | None = None  # from workers, during this call
+        self._hearsay: asyncio.Task[None] | None = None
+        # During this call: whom workers have named, and whom an operator has answered for.
+        self._named: set[str] | None = None
+        self._doubted: set[Peer] = set()
+        self._excused: set[Peer] = set()
         self._call = self._former_beats = 0
         self._seen = Seen("", None)
 
@@ -67,8 +72,14 @@ class Candidacy:
             self.has_watched = False
         if was_blind or seen != self._seen:
             self._call, self._former_beats = secrets.randbits(63), 0
-            self._hearsay = None
-        self.looked_at, self._seen = time.monotonic(), seen
+            if self._hearsay is not None:
+                self._hearsay.cancel()
+            self._hearsay, self._named, self._doubted, self._excused = None, None, set(), set()
+        self.looked_at, self._seen, self.doubt = time.monotonic(), seen, ""
+
+    def go_on(self) -> None:
+        """An operator says that nobody went on from the folders that are in doubt now."""
+        self._excused |= self._doubted
 
     def believes_mark(self, folder: Ancestry) -> bool:
         return self.has_watched and folder.acknowledged <= (self._seen.mark or Head())
@@ -77,15 +88,14 @@ class Candidacy:
         """Answers the roll call. Says why this scheduler must wait, if it must."""
         mark = self._seen.mark
         gives_up = mark is None and is_new_name(self.standing, self._name)
-        rivals = self.standing.rivals
         answers: list[Answer] = await asyncio.to_thread(etcd.answers)
-        is_asking = False
-        if rivals and (gives_up or any(not each.folder.head.epoch for each in answers)):
-            # In the background, or an empty folder would miss this one's answer and lead.
-            self._hearsay = self._hearsay or asyncio.create_task(self._named_by_workers())
-            is_asking = not self._hearsay.done()
-            rivals = rivals if is_asking else rivals + self._hearsay.result()
+        rivals = self.standing.rivals + self._named_by_workers()
         own = roll_call.answer(self._peer, folder, rivals, self._call, answers)
+        forgetful = roll_call.forgetful(own, answers, self.standing.leader)
+        needs_workers = bool(forgetful or (rivals and gives_up)) and not self._named
+        if needs_workers and (self._hearsay is None or self._hearsay.done()):
+            # In the background, or an empty folder would miss this one's answer and lead.
+            self._hearsay = asyncio.create_task(self._ask_workers())
         if own not in answers:
             await asyncio.to_thread(etcd.answer, own)
         if ahead := roll_call.ahead(own, answers, mark):
@@ -93,7 +103,7 @@ class Candidacy:
         is_from_03 = folder.head.cluster and not self.standing.cluster_name
         if is_from_03 and (mark is None or self._former_schedulers):
             return self._unnamed_rivals(roll_call.count_folders(own, answers))
-        if is_asking:
+        if needs_workers and self._named is None:
             return "asking workers which schedulers there have been"
         absent = roll_call.absent(own, answers)
         if gives_up and len({each.address for each in absent}) <= self._most_given_up:
@@ -110,7 +120,15 @@ class Candidacy:
                 "Start it. If its folder is lost, start every other scheduler, and then that one "
                 f"on an empty folder. {GIVING_UP}"
             )
-        return ""
+        self._doubted = set() if self._named else set(forgetful)
+        if self._doubted - self._excused:
+            self.doubt = (
+                f"no scheduler leads: the folder of {named(forgetful)} is empty or has gone back, "
+                "and no worker has kept running, so nothing says whether a scheduler that joined "
+                "it has later work. Start every scheduler that still has its folder. If none leads "
+                f"then, go on from this one with: slackwater lead {self._peer.address}"
+            )
+        return self.doubt
 
     def _unnamed_rivals(self, answered: int) -> str:
         """A folder from 0.3 names none, and this etcd may not know of its latest work."""
@@ -124,7 +142,13 @@ class Candidacy:
             return f"no scheduler leads: waiting for {lacking} more, which may have later work"
         return ""
 
-    async def _named_by_workers(self) -> list[Peer]:
+    def _named_by_workers(self) -> list[Peer]:
+        known = {self._peer.address, self.standing.address}
+        known.update(each.address for each in self.standing.rivals)
+        said = sorted((self._named or set()) - known)
+        return [Peer(each, f"a worker names {each}") for each in said]
+
+    async def _ask_workers(self) -> None:
         """A lost folder can't name the standbys that had joined it, but a worker was told."""
 
         async def ask(worker: str) -> list[str]:
@@ -137,10 +161,7 @@ class Candidacy:
 
         workers = self._workers()
         asked = random.sample(workers, min(len(workers), WORKERS_ASKED))
-        said = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
-        known = {self._peer.address, self.standing.address}
-        known.update(each.address for each in self.standing.rivals)
-        return [Peer(each, f"a worker names {each}") for each in sorted(said - known)]
+        self._named = {each for told in await asyncio.gather(*map(ask, asked)) for each in told}
 
     async def end_former_name(self, etcd: Etcd, folder: Ancestry) -> bool:
         """So that the schedulers that were given up don't lead again, beside this one.

@@ -64,6 +64,7 @@ from slackwater.runtime.mending import keep_checking
 from slackwater.runtime.shipping import pages
 from slackwater.runtime.spare_rows import SpareRows
 from slackwater.runtime.standing import GIVING_UP, noting, standing_of, this_peer
+from slackwater.runtime.vacancy import Vacancy
 
 log = logging.getLogger(__name__)
 
@@ -83,7 +84,7 @@ class _CannotStore(Exception):
 
 
 class Standby:
-    """It does not listen, so workers and clients find only the leader."""
+    """It serves nobody, so workers and clients find only the leader."""
 
     def __init__(
         self,
@@ -120,7 +121,10 @@ class Standby:
         """Returns once this scheduler leads."""
         following: asyncio.Task[None] | None = None
         followed, vacant_since, candidacy = "", inf, self._candidacy
-        with contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd:
+        with (
+            contextlib.closing(Etcd(self._settings.etcd, self._settings.cluster_name)) as etcd,
+            contextlib.closing(Vacancy(self._settings, self._token, candidacy.go_on)) as vacancy,
+        ):
             while True:
                 if following and following.done():
                     following = following.result()
@@ -136,6 +140,7 @@ class Standby:
                     step = self._next_step(seen, time.monotonic() - vacant_since)
                     if not seen.leader:
                         step = await self._call_roll(etcd, step)
+                    await vacancy.show(candidacy.doubt if step is Step.WAIT else "")
                     if step is Step.FOLLOW and not following and seen.leader != self._address:
                         followed = seen.leader
                         following = asyncio.create_task(self._follow(followed))
@@ -145,6 +150,7 @@ class Standby:
                         return self._machine or self._build(rows), won
                 except OSError as error:
                     vacant_since = inf
+                    vacancy.close()
                     self._say(f"waiting for etcd: {error}")
                 await asyncio.sleep(BEAT_SECONDS)
 
@@ -292,7 +298,9 @@ class Standby:
             self._candidacy.has_watched = is_heir
 
     def _note_rivals(self, rivals: list[Peer]) -> list[Row]:
-        self._candidacy.standing = Standing(self._settings.cluster_name, rivals, self._address)
+        """The leader is the first."""
+        name = self._settings.cluster_name
+        self._candidacy.standing = Standing(name, rivals, self._address, next(iter(rivals), None))
         return noting(self._candidacy.standing)
 
     async def _copy_literal(self, channel: Channel, put: Put) -> None:

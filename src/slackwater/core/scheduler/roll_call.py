@@ -3,12 +3,13 @@
 etcd may have gone back to a backup meanwhile, and nothing in it says so. So each folder notes its
 rivals: the schedulers that could go on without it. While no one leads, each scheduler answers a
 roll call in etcd. One leads only if its rivals, and theirs, have answered, and none has more.
+A rival whose folder was lost can't name its own rivals, so its answer won't do: see `forgetful`.
 """
 
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 from math import inf
 
 from msgspec import Struct
@@ -26,6 +27,7 @@ class Standing(Struct, array_like=True):
     cluster_name: str = ""  # under which it last led or followed
     rivals: list[Peer] = []
     address: str = ""  # its own then, by which workers may still know it
+    leader: Peer | None = None  # whom it followed then
 
 
 class Answer(Struct, array_like=True):
@@ -44,15 +46,36 @@ def answer(peer: Peer, folder: Ancestry, rivals: list[Peer], call: int, at: list
 
 def absent(own: Answer, answers: list[Answer]) -> list[Peer]:
     """Those that may have later work, and have not answered."""
-    fresh = _fresh(own, answers)
-    asked, missing = list(own.rivals), []
+    return [
+        rival
+        for rival, present in _rivals(own, answers)
+        if not present and rival != own.peer and not _has_moved(rival, own)
+    ]
+
+
+def forgetful(own: Answer, answers: list[Answer], leader: Peer | None) -> list[Peer]:
+    """The rivals whose folders are empty or have gone back. Any scheduler may have joined one of
+    them and gone on from there, and only a worker that kept running or an operator can say.
+
+    A standby may just be behind, but the `leader` of this folder had all that it acknowledged.
+    """
+    found = (
+        each.peer
+        for _, present in _rivals(own, answers)
+        for each in present
+        if not each.folder.head.epoch
+        or (leader and each.peer.is_same(leader) and not each.folder.has(own.folder.acknowledged))
+    )
+    return list(dict.fromkeys(found))
+
+
+def _rivals(own: Answer, answers: list[Answer]) -> Iterator[tuple[Peer, list[Answer]]]:
+    """Its own and theirs, each with its fresh answers."""
+    fresh, asked = _fresh(own, answers), list(own.rivals)
     for rival in asked:
-        present = [each for each in fresh if each.peer.is_same(rival)]
-        if not present and rival != own.peer and not _has_moved(rival, own):
-            missing.append(rival)
+        yield rival, (present := [each for each in fresh if each.peer.is_same(rival)])
         for each in present:
             asked += [further for further in each.rivals if further not in asked]
-    return missing
 
 
 def ahead(own: Answer, answers: list[Answer], mark: Head | None) -> list[Peer]:
