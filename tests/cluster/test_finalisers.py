@@ -1,12 +1,16 @@
 """Results whose finalisers delete files."""
 
+import contextlib
 import ctypes
+import importlib
 import json
 import logging
 import os
 import shutil
 import socket
+import sqlite3
 import subprocess
+import sys
 import tempfile
 import warnings
 import weakref
@@ -18,7 +22,9 @@ import partd
 import pytest
 
 from slackwater import wait
+from slackwater.task import staying
 from tests.cluster.rig import MIB, Rig
+from tests.deploy.processes import eventually
 
 # A result keeps its folder, also if only the process that made it would delete that.
 
@@ -260,27 +266,159 @@ def test_one_that_only_talks_as_it_goes_is_ordinary_wherever_it_is(fleet):
     assert client.submit(lambda a, b: len(a) + len(b), *made).result(60) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a finaliser that deletes through other code is not noticed")
-@pytest.mark.parametrize("way", ["logs first", "native", "program", "finalize", "in an array"])
-def test_one_keeps_its_file_however_it_would_remove_it(fleet, way):
-    client, path = fleet.start(1), fleet.folder / "scratch"
+REMOVALS = [
+    "logs first",
+    "program",
+    "finalize",
+    "in an array",
+    "in a cycle",
+    "ignores all",
+    "slots",
+]
+
+
+@pytest.mark.parametrize("way", REMOVALS)
+def test_one_keeps_its_file_however_it_would_remove_it(client, tmp_path, way):
+    path = tmp_path / "scratch"
 
     def tidy():
         if way == "logs first":
             path.with_name("log").write_text("going")
-        if way == "native":
-            ctypes.CDLL(None).unlink(bytes(path))
-        elif way == "program":
+        if way == "program":
             subprocess.run(["rm", "-f", path], check=True)
+        elif way == "ignores all":
+            with contextlib.suppress(BaseException):
+                path.unlink()
         else:
             path.unlink(missing_ok=True)
 
     def make():
         path.touch()
-        made = type("Owner", (), {} if way == "finalize" else {"__del__": lambda _: tidy()})()
+        body = {} if way == "finalize" else {"__del__": lambda _: tidy()}
+        made = type("Owner", (), body | ({"__slots__": ()} if way == "slots" else {}))()
         if way == "finalize":
             weakref.finalize(made, lambda: tidy())
+        if way == "in a cycle":
+            made.itself = made
         return np.array([made]) if way == "in an array" else made
 
     made = client.submit(make)
-    assert client.submit(lambda _: path.exists(), made).result(60)
+    for _ in range(2):
+        assert client.submit(lambda _: path.exists(), made, pure=False).result(60)
+    del made
+    eventually(lambda: not path.exists())
+
+
+def test_a_removal_by_native_code_is_named(client, tmp_path):
+    class Owner:
+        def __init__(self):
+            self.path = tmp_path / "scratch"
+            self.path.touch()
+
+        def __del__(self):
+            ctypes.CDLL(None).unlink(bytes(self.path))
+
+    with pytest.raises(RuntimeError, match=r"finaliser of its Owner deleted .*scratch"):
+        client.submit(lambda _: None, client.submit(Owner)).result(60)
+
+
+@pytest.mark.parametrize("hides", ["a folder", "a file", "its ownership"])
+def test_one_keeps_what_its_pickle_leaves_out(client, tmp_path, hides):
+    class Data:
+        def __init__(self):
+            make = tempfile.NamedTemporaryFile if hides == "a file" else tempfile.TemporaryDirectory
+            if hides == "its ownership":
+                self.path, self.owner = tempfile.mkdtemp(dir=tmp_path), True
+            else:
+                self.owner = make(dir=tmp_path)
+                self.path = self.owner.name
+
+        def __getstate__(self):
+            return {"path": self.path, "owner": None}
+
+    if hides == "its ownership":
+        Data.__del__ = lambda self: self.owner and os.rmdir(self.path)
+    data = client.submit(Data)
+    assert client.submit(lambda it: os.path.exists(it.path), data).result(60)
+    del data
+    eventually(lambda: not os.listdir(tmp_path))
+
+
+def test_one_keeps_its_table(client, tmp_path):
+    def execute(statement):
+        with contextlib.closing(sqlite3.connect(tmp_path / "database")) as connection:
+            return connection.execute(statement).fetchall()
+
+    class Staging:
+        def __init__(self):
+            execute("create table staged as select 1")
+
+        def __del__(self):
+            execute("drop table if exists staged")
+
+    table = client.submit(Staging)
+    assert client.submit(lambda _: execute("select * from staged"), table).result(60) == [(1,)]
+    del table
+    eventually(lambda: not execute("select * from sqlite_master"))
+
+
+def test_one_keeps_what_an_asynchronous_file_system_would_remove(client, tmp_path):
+    path = tmp_path / "object"
+
+    def remove():
+        from fsspec.asyn import get_loop, sync
+
+        async def request():
+            path.unlink(missing_ok=True)
+
+        sync(get_loop(), request)
+
+    class Staged:
+        def __init__(self):
+            path.touch()
+            importlib.import_module("fsspec.asyn").get_loop()
+
+        def __del__(self):
+            remove()
+
+    assert client.submit(lambda _: path.exists(), client.submit(Staged)).result(60)
+
+
+def test_one_that_a_global_holds_keeps_its_folder_for_good(fleet):
+    client, path = fleet.start(1), fleet.folder / "cache"
+
+    class Cache:
+        def __del__(self):
+            os.rmdir(path)
+
+    def cached():
+        path.mkdir()
+        sys.cache = Cache()
+        return [sys.cache]
+
+    cache = client.submit(cached)
+    for _ in range(2):
+        assert client.submit(lambda _: path.exists(), cache, pure=False).result(60)
+    del cache
+    eventually(lambda: not client.submit(lambda: len(staying.kept), pure=False).result(60))
+    assert path.exists()
+
+
+def test_one_that_is_passed_on_outlives_the_first_result(fleet):
+    client = fleet.start(1)
+    first = client.submit(tempfile.TemporaryDirectory, dir=fleet.folder)
+    wait(second := client.submit(lambda it: {"folder": it}, first))
+    del first
+    eventually(lambda: client.submit(lambda: len(staying.kept), pure=False).result(60) == 1)
+    assert client.submit(lambda it: os.path.isdir(it["folder"].name), second).result(60)
+
+
+def test_tasks_that_share_a_folder_may_be_retried(client, tmp_path):
+    def mark(folder, name):
+        if not (path := Path(folder.name, name)).exists():
+            path.touch()
+            raise ConnectionError
+        return name
+
+    folder = client.submit(tempfile.TemporaryDirectory, dir=tmp_path)
+    assert client.gather(client.map(mark, [folder] * 3, "abc", retries=1)) == list("abc")

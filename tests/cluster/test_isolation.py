@@ -303,7 +303,6 @@ def tidy(path):
     shutil.rmtree(path, ignore_errors=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a __del__ that deletes through other code is not noticed")
 def test_a_result_keeps_a_folder_that_its_finaliser_deletes_indirectly(own_client, tmp_path):
     wait(folder := own_client.submit(unpack, Closing, tmp_path))
     assert call(own_client, lambda it: os.path.exists(it.name), folder)

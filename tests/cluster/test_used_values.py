@@ -6,7 +6,9 @@ import os
 import sqlite3
 import subprocess
 import tarfile
+import tempfile
 
+import dask
 import pytest
 from core.desk import Desk
 
@@ -17,10 +19,13 @@ from slackwater.protocol.base import basis_of
 from tests.cluster.fleet import given_up
 from tests.deploy.processes import eventually
 
-STAYS = pytest.mark.xfail(strict=True, raises=ResultDiverged, reason="no two stubs are equal")
+
+def is_refused(future):
+    error = future.exception(60)
+    return isinstance(error, ResultDiverged) and "may have used up the result of" in str(error)
 
 
-@pytest.mark.parametrize("mode", ["r", pytest.param("r+", marks=STAYS)])
+@pytest.mark.parametrize("mode", ["r", "r+"])
 def test_it_is_opened_again(fleet, mode):
     """A task returns an open text file, and its worker is killed."""
     client, path = fleet.start(1), fleet.folder / "rows"
@@ -33,7 +38,10 @@ def test_it_is_opened_again(fleet, mode):
     file = client.submit(open, path, mode)
     assert (first := client.submit(row, file, 0)).result(60) == "a\n"
     fleet.restart("w0")
-    assert client.submit(row, file, 1).result(60) == "b\n"
+    if mode == "r":
+        assert client.submit(row, file, 1).result(60) == "b\n"
+    else:  # the first reader may have moved in it
+        assert isinstance(client.submit(row, file, 1).exception(60), ResultDiverged)
     assert first.done()
 
 
@@ -72,8 +80,9 @@ def test_the_output_keeps_its_rows(fleet, closes):
 
     files = client.submit(lambda: (source.open("rb"), output.open("w+b", buffering=0)))
     client.submit(copy, files).result(60)
-    error = client.submit(finish, files, retries=1).exception(60)
-    assert (error, output.read_bytes()) == (None, b"head tail")
+    assert is_refused(client.submit(finish, files, retries=1))
+    client.submit(finish, files, pure=False).result(60)
+    assert output.read_bytes() == b"head tail"
 
 
 # A task reads a binary file that another returned, raises, and is tried again.
@@ -134,7 +143,8 @@ def test_a_retry_keeps_what_a_later_task_wrote(fleet, mode):
     wait(second := client.submit(write, file, b"b"), timeout=60)
     client.submit(write, file, b"c").result(60)
     second.retry()
-    second.result(60)
+    assert is_refused(second)
+    client.submit(write, file, b"b", pure=False).result(60)
     assert path.read_bytes() == b"acb"
 
 
@@ -158,7 +168,9 @@ def test_a_retry_keeps_a_connection(fleet, has_cursor):
 
     database = client.submit(connect)
     (added := client.submit(add, database)).result(60)
-    assert client.submit(count, database, retries=1).result(60) == 1
+    assert is_refused(counted := client.submit(count, database, retries=1))
+    assert "raised ConnectionError" in str(counted.exception())
+    assert client.submit(count, database, pure=False).result(60) == 1
     assert added.done()
 
 
@@ -178,15 +190,12 @@ def test_a_retry_keeps_a_file_that_tasks_seek_in(fleet, mode):
     assert (first := client.submit(read, file, 1)).result(60) == b"b"
     wait(second := client.submit(read, file, 2), timeout=60)
     second.retry()
-    assert second.result(60) == b"c"
+    assert is_refused(second)
+    assert client.submit(read, file, 2, pure=False).result(60) == b"c"
     assert first.done()
 
 
 # A returned binary file can't be put back for a second run, and is not opened again.
-
-
-NO_SEEK = pytest.mark.xfail(strict=True, raises=OSError, reason="gzip always says that it can seek")
-CLOSED = pytest.mark.xfail(strict=True, raises=ValueError, reason="it is not opened again")
 
 
 def read_stream_with_a_retry(fleet, opener, raises, closes=False):
@@ -228,7 +237,7 @@ def test_gzip_of_what_can_only_read(fleet, raises):
     assert read_stream_with_a_retry(fleet, lambda: gzip.GzipFile(fileobj=Body()), raises) == b"abc"
 
 
-@pytest.mark.parametrize("raises", [False, pytest.param(True, marks=NO_SEEK)])
+@pytest.mark.parametrize("raises", [False, True])
 def test_buffered_gzip_of_a_pipe(fleet, raises):
     def opener():
         source, sink = os.pipe()
@@ -239,13 +248,13 @@ def test_buffered_gzip_of_a_pipe(fleet, raises):
     assert read_stream_with_a_retry(fleet, opener, raises) == b"abc"
 
 
-@pytest.mark.parametrize("raises", [False, pytest.param(True, marks=CLOSED)])
+@pytest.mark.parametrize("raises", [False, True])
 def test_a_closed_file_that_was_open_for_update(fleet, raises):
     (path := fleet.folder / "rows").write_bytes(b"abc")
     assert read_stream_with_a_retry(fleet, lambda: path.open("r+b"), raises, closes=True) == b"abc"
 
 
-@pytest.mark.parametrize("closes", [False, pytest.param(True, marks=CLOSED)])
+@pytest.mark.parametrize("closes", [False, True])
 def test_a_closed_file_when_a_result_is_lost(fleet, closes):
     client = fleet.start(2, "--policies=none")
     (path := fleet.folder / "rows").write_bytes(bytes(1 << 20))
@@ -267,10 +276,7 @@ def test_a_closed_file_when_a_result_is_lost(fleet, closes):
     assert client.submit(len, longer).result(60) == (1 << 20) + 1
 
 
-SPENT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays where it was left")
-
-
-@pytest.mark.parametrize("has_log", [False, pytest.param(True, marks=SPENT)])
+@pytest.mark.parametrize("has_log", [False, True])
 def test_the_retry_reads_every_row(fleet, has_log):
     """A result holds a generator, and perhaps a log. A task reads it, raises and is retried."""
     client, failed = fleet.start(1), fleet.folder / "failed"
@@ -314,8 +320,8 @@ def test_a_retry_keeps_what_an_earlier_task_wrote(fleet, mode):
 
     file = client.submit(open, path, mode)
     client.submit(write, file, b"a").result(60)
-    wait(client.submit(write, file, b"b", retries=1), timeout=60)
-    assert path.read_bytes() == b"ab"
+    assert is_refused(client.submit(write, file, b"b", retries=1))
+    assert path.read_bytes() == b"a"
 
 
 @pytest.mark.parametrize("mode", ["r+", "r+b"])
@@ -356,7 +362,10 @@ def test_no_record_is_read_twice(fleet, is_overtaken):
     first.retry()
     wait(first, timeout=60)
     third = client.submit(read, file, False, pure=False)
-    assert sorted(each.result(60) for each in (first, second, third)) == [b"a", b"b", b"c"]
+    if is_overtaken:
+        assert is_refused(first)
+    records = client.gather([second, third] if is_overtaken else [first, second, third])
+    assert records == [b"a", b"b", b"c"][: len(records)]
 
 
 @pytest.mark.parametrize("mode", ["wb", "w+b"])
@@ -376,8 +385,8 @@ def test_a_retry_keeps_what_was_written_through_another_future(fleet, mode):
     wait(second := client.submit(write, headed, b"b"), timeout=60)
     wait(client.submit(write, file, b"c"), timeout=60)
     second.retry()
-    wait(second, timeout=60)
-    assert path.read_bytes() == b"acb"
+    assert isinstance(second.exception(60), ResultDiverged)
+    assert path.read_bytes() == b"ac"
 
 
 # A task's second run must not go on from where its first left a generator.
@@ -436,12 +445,11 @@ def test_a_file_that_tasks_write_to_is_not_opened_again(fleet):
         print(text, file=file, flush=True)
 
     file = client.submit(open, path, "w")
-    for text in "ab":
-        client.submit(write, file, text, retries=1).result(60)
-    assert path.read_text() == "a\nb\n"
+    client.submit(write, file, "a", retries=1).result(60)
+    assert is_refused(client.submit(write, file, "b", retries=1))
+    assert path.read_text() == "a\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only iterators are made again")
 def test_after_an_error_with_a_pipe(fleet):
     client, failed = fleet.start(1), fleet.folder / "failed"
 
@@ -458,3 +466,81 @@ def test_after_an_error_with_a_pipe(fleet):
         return child
 
     assert client.submit(read, client.submit(start), retries=1).result(60) == b"a\nb\n"
+
+
+def test_after_errors_with_a_reader_that_is_no_iterator(client, tmp_path):
+    class Reader:
+        def __init__(self, start):
+            rows = (start + each for each in range(2))
+            self.read = lambda: list(rows)
+
+    def read(*readers):
+        rows = [each.read() for each in readers]
+        if len(os.listdir(tmp_path)) < 2:
+            os.close(tempfile.mkstemp(dir=tmp_path)[0])
+            raise ConnectionError
+        return rows
+
+    first = client.submit(Reader, 0)
+    second = client.submit(lambda _: Reader(10), first)
+    assert client.submit(read, second, retries=2).result(60) == [[10, 11]]
+
+
+def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path):
+    def write(file):
+        file.write("first run, and longer" if (fails := not failed.exists()) else "second")
+        if fails:
+            failed.touch()
+            raise ConnectionError
+        file.close()
+
+    failed, path = tmp_path / "failed", tmp_path / "rows"
+    client.submit(write, client.submit(open, path, "w"), retries=1).result(60)
+    assert path.read_text() == "second"
+
+
+def connect():
+    return sqlite3.connect(":memory:", check_same_thread=False)
+
+
+def test_tasks_that_share_a_repeatable_value_may_be_retried(client, tmp_path):
+    def select(number, connection):
+        if not (failed := tmp_path / str(number)).exists():
+            failed.touch()
+            raise ConnectionError
+        return connection.execute("select ?", [number]).fetchone()[0]
+
+    with dask.annotate(repeatable=True):
+        connection = client.submit(connect)
+    futures = client.map(select, range(9), connection=connection, retries=1)
+    assert client.gather(futures) == list(range(9))
+
+
+@pytest.mark.parametrize("is_repeatable", [False, True])
+def test_a_lost_connection_is_opened_again_if_any_will_do(fleet, is_repeatable):
+    def select(connection):
+        return connection.execute("select 3").fetchone()[0]
+
+    client = fleet.start(1)
+    with dask.annotate(repeatable=is_repeatable):
+        connection = client.submit(connect)
+    assert (first := client.submit(select, connection)).result(60) == 3
+    fleet.restart("w0")
+    second = client.submit(select, connection, pure=False)
+    if is_repeatable:
+        assert client.gather([first, second]) == [3, 3]
+    else:
+        with pytest.raises(ResultDiverged, match="repeatable"):
+            second.result(60)
+
+
+def test_a_lost_file_is_not_emptied(fleet):
+    def write(file, text):
+        print(text, file=file, flush=True)
+
+    client, path = fleet.start(1), fleet.folder / "log"
+    file = client.submit(open, path, "w")
+    wait(client.submit(write, file, "a"), timeout=60)
+    fleet.restart("w0")
+    assert isinstance(client.submit(write, file, "b").exception(60), ResultDiverged)
+    assert path.read_text() == "a\n"

@@ -58,6 +58,7 @@ class Execute(Message):
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
+    repeatable: bool = False  # as in Run
 
 
 class Granted(Message):
@@ -157,7 +158,6 @@ class Result(Message):
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
-    is_used_up: bool = False  # it stays, and tasks that read it change it, as with a generator
 
 
 class Raising(Message):
@@ -169,7 +169,7 @@ class Raising(Message):
 class Raised(Message):
     failure: Failure
     tainted: bool = False  # as in Result
-    spent: list[int] = []  # inputs that stay, and must be made again if it runs a second time
+    spent: list[int] = []  # inputs that stay, and must be made again before the task can begin
 
 
 ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close

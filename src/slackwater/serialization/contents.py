@@ -6,6 +6,7 @@ import contextlib
 import copyreg
 import functools
 import gc
+import importlib
 import marshal
 import pickle
 import sys
@@ -66,8 +67,9 @@ def within(roots: Iterable[Any]) -> Iterator[Any]:
                 stack.append(numpy.ndarray.tolist(each))
 
 
+@functools.cache
 def _cloudpickle() -> Any:
-    return sys.modules["cloudpickle.cloudpickle"]
+    return importlib.import_module("cloudpickle.cloudpickle")
 
 
 def _has_name(value: Any) -> bool:

@@ -23,7 +23,7 @@ from slackwater.serialization import (
     serialize_result,
 )
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import draws, owners, staying, worker
+from slackwater.task import draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
@@ -60,13 +60,15 @@ class Execution:
         finally:
             self._carried = None
             self._given.clear()
-        return None if result is None else self._store(result)
+        return self._store(result) if isinstance(result, Serialized) else result
 
-    def _compute(self) -> Serialized | None:
+    def _compute(self) -> Serialized | slots.Raised | None:
         order, inputs = self._order, self._placed.values()
         self._doing = "the task can't be loaded on the worker"
         steps = program.load(order.payload)
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
+        if staying.kept and (refusal := staying.refusal(order.key, steps[-1].name)):
+            return refusal
         if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None
         self._link.seconds_waited = seconds
@@ -93,16 +95,15 @@ class Execution:
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise
-            self._report.stays, self._report.is_used_up = True, staying.is_used_up(self._carried)
-            return staying.keep(self._order.key, self._carried, error)
-        if (
-            stored.kinds
-            and not self._order.sets_up
-            and owners.owns_files(self._carried, stored.kinds)
-        ):
             self._report.stays = True
-            return staying.keep_original(self._order.key, self._carried, stored)
-        return stored
+            return staying.keep(self._order, self._name, self._carried, error)
+        if not stored.kinds or self._order.sets_up:
+            return stored
+        holder, self._carried = [self._carried], None
+        self._doing = "the task's result can't be stored"
+        result = staying.store(self._order, self._name, holder, stored)
+        self._report.stays = result is not stored
+        return result
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:
         """`is_last` says that no later step of the task takes an input."""

@@ -33,7 +33,7 @@ from slackwater.serialization import pack_exception
 from slackwater.serialization.exceptions import shorten_exception
 from slackwater.system.kinship import has_many_zombies
 from slackwater.system.linux import trim_heap
-from slackwater.task import forking, owners, staying, worker
+from slackwater.task import finalisers, forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.execution import Execution
@@ -89,8 +89,7 @@ class Slot:
                 self._setup.code.import_installed(order.modules)
                 self._shrink()
             elif isinstance(order, Forget):
-                for key in order.keys:
-                    staying.kept.pop(key, None)
+                staying.forget(order.keys)
             elif isinstance(order, Close):
                 self._close(order)
             del order
@@ -180,7 +179,7 @@ class Slot:
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
         began = time.monotonic()
-        owners.begin_task()
+        finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():
@@ -217,11 +216,11 @@ class Slot:
         if isinstance(outcome, Result):
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
-            outcome.spent = staying.closed_by(task)
+            staying.note_failure(task, outcome.failure)
         self._send_at_rest(outcome)
         self._kept.check()
         if self._kept.must_end:
             self._leave_task()
-        if imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not self._kept:
+        if imports.seconds > FREEZE_AFTER_IMPORT_SECONDS and not (self._kept or staying.kept):
             gc.collect()
             gc.freeze()  # so that later collections don't walk the libraries again

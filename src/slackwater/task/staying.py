@@ -1,58 +1,83 @@
 """Results that can't be pickled, such as sockets, stay in the process that made them.
 
 What is stored is a stub. The worker starts every task that takes one in that same process.
+
+Nothing shows whether a task has used such a value up: a socket may be a stream or a connection. So
+no task is given one twice. For its second run the value is made again, if no other task has taken
+it, and otherwise that run fails. See journal/live-objects.md.
 """
 
 from __future__ import annotations
 
-import contextlib
 import gc
-import io
 import os
 import pickle
-from collections import deque
-from collections.abc import Iterator
-from functools import partial
-from typing import Any, Literal, NamedTuple
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
-from slackwater.serialization import Serialized, describe_exception, deserialize, serialize
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.slots import Execute, Raised
+from slackwater.serialization import (
+    FOLLOWS_FROM_INPUTS,
+    Serialized,
+    describe_exception,
+    deserialize,
+    fingerprint,
+    serialize,
+)
 from slackwater.serialization.canonical import Call
-from slackwater.task import worker
+from slackwater.task import finalisers, worker
 
 REASON_CHARACTERS = 150  # so that a stub is tiny
 
 
-_Spans = dict[int, tuple[int | None, int | None]]  # where each task began and ended in a file
-
-
 class _Kept(NamedTuple):
     mark: bytes
-    value: Any
-    files: list[tuple[Any, _Spans]]  # to rewind
-    has_output: bool
+    parts: list[Any]  # whatever must live as long as the value, which is last and so goes first
+    name: str  # of the task that made it
+    is_repeatable: bool  # its user says that one such value is as good as another, used or not
+    as_made: int | None  # its fingerprint, if it can be pickled
+    takers: dict[int, str]  # the keys of the tasks that were given it, with how their runs failed
+
+    @property
+    def value(self) -> Any:
+        return self.parts[-1]
 
 
 kept: dict[int, _Kept] = {}  # by key, until the worker says Forget
 is_touched = False  # the running task has made or taken one, which may now refer to its inputs
 
 
-def keep(key: int, value: Any, error: Exception) -> Serialized:
-    """No two stubs are equal, as nothing can show that a value was made again the same."""
+def keep(order: Execute, name: str, value: Any, error: Exception) -> Serialized:
     reason = describe_exception(error)[:REASON_CHARACTERS]
-    return serialize(Call(_find, (key, _hold(key, value), reason)))
+    return _stub(order, Call(_find, (order.key, _hold(order, name, [value], None), reason)))
 
 
-def keep_original(key: int, value: Any, stored: Serialized) -> Serialized:
-    """For a value that must stay alive. Clients, and other processes, get a copy."""
-    return serialize(Call(_find_or_copy, (key, _hold(key, value), stored.tobytes())))
+def store(order: Execute, name: str, holder: list[Any], stored: Serialized) -> Serialized:
+    """Drops the result in `holder`, and gives `stored`, unless the result must stay alive.
+
+    Then it gives a stub, from which clients and other processes get a copy.
+    """
+    taken = [kept[key].value for key in worker.task.taken if key in kept] if worker.task else []
+    if not (parts := finalisers.let_go(holder, stored, taken)):
+        return stored
+    mark = _hold(order, name, parts, fingerprint(parts[-1]))
+    return _stub(order, Call(_find_or_copy, (order.key, mark, stored.tobytes())))
 
 
-def _hold(key: int, value: Any) -> bytes:
+def _hold(order: Execute, name: str, parts: list[Any], as_made: int | None) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    files = [each for each in _iterators(value) if _second_run_needs(each) == "rewinding"]
-    kept[key] = _Kept(mark, value, [(f, {}) for f in files], _has_output(value))
+    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {})
     return mark
+
+
+def _stub(order: Execute, call: Call) -> Serialized:
+    """No two are equal, as nothing can show that a value was made again the same."""
+    stub = serialize(call)
+    if order.repeatable:
+        stub.meaning = FOLLOWS_FROM_INPUTS
+    return stub
 
 
 def keep_referents(key: int) -> None:
@@ -63,84 +88,54 @@ def keep_referents(key: int) -> None:
             reply.result()
 
 
-def is_used_up(value: Any) -> bool:
-    """Whether reading it changes it, so that it must be made again for a task's second run."""
-    needs = set(map(_second_run_needs, _iterators(value)))
-    return "remaking" in needs and not _has_output(value)
+def forget(keys: Iterable[int]) -> None:
+    """Their files are closed or deleted at once, even if they are in cycles."""
+    if sum(kept.pop(key, None) is not None for key in keys):
+        gc.collect()
 
 
-def closed_by(task: worker.Task) -> list[int]:
-    """Its inputs that have a file to read which it has closed, and so can't be rewound."""
-    inputs = {key: kept[key] for key in task.taken if key in kept and not kept[key].has_output}
-    return [
-        key
-        for key, each in inputs.items()
-        if any(f.closed and spans.get(task.key, (None,))[0] is not None for f, spans in each.files)
-    ]
+def note_failure(task: worker.Task, failure: Failure) -> None:
+    """If its second run is refused, its user still needs to know what went wrong."""
+    for key in task.taken & kept.keys():
+        kept[key].takers[task.key] = failure.text[:REASON_CHARACTERS]
 
 
-def _iterators(value: Any) -> Iterator[Any]:
-    """It, or those in its plain containers."""
-    stack, met = [value], set[int]()
-    while stack:
-        if issubclass(kind := type(each := stack.pop()), Iterator):
-            yield each
-        elif issubclass(kind, dict | list | tuple | deque) and id(each) not in met:
-            met.add(id(each))
-            stack += gc.get_referents(each)
+def refusal(task: int, name: str) -> Raised | None:
+    """Why a task can't begin, if an earlier run of it may have used an input up."""
+    used = [key for key, each in kept.items() if task in each.takers and _may_have_changed(each)]
+    shared = [key for key in used if len(kept[key].takers) > 1]
+    for key in shared:
+        if not kept[key].is_repeatable:
+            return Raised(Failure(Cause.DIVERGED, _why_not(kept[key], task), task=name))
+    if not (spent := [key for key in used if key not in shared]):
+        return None
+    forget(spent)
+    return Raised(Failure(Cause.LOST, "needs its inputs made again"), spent=spent)
 
 
-def _can(file: Any, ability: str) -> bool:
-    """Some wrappers raise, as what they wrap lacks the method."""
-    with contextlib.suppress(Exception):
-        return bool(getattr(file, ability)())
-    return False
+def _may_have_changed(each: _Kept) -> bool:
+    return each.as_made is None or fingerprint(each.value) != each.as_made
 
 
-def _has_output(value: Any) -> bool:
-    """Such a value is never made again for a second run, which might empty that file."""
-    return any(isinstance(each, io.IOBase) and _can(each, "writable") for each in _iterators(value))
-
-
-def _second_run_needs(iterator: Any) -> Literal["remaking", "rewinding", "nothing"]:
-    with contextlib.suppress(Exception):
-        if hasattr(type(iterator), "fetchone") and getattr(iterator, "description", ()) is None:
-            return "nothing"  # a database's cursor, with no rows in it
-    if not issubclass(type(iterator), io.IOBase):
-        return "remaking"
-    if not _can(iterator, "readable"):
-        return "nothing"
-    is_text = isinstance(iterator, io.TextIOBase)  # whose place `next` hides
-    source = getattr(iterator, "fileobj", None) or iterator  # gzip always claims to seek
-    may_rewind = _can(source, "seekable") and (_can(iterator, "writable") or not is_text)
-    return "rewinding" if may_rewind else "remaking"
-
-
-def _place(file: Any) -> int | None:
-    """None if it is closed, or is a text file whose place `next` has hidden."""
-    with contextlib.suppress(OSError, ValueError):
-        return int(file.tell())
-    return None
-
-
-def _rewind(file: Any, spans: _Spans, task: worker.Task) -> None:
-    """A second run takes up what the first had, unless it might overwrite later tasks' rows."""
-    start = found = _place(file)
-    began, ended = spans.get(task.key, (None, None))
-    if began not in (None, ended) and not file.closed and (ended == found or not file.writable()):
-        file.seek(start := began)
-        if ended != found:  # so the next task goes on from where the latest one stopped
-            task.at_end.append(partial(file.seek, found))
-    task.at_end.append(lambda: spans.update({task.key: (start, _place(file))}))
+def _why_not(each: _Kept, task: int) -> str:
+    failed = f", which raised {text}," if (text := each.takers[task]) else ""
+    return (
+        f"can't run again, as its earlier run{failed} may have used up the result of {each.name}. "
+        "That can't be copied, nor made again, since other tasks have taken it too. If use does "
+        "not change it, as with a model or a connection, make it under "
+        "dask.annotate(repeatable=True). Otherwise give each task its own"
+    )
 
 
 def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
+    """Stored values name this function."""
     if key in kept and kept[key].mark == mark:
         return _find(key, mark, "")
     return deserialize(memoryview(stored), copy=True)
 
 
 def _find(key: int, mark: bytes, reason: str) -> Any:
+    """Stored values name this function."""
     global is_touched
     is_touched = True
     if (found := kept.get(key)) is None or found.mark != mark:
@@ -148,8 +143,7 @@ def _find(key: int, mark: bytes, reason: str) -> Any:
             f"the task's result can't be pickled ({reason}), so it stays in the process that "
             "made it. Only tasks can use it, and not together with one from another process"
         )
-    if worker.task is not None and key not in worker.task.taken:
+    if worker.task is not None:
         worker.task.taken.add(key)
-        for file, spans in found.files:
-            _rewind(file, spans, worker.task)
+        found.takers.setdefault(worker.task.key, "")
     return found.value

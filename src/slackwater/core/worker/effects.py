@@ -50,7 +50,6 @@ class Copy(Struct, gc=False, eq=False):
     source: Source | None = None  # while it is on its way in a broadcast
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
     meaning: int = 0  # as in Done, if it was made here
-    readers: set[int] | None = None  # the tasks that have begun on it, if reading uses it up
 
 
 class Punch(Struct, gc=False):

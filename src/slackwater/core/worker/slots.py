@@ -77,9 +77,7 @@ class Slots(Pool):
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
-        for each in task.stored if slot.kept else ():
-            if (stub := self._store.copies.get(each.key)) and stub.readers is not None:
-                stub.readers.add(task.run.key)
+        order.repeatable = task.run.repeatable
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if slot is self.setup.base:

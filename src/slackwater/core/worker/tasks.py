@@ -120,7 +120,7 @@ class Tasks:
         is_crowded = sum(each.size for each in stored if not each.hot) > self._slots.share // 8
         task = Task(run, stored, stepwise, run.scratch, copies, is_crowded, description)
         self.assigned[run.key] = task
-        if not all([self._store.use(each) for each in stored]) or self._gives_up_spent(task):
+        if not all([self._store.use(each) for each in stored]):
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
             self.refuse(task)
@@ -195,7 +195,7 @@ class Tasks:
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
         if result.keeps:  # before its process is idle, when it could be replaced
-            copy.stays, copy.readers = result.stays, set() if result.is_used_up else None
+            copy.stays = result.stays
             slot.kept.append(copy)
         self._leave(slot, result.tainted)
         self._forget(task)
@@ -228,9 +228,13 @@ class Tasks:
     def raised(self, slot: Process, raised: process.Raised) -> None:
         task = slot.task
         assert task is not None
-        for stub in filter(None, map(self._store.copies.get, raised.spent)):
-            stub.readers = {task.run.key, *(stub.readers or ())}
+        spent = [stub for stub in slot.kept if stub.key in raised.spent]
         self._leave(slot, raised.tainted)
+        if raised.spent:
+            for stub in filter(self._store.has, spent):
+                self._store.damaged(stub)
+            task.has_begun = False
+            return self.end(task)
         self._fail(slot, task, raised.failure)
 
     def _fail(self, slot: Process, task: Task, failure: Failure) -> None:
@@ -280,18 +284,10 @@ class Tasks:
             text = f"a task was stopped and will start again, because {reason.words}"
             self._outbox.append(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
         lost_input = any(e.stays and e.key not in self._store.copies for e in task.stored)
-        if task.abandoned or lost_input or not self._store.connected or self._gives_up_spent(task):
+        if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
         else:
             self._slots.queue.insert(0, task)
-
-    def _gives_up_spent(self, task: Task) -> bool:
-        """A second run must not go on from where the first left an iterator, so that is remade."""
-        stubs = (self._store.copies.get(each.key) for each in task.stored if each.stays)
-        spent = {stub for stub in stubs if stub and task.run.key in (stub.readers or ())}
-        for stub in spent:
-            self._store.damaged(stub)
-        return bool(spent)
 
     def leave_hung_disk(self, slot: Process) -> None:
         if may_run_again(slot):
