@@ -1,7 +1,5 @@
 """Results that are hard to compare with their second run's."""
 
-import sqlite3
-
 import dask
 import dask.dataframe as dd
 import pandas as pd
@@ -24,17 +22,6 @@ def _used_again_after_its_loss(fleet, make, use):
 
 def test_a_plain_value(fleet):
     assert _used_again_after_its_loss(fleet, lambda: [1, 2], sum) == (3, 3)
-
-
-@_diverges("nothing shows that a value which can't be pickled is the same")
-def test_a_connection(fleet):
-    def make():
-        return sqlite3.connect(":memory:", check_same_thread=False)
-
-    def use(connection):
-        return connection.execute("select 3").fetchone()[0]
-
-    assert _used_again_after_its_loss(fleet, make, use) == (3, 3)
 
 
 @_diverges("futures are compared by their keys, which are new on every run")

@@ -474,16 +474,16 @@ def test_after_errors_with_a_reader_that_is_no_iterator(client, tmp_path):
             rows = (start + each for each in range(2))
             self.read = lambda: list(rows)
 
-    def read(*readers):
+    def read(readers):
         rows = [each.read() for each in readers]
         if len(os.listdir(tmp_path)) < 2:
             os.close(tempfile.mkstemp(dir=tmp_path)[0])
             raise ConnectionError
         return rows
 
-    first = client.submit(Reader, 0)
-    second = client.submit(lambda _: Reader(10), first)
-    assert client.submit(read, second, retries=2).result(60) == [[10, 11]]
+    inner = client.submit(Reader, 10)
+    outer = client.submit(lambda reader: [reader], inner)
+    assert client.submit(read, outer, retries=2).result(60) == [[10, 11]]
 
 
 def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path):

@@ -34,6 +34,15 @@ def derived_from(results: Iterable[Result], undisputed: bool = False) -> dict[Ta
     return derived
 
 
+def is_for_its_only_taker(result: Result) -> bool:
+    """Whether a value that stays is made again for the one task that ever had it, to run again.
+
+    Any such value will do, as that task's result is compared with its first.
+    """
+    is_private = result.stays and result.reads == 1
+    return is_private and any(task.made and task.active for task in result.dependents or ())
+
+
 def too_late(results: Collection[Result], for_retry: bool = False) -> set[Result]:
     """Those that can't be replaced, since they or something made from them must stand.
 

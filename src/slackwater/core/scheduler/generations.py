@@ -9,7 +9,13 @@ from __future__ import annotations
 
 from operator import attrgetter
 
-from slackwater.core.scheduler.descent import DISPUTED, derived_from, diverged, too_late
+from slackwater.core.scheduler.descent import (
+    DISPUTED,
+    derived_from,
+    diverged,
+    is_for_its_only_taker,
+    too_late,
+)
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
@@ -55,6 +61,10 @@ class Generations:
             if not result.checksum:
                 pass
             elif meaning and meaning == self._meaning(result):
+                self._take_as_equal(result)
+            elif is_for_its_only_taker(result):
+                if not self._meaning(result):  # the equal checksums are listed under one
+                    self._facts.record(result, Fact.MEANING, checksum)
                 self._take_as_equal(result)
             elif self._is_too_late(result):
                 self.refuse(task, wrote)

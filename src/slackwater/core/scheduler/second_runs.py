@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.core.scheduler.descent import too_late
+from slackwater.core.scheduler.descent import is_for_its_only_taker, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.keeping import Keeping
@@ -98,7 +98,8 @@ class SecondRuns:
         if task.is_once:
             return self.once.objection(task)
         result = task.result
-        if result.stays and result.checksum and not task.is_repeatable and too_late([result]):
+        any_will_do = task.is_repeatable or is_for_its_only_taker(result)
+        if result.stays and result.checksum and not any_will_do and too_late([result]):
             text = (
                 "was lost. It can't be pickled, and tasks have used it, so another would not be "
                 "the same. If any will do, as with a model or a connection, mark the task that "
