@@ -1,5 +1,7 @@
 """A worker past `pause_at` takes no tasks or copies, whatever its disk is doing."""
 
+from unittest.mock import ANY
+
 import pytest
 
 from slackwater.config.limits import MIB
@@ -29,7 +31,7 @@ def test_it_pauses_as_it_passes_the_threshold_though_its_disk_is_healthy():
     assert node.health.paused and not node.health.stalled
     assert 0.95 * ledger.usable < ledger.usable - ledger.available < 0.95 * ledger.usable + 5 * MIB
     node.tell(run(1000))
-    assert node.take(Returned) == [Returned([1000])]
+    assert node.take(Returned) == [Returned([1000], runs=ANY)]
     assert len(node.take(link.Declined)) == 1
 
 
@@ -48,7 +50,7 @@ def test_a_pause_that_lasts_hands_back_the_queue():
     node.tell(run(1000))
     fill(node).wait(3)
     assert node.health.stalled and not node.health.out_of_room
-    assert node.take(Returned) == [Returned([1000])]
+    assert node.take(Returned) == [Returned([1000], runs=ANY)]
 
 
 def test_a_wait_for_other_tasks_is_not_held_against_the_disk():

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import count
+from unittest.mock import ANY
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
@@ -244,7 +245,7 @@ def test_a_task_that_was_sent_but_has_not_started_is_recalled_for_its_thief():
     victim, thief = scene.workers
     _, waiting = scene.ready(*(scene.task(scene.result(victim, MIB)) for _ in range(2)))
     scene.steal()
-    assert victim.outbox == [Recall([waiting.key])]
+    assert victim.outbox == [Recall([waiting.key], runs=ANY)]
     scene.placement.remove(waiting)
     scene.ready(waiting)
     assert sent(thief) == [waiting]

@@ -1,5 +1,7 @@
 """Tasks that need more than a slot: resources, gangs, results that stay, and tasks that wait."""
 
+from unittest.mock import ANY
+
 import pytest
 from core.graph_rig import Rig, holders, sent, state
 
@@ -85,7 +87,7 @@ def test_a_lost_rank_ends_the_others_and_is_not_run_again():
     rig.pass_time(0.25)
     assert lost.error.cause is other.error.cause is Cause.CRASHED
     assert f"the rank {lost.name} was lost with a" in other.error.text
-    assert Recall([other.key], stop=True) in sent(rig.cluster.workers["b"], Recall)
+    assert Recall([other.key], stop=True, runs=ANY) in sent(rig.cluster.workers["b"], Recall)
     assert not sent(rig.cluster.workers["a"], Run)
 
 

@@ -1,5 +1,7 @@
 """A worker whose tasks give up their slots, and what it does when they fill its memory."""
 
+from unittest.mock import ANY
+
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import End
 from slackwater.protocol.base import Cause
@@ -80,6 +82,6 @@ def test_what_can_t_fit_beside_a_lone_parent_is_left_to_other_workers():
     node.secedes(0, 600)
     assert node.start(2, scratch=500) is node.start(3, scratch=500, depth=1) is None
     node.pass_time(4)
-    assert node.take(Returned) == [Returned([2])]
+    assert node.take(Returned) == [Returned([2], runs=ANY)]
     assert [(each.key, each.failure.cause) for each in node.take(Erred)] == [(3, Cause.NO_ROOM)]
     assert node.running == [1]

@@ -1,11 +1,14 @@
 """Runs whose tasks have moved on, and the leases that fence them."""
 
+from unittest.mock import ANY
+
 import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
-from slackwater.protocol import workers
+from slackwater.core.state.records import Wait
+from slackwater.protocol import clients, workers
 from slackwater.protocol.tasks import Lease, Renew
 from tests.core import graph_rig
 from tests.core.desk import Desk
@@ -91,7 +94,9 @@ def test_a_superseded_run_is_killed_and_never_adopted(second_is_lost):
         rig.kill("other")
     rig.obedient = False
     back = rig.join("a", running=[result])
-    assert sent(back, workers.Recall) == [workers.Recall([result.key], stop=True, at_once=True)]
+    assert sent(back, workers.Recall) == [
+        workers.Recall([result.key], stop=True, at_once=True, runs=ANY)
+    ]
     assert result.task.worker is not back and not sent(back, workers.Run)
     rig.say(back, workers.Returned([result.key]))
     assert state(result) == "running"
@@ -166,7 +171,9 @@ def test_an_original_waits_for_a_second_run_however_long_that_takes():
     rig.pass_time(1000)
     assert state(model) == "running"
     assert sent(second, workers.Run)[-1].repeats
-    assert sent(second, workers.Recall) == [workers.Recall([model.key], True, deserted=True)]
+    assert sent(second, workers.Recall) == [
+        workers.Recall([model.key], True, deserted=True, runs=ANY)
+    ]
 
 
 def test_a_second_run_may_be_made_good_beside_the_original():
@@ -206,7 +213,7 @@ def test_a_stray_is_stopped_when_its_task_is_cancelled():
     assert not any(each.stop for each in sent(second, workers.Recall))
     rig.cancel(model)
     rig.pass_time(1)
-    assert sent(second, workers.Recall)[-1] == workers.Recall([model.key], stop=True)
+    assert sent(second, workers.Recall)[-1] == workers.Recall([model.key], stop=True, runs=ANY)
 
 
 @pytest.mark.parametrize("was_given_up", [False, True])
@@ -239,3 +246,27 @@ def test_a_worker_that_was_given_up_gets_no_lease_before_its_runs_are_judged(was
     later.machine.engine.worker_said(later.cluster.workers["a"], [Renew(0.0)])
     later.wait(2)
     assert not later.cluster.recovering and bool(later.heard("a", Lease)) != was_given_up
+
+
+def test_each_run_has_a_number_of_its_own_which_a_later_scheduler_adopts():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Returned([key])]))
+    first, second = (run.number for run in desk.heard("a", workers.Run))
+    assert 0 < first < second
+    desk = desk.restarted()
+    desk.worker("a", running=[key], runs=[second])
+    client = desk.client(1)
+    desk.wait(2)
+    desk.handle(WorkerSpoke("a", [workers.Returned([key], runs=[first])]))
+    assert not desk.heard("a", workers.Run)  # that was no word of the run on record
+    client.change(clients.Cancel, [key])
+    assert desk.heard("a", workers.Recall)[0].runs == [second]
+
+
+def test_a_wait_that_nothing_will_end_is_noticed():
+    rig = Rig("a")
+    rig.engine.states.waits.add(rig.submit().key, Wait.STRAY)
+    with pytest.raises(AssertionError, match="leaked"):
+        rig.engine.validate()

@@ -1,5 +1,7 @@
 """A task's life, by example. Every step also checks the scheduler's invariants."""
 
+from unittest.mock import ANY
+
 import pytest
 from core.graph_rig import Rig, holders, sent, state
 
@@ -52,7 +54,7 @@ def test_a_running_task_that_is_released_may_finish():
     writer = rig.submit()
     rig.release(writer)
     assert state(writer) == "running"
-    assert sent(rig.cluster.workers["a"], Recall) == [Recall([writer.key], stop=False)]
+    assert sent(rig.cluster.workers["a"], Recall) == [Recall([writer.key], stop=False, runs=ANY)]
     rig.finish(writer)
     assert state(writer) == "forgotten"
 
@@ -75,7 +77,7 @@ def test_only_a_cancellation_or_its_clients_end_stops_a_running_task(why):
         del rig.cluster.sessions[rig.session.number]
         rig.pass_time(0.25)
     assert sent(rig.cluster.workers["a"], Recall)[-1] == Recall(
-        [writer.key], stop=True, deserted=why == "client gone"
+        [writer.key], stop=True, deserted=why == "client gone", runs=ANY
     )
     assert not rig.cluster.workers["a"].assigned
 

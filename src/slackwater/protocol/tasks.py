@@ -44,6 +44,7 @@ class Run(Message):
     repeatable: bool = False  # as in Options
     repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
     fenced: bool = False  # a second run that must not remove what later tasks may have written
+    number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
 
 
 class Recall(Message):
@@ -56,6 +57,7 @@ class Recall(Message):
     stop: bool = False
     at_once: bool = False
     deserted: bool = False  # only because their client has ended, or an original is back
+    runs: list[int] = []  # the number of each, or 0 for whichever the worker has
 
 
 class Renew(Message):
@@ -106,6 +108,7 @@ class Done(Message):
     stays: bool = False  # the value is kept in the process that made it, and the bytes are a stub
     drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
     had_effect: bool = False  # it was seen to write, remove, send or start a program
+    run: int = 0
 
 
 def same_numbers(step: str, earlier: str) -> str:
@@ -120,6 +123,7 @@ def same_numbers(step: str, earlier: str) -> str:
 class Erred(Message):
     key: int
     failure: Failure
+    run: int = 0
 
 
 class Returned(Message):
@@ -129,6 +133,7 @@ class Returned(Message):
     crashes: int = 0  # times that each has ended its process here, which may have lost an input
     made: int = 0  # the checksum of a run that did finish, beside a copy that it must not replace
     had_effect: bool = False  # of that run, as in Done
+    runs: list[int] = []  # the number of each
 
 
 class Seceded(Message):

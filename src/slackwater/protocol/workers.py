@@ -67,6 +67,7 @@ class Register(Message):
     drew: list[Drawn] = []  # its latest results that did, oldest first
     reports: list[Done] = []  # of those in `recent` that had an effect, or have their data
     begun: list[int] = []  # its latest tasks that run once, and have ended after they may have
+    runs: list[int] = []  # the number of each of `running`
     jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces
 
 

@@ -9,6 +9,7 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.attempts import Attempt
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     FAILED,
@@ -18,7 +19,6 @@ from slackwater.core.state.records import (
     RESERVING,
     WAITING,
     Result,
-    Stray,
     Task,
     Worker,
 )
@@ -48,7 +48,7 @@ class Claims:
         self._generations = generations
         self._transfers = transfers
         self._postponed: list[tuple[Worker, link.Held]] = []
-        self._running: dict[Worker, list[int]] = {}
+        self._running: dict[Worker, dict[int, int]] = {}  # runs' numbers, by key
         self._seceded: set[int] = set()  # of those
         self._strays = states.strays
 
@@ -58,8 +58,11 @@ class Claims:
         else:
             self._judge(worker, held, needs_known=True)
 
-    def runs(self, worker: Worker, keys: list[int], seceded: list[int]) -> None:
-        """These tasks outlived a broken link. Those that are still to do may finish there."""
+    def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
+        """These tasks outlived a broken link. Those that are still to do may finish there.
+
+        `keys` has the number of each one's run.
+        """
         cluster, earlier = self._cluster, self._strays.returned(worker)
         self._seceded.update(seceded)
         if keys:
@@ -68,15 +71,15 @@ class Claims:
             self._running = {w: k for w, k in self._running.items() if w.address != worker.address}
             self._running[worker] = keys
         else:
-            for key in keys:
-                self._judge_run(worker, key, earlier.get(key))
+            for key, number in keys.items():
+                self._judge_run(worker, key, number, earlier.get(key))
             self._seceded.clear()
 
     def withdraw(self, worker: Worker, messages: list[link.FromWorker]) -> None:
         """While recovering, drops the claims that these later messages make untrue."""
         ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
         ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
-        self._running[worker] = [key for key in self._running[worker] if key not in ended]
+        self._running[worker] = {k: n for k, n in self._running[worker].items() if k not in ended}
         self._seceded.update(each.key for each in messages if isinstance(each, link.Seceded))
 
     def made(self, worker: Worker, done: link.Done) -> None:
@@ -170,12 +173,17 @@ class Claims:
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}
         for worker, keys in running.items():
-            for key in keys:
-                self._judge_run(worker, key, is_counted=True)
+            for key, number in keys.items():
+                self._judge_run(worker, key, number, is_counted=True)
         self._seceded.clear()
 
     def _judge_run(
-        self, worker: Worker, key: int, earlier: Stray | None = None, is_counted: bool = False
+        self,
+        worker: Worker,
+        key: int,
+        number: int,
+        earlier: Attempt | None = None,
+        is_counted: bool = False,
     ) -> None:
         task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
         may_go_on = worker.alive and not (earlier and earlier.stopped)
@@ -190,13 +198,13 @@ class Claims:
         ):
             if (has_original := self._states.reruns.has_original(task)) or is_counted:
                 self._states.reruns.handed_back(task)  # or this run would be counted twice
-            self._states.adopt(task, worker)
+            self._states.adopt(task, worker, number)
             if has_original:
                 self._states.recall(task, stop=True, deserted=True)
             if has_seceded:
                 self._states.secede(task, worker)
         else:
-            self._strays.found(worker, key, not has_seceded, earlier, is_void)
+            self._strays.found(worker, key, number, not has_seceded, earlier, is_void)
 
     def _follows_lost_finish(self, task: Task) -> bool:
         """Whether an earlier scheduler began it on an input whose finish was lost in the crash.

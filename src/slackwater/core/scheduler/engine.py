@@ -101,6 +101,7 @@ class Engine:
             forgetting,
             claims,
             states.strays,
+            states.waits,
             draws,
             keeping,
         )
@@ -118,9 +119,7 @@ class Engine:
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
-        self.second_runs = SecondRuns(
-            cluster, facts, states, lifecycle, failures, generations, keeping
-        )
+        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, keeping)
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,
@@ -173,7 +172,7 @@ class Engine:
     def worker_joined(self, hello: workers.Register) -> Worker:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
-        self.second_runs.once.joining(hello)
+        self.states.once.joining(hello)
         self.keeping.note_missed(hello.reports)
         worker = self.membership.join(hello)
         self.leases.joined(worker, hello)
@@ -233,7 +232,9 @@ class Engine:
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
         if not (self.cluster.recovering or self.lifecycle.busy):
-            invariants.validate(self.cluster)
+            states = self.states
+            owners = states.waits, states.strays, states.reruns, self.second_runs.offspring
+            invariants.validate(self.cluster, [wait for each in owners for wait in each.waits()])
 
     def tick(self) -> None:
         cluster = self.cluster

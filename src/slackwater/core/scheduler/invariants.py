@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections import Counter
 
+from slackwater.core.state.attempts import NOTING, SENT, STOPPED, STOPPING, STRAY
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -19,11 +20,15 @@ from slackwater.core.state.records import (
     WAITING,
     Result,
     Task,
+    Wait,
 )
 
 
-def validate(cluster: Cluster) -> None:
-    """Raises AssertionError, naming the record, if the graph or the copies are inconsistent."""
+def validate(cluster: Cluster, owned_waits: list[tuple[int, Wait]]) -> None:
+    """Raises AssertionError, naming the record, if the graph or the copies are inconsistent.
+
+    `owned_waits` are those that some part of the scheduler is going to end.
+    """
     tasks = list(cluster.tasks.values())
     results = [result for task in tasks for result in task.results]
     children = Counter(dep for task in tasks for dep in task.deps)
@@ -31,7 +36,7 @@ def validate(cluster: Cluster) -> None:
     listed = {task for result in results if not result.ready for task in result.waiters or ()}
     for task in tasks:
         _check_task(cluster, task)
-        waits = task in listed or task.key in cluster.strays
+        waits = task in listed or task.key in cluster.waits
         assert task.state != WAITING or waits, f"{task} waits for nothing"
     for result in results:
         assert result.children == children[result], f"{result} miscounts its dependents"
@@ -45,6 +50,22 @@ def validate(cluster: Cluster) -> None:
     for job in {task.group.job for task in tasks}:
         assert job.runnable == runnable[job], f"job {job.id} miscounts its runnable tasks"
     _check_workers(cluster)
+    _check_runs(cluster, owned_waits)
+
+
+def _check_runs(cluster: Cluster, owned_waits: list[tuple[int, Wait]]) -> None:
+    listed = Counter((key, each) for key, reasons in cluster.waits.items() for each in reasons)
+    owned = Counter(owned_waits)
+    assert listed == owned, f"waits {[*(listed - owned), *(owned - listed)]} are leaked or lost"
+    for worker in cluster.workers.values():
+        for key, run in worker.runs.items():
+            is_current = run.stage in (NOTING, SENT, STOPPING) and run.task is worker.task(key)
+            assert is_current, f"{worker.name} has run {run.number} of {run.task} on record"
+        for key, run in worker.strays.items():
+            is_stray = run.stage in (STRAY, STOPPED) and Wait.STRAY in cluster.waits.get(key, ())
+            assert is_stray and key not in worker.runs, f"{worker.name} has a bad stray of {key}"
+    for key in (*cluster.begun, *cluster.remaking):
+        assert key in cluster.tasks, f"a run of {key} is on record, and its task is forgotten"
 
 
 def _check_task(cluster: Cluster, task: Task) -> None:
@@ -69,6 +90,7 @@ def _check_result(cluster: Cluster, result: Result) -> None:
     task = result.task
     assert cluster.result(result.key) is result, f"{result} can't be found"
     assert result.ready == (task.state == DONE), f"{result} disagrees with {task}"
+    assert result.data is not None or not result.kept, f"{result} is kept, and has no bytes"
     if result.ready:
         kept = result.holders or result.data is not None or result.literal
         assert result.checksum and (kept or task.exchange is not None), f"{result} is nowhere"

@@ -26,6 +26,7 @@ from slackwater.core.state.records import (
     Job,
     Result,
     Task,
+    Wait,
 )
 from slackwater.protocol.base import Cause, Failure
 
@@ -116,10 +117,11 @@ class Lifecycle:
 
     def tick(self) -> None:
         """Stops the unneeded tasks whose clients have gone since, and readies freed originals."""
+        self._states.waits.tick()
         for task in self._states.reruns.freed():
             self._states.finish(task)
         for task in self._states.reruns.resumed():
-            self._states.strays.uncount(task.key)
+            self._states.waits.remove(task.key, Wait.NEEDLESS)
         running_on = [t for t in self._running_on if t.state == RUNNING and not t.result.refs]
         self._running_on = dict.fromkeys(running_on)
         for task in running_on:
@@ -284,7 +286,7 @@ class Lifecycle:
         """Discards what a task has made, or is making, from a generation that is gone."""
         if task.state not in (IDLE, FAILED):
             self._states.recall(task, stop=True)
-            self._states.strays.rest_if_wide(task)
+            self._states.waits.rest_if_wide(task)
             self._cluster.strike_all(task.result)
             self._states.idle(task)
             self._states.unneeded.append(task.result)
@@ -334,7 +336,7 @@ class Lifecycle:
                     self._reserve(task)
                 else:
                     ready[task] = None  # it may be listed twice
-            elif task.key in self._cluster.strays:
+            elif task.key in self._cluster.waits:
                 continue  # it rests, and is checked again afterwards
             elif all(dep.ready for dep in deps):
                 states.run(task)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Iterable
+from itertools import zip_longest
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.claims import Claims
@@ -129,7 +130,8 @@ class Membership:
         for rival in former:
             self._write_off(rival, "it reconnected without it")
         self._failures.absences.joined(worker)
-        self._claims.runs(worker, hello.running, hello.seceded)
+        running = dict(zip_longest(hello.running, hello.runs, fillvalue=0))
+        self._claims.runs(worker, running, hello.seceded)
         if worker.process in self._told_to_retire:
             self.retire(worker, "it was retiring when its link broke")
         self.heartbeat(worker, hello.health)
@@ -163,7 +165,7 @@ class Membership:
             self._told_to_retire.append(worker.process)
         self._cluster.retiring[worker] = None
         self._cluster.note("retire", None, worker, reason)
-        self._cluster.tell(worker, link.Recall(list(worker.assigned)))
+        self._cluster.recall(worker, list(worker.assigned))
         self._update_open(worker)
 
     def note_drained(self, worker: Worker) -> None:
@@ -194,7 +196,7 @@ class Membership:
             worker.shunned = True
             worker.times_shunned = min(worker.times_shunned + 1, MOST_DOUBLINGS)
             cluster.note("pause", None, worker, SHUN_REASON)
-            cluster.tell(worker, link.Recall(list(worker.assigned)))
+            cluster.recall(worker, list(worker.assigned))
             self._update_open(worker)
 
     def _end_shunning(self) -> None:
@@ -210,7 +212,7 @@ class Membership:
         """Its strays take more slots than they did, or fewer."""
         cluster, slots = self._cluster, max(worker.all_slots - worker.stray_slots, 1)
         if worker.assigned and (slots < worker.slots or worker.is_taken_by_strays):
-            cluster.tell(worker, link.Recall(list(worker.assigned)))
+            cluster.recall(worker, list(worker.assigned))
         cluster.slots += slots - worker.slots
         worker.slots = slots
         self._update_open(worker, may_open=False)  # so that placement looks at it afresh

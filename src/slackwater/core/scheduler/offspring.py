@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Result, Session, Task
+from slackwater.core.state.records import RUNNING, Result, Session, Task, Wait
 
 NOBODY = -1  # in place of a worker's process
 
@@ -29,12 +29,12 @@ class Offspring:
         self._cluster.offspring.pop(parent.key, None)
 
     def stop(self, parent: Task) -> None:
-        """It is about to run. If it had children, it counts as having a stray until they end."""
+        """It is about to run. If it had children, it waits until they have ended."""
         if not (family := self._call_off_children(parent)):
             return
         parent.sent_to = NOBODY  # so that the earlier run never goes on without them
         if parent.key not in self._stopping:
-            self._states.strays.hold_up(parent.key)
+            self._states.waits.add(parent.key, Wait.CHILDREN)
         self._stopping.setdefault(parent.key, []).extend(family)
 
     def _call_off_children(self, parent: Task) -> list[Task]:
@@ -61,8 +61,11 @@ class Offspring:
                     self._lifecycle.call_off(task.result)
             if not family:
                 del self._stopping[key]
-                self._states.strays.uncount(key)
+                self._states.waits.remove(key, Wait.CHILDREN)
+
+    def waits(self) -> Iterator[tuple[int, Wait]]:
+        return ((key, Wait.CHILDREN) for key in self._stopping)
 
     def _runs_unwanted(self, task: Task) -> bool:
         may_be_unwanted = task.active and (not task.needed or bool(self._states.called_off))
-        return may_be_unwanted or task.key in self._cluster.strays
+        return may_be_unwanted or task.key in self._cluster.waits

@@ -13,9 +13,9 @@ class Once:
     """The journal says where such a task is sent, before it is. Only the word of that very process
     that it never began, or its user's `retry`, takes that back."""
 
-    def __init__(self, cluster: Cluster, facts: Facts) -> None:
+    def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._facts = facts
+        self._facts = Facts(cluster)
 
     def objection(self, task: Task) -> Failure | None:
         """Why it can't be sent now."""
@@ -40,6 +40,11 @@ class Once:
     def clear(self, task: Task) -> None:
         if task.key in self._cluster.begun:
             self._facts.record(task.result, Fact.BEGUN, 0)
+
+    def returned(self, worker: Worker, key: int) -> None:
+        """Only a run that was told to stop is given back after it has begun."""
+        if (attempt := worker.attempt(key)) and attempt.task and not attempt.stopped:
+            self.clear(attempt.task)
 
     def joining(self, hello: Register) -> None:
         """What was sent to it may have been lost on the way, or given back on a broken link."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from functools import partial
+from itertools import zip_longest
 
 from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
@@ -22,6 +23,7 @@ from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.second_runs import SecondRuns, may_have_run
 from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.state.attempts import NOTING, ON_SENDING
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
@@ -64,7 +66,6 @@ class Outcomes:
         self._keeping = keeping
         self._second_runs = second_runs
         self._offspring = second_runs.offspring
-        self._once = second_runs.once
 
     def start(self, assignments: list[Assignment]) -> None:
         cluster, states, unwritten = self._cluster, self._states, self._keeping.unwritten
@@ -76,37 +77,35 @@ class Outcomes:
             if may_have_run(cluster, task) and not self._second_runs.admits(task, worker):
                 continue
             if unwritten and not unwritten.isdisjoint(task.deps):
-                self._await_write(task)
+                # It may act on what a writer has set up, so no crash may have that run again.
+                states.waits.add_until_written(task.key)
+                states.set_aside(task, WAITING)
                 continue
             if cluster.speeds.slow:
                 remake_inputs(cluster, self._lifecycle, task)
             if (run := run_of(task, urgent, cluster)) is None:
-                states.strays.rest_if_wide(task)
+                states.waits.rest_if_wide(task)
                 states.wait_again(task)
                 continue
-            states.run(task)
+            run.number = cluster.last_run = cluster.last_run + 1
             if run.once and task.is_once:
-                self._once.sending(task, worker)
-                cluster.history.after_disk(partial(self._send_noted, task, worker, urgent))
+                states.run(task, run.number, NOTING)
+                states.once.sending(task, worker)
+                cluster.history.after_disk(partial(self._send_noted, task, run.number, urgent))
             else:
+                states.run(task, run.number)
                 cluster.tell(worker, run)
 
-    def _await_write(self, task: Task) -> None:
-        """It may act on what a writer has set up, so no crash may have that one run again."""
-        history, strays = self._cluster.history, self._states.strays
-        strays.hold_up(task.key)
-        self._states.set_aside(task, WAITING)
-        history.after_disk(partial(strays.uncount, task.key))
-        history.urgent = True
-
-    def _send_noted(self, task: Task, worker: Worker, urgent: bool) -> None:
+    def _send_noted(self, task: Task, number: int, urgent: bool) -> None:
         """The journal now says that it may have begun. It may have been taken back meanwhile."""
-        is_wanted = worker.open and worker.runs.get(task.key) is False
-        if run := is_wanted and run_of(task, urgent, self._cluster):
+        worker = task.worker
+        if not (worker and (attempt := worker.runs.get(task.key)) and attempt.number == number):
+            return
+        if run := worker.open and task.needed and run_of(task, urgent, self._cluster):
+            run.number, attempt.stage = number, ON_SENDING[attempt.stage]
             self._cluster.tell(worker, run)
-        elif task.key in worker.runs or task.key in worker.strays:
-            self._once.clear(task)
-            self.returned(worker, link.Returned([task.key]))
+        else:
+            self._lifecycle.requeue(task)
 
     def start_reserved(self, tasks: list[Task]) -> None:
         assignments = []
@@ -123,19 +122,21 @@ class Outcomes:
         """Always answers, as the worker's whole queue waits behind it."""
         task = worker.assigned.get(key := describe.key)
         if task is None and key not in worker.strays:
-            self._states.strays.add(worker, key, None, takes_slot=False).stopped = True
-        run = task and run_of(task, True, self._cluster, whole=True)
-        self._cluster.tell(worker, run or link.Recall([key], stop=task is None))
+            self._states.strays.add(worker, key, None, takes_slot=False)
+        if task and (run := run_of(task, True, self._cluster, whole=True)):
+            run.number = worker.runs[key].number
+            self._cluster.tell(worker, run)
+        else:
+            self._cluster.recall(worker, [key], stop=task is None)
 
     def done(self, worker: Worker, done: link.Done) -> None:
         cluster, key = self._cluster, done.key
-        self._states.strays.reported(worker, key)
-        if (task := worker.assigned.get(key)) is None:
-            if (task := worker.seceded.get(key)) is None:
-                self._draws.heard_late([(key, done.drew)] if done.drew else [])
-                self._keeping.note_missed([done])
-                self._claims.made(worker, done)
-                return self._keeping.catch_up()
+        if (task := self._states.strays.reported(worker, key, done.run)) is None:
+            self._draws.heard_late([(key, done.drew)] if done.drew else [])
+            self._keeping.note_missed([done])
+            self._claims.made(worker, done)
+            return self._keeping.catch_up()
+        if worker.seceded and key in worker.seceded:
             done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
         if cluster.offspring:
             self._offspring.leave(task)
@@ -167,8 +168,7 @@ class Outcomes:
             self._saving.changed[task.group.session] = result
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
-        self._states.strays.reported(worker, erred.key)
-        if (task := worker.task(erred.key)) is not None:
+        if (task := self._states.strays.reported(worker, erred.key, erred.run)) is not None:
             if erred.failure.cause is Cause.RAISED:
                 self._offspring.leave(task)
             self._blame(task, worker, erred.failure)
@@ -180,13 +180,12 @@ class Outcomes:
             self._lifecycle.fail(task, with_skew_named(task, failure))
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
-        counts = self._cluster.crashes
-        for key in returned.keys:
-            if key in self._cluster.begun and _was_let_be(worker, key):
-                self._once.clear(self._cluster.tasks[key])
-            self._states.strays.reported(worker, key)
+        counts, states, current = self._cluster.crashes, self._states, set[Task | None]()
+        for key, number in zip_longest(returned.keys, returned.runs, fillvalue=0):
+            states.once.returned(worker, key)
+            current.add(states.strays.reported(worker, key, number))
         for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
-            is_here = worker.task(task.key) is task
+            is_here = task in current and worker.task(task.key) is task
             if returned.crashes and task.active:  # it may have been taken back for its lost input
                 crashes = counts.get(task.key, 0) + returned.crashes
                 is_too_many = crashes > MOST_CRASHES and (is_here or task.state != RUNNING)
@@ -234,15 +233,7 @@ class Outcomes:
                 larger[0].missed |= all(each.shunned for each in larger)
                 cluster.steered[task.key] = [each.name for each in larger]
             return bool(larger)
-        if failure.cause is Cause.RAISED and self._states.strays.excuses(task):
-            return True
         used = cluster.retries_used.get(task.key, 0)
         if may := task.options is not None and used < task.options.retries:
             self._facts.record(task.result, Fact.RETRIES, used + 1)
         return may
-
-
-def _was_let_be(worker: Worker, key: int) -> bool:
-    """Only a run that was told to stop is given back after it has begun, if it runs once."""
-    stray = worker.strays.get(key)
-    return not (stray.stopped if stray else worker.runs.get(key, True))

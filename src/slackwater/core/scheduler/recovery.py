@@ -21,6 +21,7 @@ from slackwater.core.scheduler.tuning import (
     OWN_STALL_SECONDS,
     RESEND_SECONDS,
 )
+from slackwater.core.scheduler.waits import Waits
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task
 from slackwater.protocol import workers as link
@@ -42,6 +43,7 @@ class Recovery:
         forgetting: Forgetting,
         claims: Claims,
         strays: Strays,
+        waits: Waits,
         draws: Draws,
         keeping: Keeping,
     ) -> None:
@@ -52,6 +54,7 @@ class Recovery:
         self._forgetting = forgetting
         self._claims = claims
         self._strays = strays
+        self._waits = waits
         self._draws = draws
         self._keeping = keeping
         self._awaited: set[str] = set()
@@ -60,7 +63,6 @@ class Recovery:
         self._clients_due = 0.0  # when the wait for clients begins
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
         self._stalls = 0
-        self._held_up: list[int] = []
         self._noting = 0  # the write that says which workers did not come back
         self.hints: list[link.Made] = []  # results that the journal may have missed
         self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
@@ -134,15 +136,12 @@ class Recovery:
         cluster.weaken_replicated()
         self._claims.settle_tasks()
         if self._strays.leases.are_any_inherited:
-            self._held_up = list(cluster.tasks)
-            for key in self._held_up:
-                self._strays.hold_up(key)
+            cluster.inherited = set(cluster.tasks)
 
     def tick(self) -> None:
         """A worker that is not back may be running any task, until its lease has run out."""
-        if not self._strays.leases.are_any_inherited:
-            while self._held_up:
-                self._strays.uncount(self._held_up.pop())
+        if self._cluster.inherited and not self._strays.leases.are_any_inherited:
+            self._waits.end_inherited()
 
     def _marked(self) -> list[Task]:
         """The few that have an error, are held or watched, or are exchanges. Only they have a state

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Remaking, process_mark
-from slackwater.core.state.records import FAILED, MISSING, Result, Task, Worker
+from slackwater.core.state.records import FAILED, MISSING, Result, Task, Wait, Worker
 
 REST_SECONDS_A_TASK = 2e-5  # between looks at what follows from unfinished runs
 
@@ -108,6 +108,9 @@ class Reruns:
         needless, listed = self._only_for_originals(), self._put_off
         self._put_off = [task for task in listed if task in needless]
         return [task for task in listed if task not in needless]
+
+    def waits(self) -> Iterator[tuple[int, Wait]]:
+        return ((task.key, Wait.NEEDLESS) for task in self._put_off)
 
     def is_spared(self, task: Task) -> bool:
         """Whether it has a copy on record, and no run of its own needs finishing."""

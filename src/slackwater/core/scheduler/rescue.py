@@ -25,7 +25,6 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import RUNNING, Result, Task, Worker
-from slackwater.protocol.workers import Recall
 
 
 def remake_inputs(cluster: Cluster, lifecycle: Lifecycle, task: Task) -> None:
@@ -58,11 +57,11 @@ def _remake_for_sent(cluster: Cluster, lifecycle: Lifecycle, worker: Worker) -> 
             if holder and _is_on_sick_disk(cluster, dep, holder):
                 reading = dep.size * holder.slots / (holder.health.disk_rate or inf)
                 if _remake(cluster, lifecycle, [dep], reading + QUEUED_SECONDS, MOST_REMADE):
-                    cluster.tell(worker, Recall([task.key]))
+                    cluster.recall(worker, [task.key])
             elif _is_on_sick_disk(cluster, dep, worker) and any(
                 each.open and not each.slow for each in dep.holders or ()
             ):
-                cluster.tell(worker, Recall([task.key]))  # a sound worker has it too
+                cluster.recall(worker, [task.key])  # a sound worker has it too
 
 
 def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:

@@ -8,26 +8,25 @@ from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.offspring import Offspring
-from slackwater.core.scheduler.once import Once
 from slackwater.core.scheduler.rescue import calls_off
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Facts
-from slackwater.core.state.records import QUEUED, WAITING, Result, Task, Worker
+from slackwater.core.state.records import QUEUED, WAITING, Result, Task, Wait, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Done, Returned
 
 
 def may_have_run(cluster: Cluster, task: Task) -> bool:
     key = task.key
-    return task.made or key in cluster.strays or key in cluster.offspring or key in cluster.begun
+    if task.made or key in cluster.waits or key in cluster.inherited:
+        return True
+    return key in cluster.offspring or key in cluster.begun
 
 
 class SecondRuns:
     def __init__(
         self,
         cluster: Cluster,
-        facts: Facts,
         states: Transitions,
         lifecycle: Lifecycle,
         failures: Failures,
@@ -42,21 +41,21 @@ class SecondRuns:
         self._keeping = keeping
         self._reruns = states.reruns
         self.offspring = Offspring(cluster, states, lifecycle)
-        self.once = Once(cluster, facts)
 
     def admits(self, task: Task, worker: Worker) -> bool:
         """Whether a queued task may be sent to this worker. If not, it has been dealt with."""
         cluster, reruns = self._cluster, self._reruns
+        self._states.waits.add_if_inherited(task.key)
         # While its earlier run may yet go on, that needs its children.
-        if task.key in cluster.offspring and task.key not in cluster.strays:
+        if task.key in cluster.offspring and task.key not in cluster.waits:
             self.offspring.stop(task)
         if task.state != QUEUED:
             return False
-        if task.key not in cluster.strays and reruns.puts_off(task):
-            self._states.strays.hold_up(task.key)
+        if task.key not in cluster.waits and reruns.puts_off(task):
+            self._states.waits.add(task.key, Wait.NEEDLESS)
         is_at_hand = task.key in worker.held or reruns.has_original(task)
-        if task.key in cluster.strays:
-            self._states.set_aside(task, WAITING)  # until that run has ended
+        if task.key in cluster.waits:
+            self._states.set_aside(task, WAITING)
         elif calls_off(cluster, task) or (is_at_hand and not reruns.is_unfinished(task)):
             self._states.finish(task)
         elif failure := self._objection(task):
@@ -91,12 +90,12 @@ class SecondRuns:
     def retry(self, results: list[Result]) -> None:
         retried = self._failures.retry(results)
         for task in retried:
-            self.once.clear(task)
+            self._states.once.clear(task)
         self._generations.run_afresh(self._keeping.forget_inputs(retried))
 
     def _objection(self, task: Task) -> Failure | None:
         if task.is_once:
-            return self.once.objection(task)
+            return self._states.once.objection(task)
         result = task.result
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)
         if result.stays and result.checksum and not any_will_do and too_late([result]):

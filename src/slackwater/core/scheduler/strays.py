@@ -2,23 +2,21 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from slackwater.core.scheduler.leases import Leases
 from slackwater.core.scheduler.tuning import (
     LINGERING_SECONDS,
-    LOCKED_SECONDS,
     REMEMBERED_PROCESSES,
-    REST_SECONDS_AN_INPUT,
-    WIDE_TASK,
 )
+from slackwater.core.scheduler.waits import Waits
+from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY, Attempt
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Job, Stray, Task, Worker
+from slackwater.core.state.records import Job, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process
-from slackwater.protocol.tasks import Recall
 
 
 def _has_closed(cluster: Cluster, task: Task) -> bool:
@@ -40,41 +38,51 @@ class Strays:
     RUNNING there before that, the run is a *stray*, and the task starts nowhere until it has ended.
 
     A lost worker reports nothing. Its strays count until its lease has run out, or its process is
-    seen to be gone. From then on they are held still, and go on only if they are not `superseded`.
-    A held run keeps its locks for a while, so the next run is not blamed if it raises.
+    seen to be gone. One that is found alive after that goes on only if it is not `superseded`.
     """
 
     slots_changed: Callable[[Worker], None]  # see Membership.fit_slots
 
-    def __init__(
-        self, cluster: Cluster, cleared: Callable[[Task], None], freed: Callable[[Worker], None]
-    ) -> None:
-        """`cleared` is told of a task whose last stray has ended, and `freed` of each's worker."""
+    def __init__(self, cluster: Cluster, waits: Waits, freed: Callable[[Worker], None]) -> None:
+        """`freed` is told of the worker of each stray that ends."""
         self._cluster = cluster
         self.leases = Leases(cluster)
-        self._cleared = cleared
+        self._waits = waits
         self._freed = freed
         self._workers: dict[Worker, None] = {}  # that have any
         self._given_up_earlier: set[str] = set()
         self._noted: set[Worker] = set()  # as given up, in a write that is not yet on disk
         self._back: list[Worker] = []  # that are still noted so
-        self._locked: dict[int, float] = {}  # by key: until when a held run may have locks
-        self._resting: dict[int, float] = {}  # by key: until when a task does not start
 
-    def add(self, worker: Worker, key: int, task: Task | None, takes_slot: bool) -> Stray:
-        stray = Stray(task, task.result if task else None, self._cluster.now, takes_slot)
-        stray.stopped = worker.runs.pop(key, False)
-        worker.strays[key] = stray
+    def leave(self, worker: Worker, task: Task) -> bool:
+        """A task moves on from the run that it has here. Returns whether that had been sent."""
+        attempt = worker.runs.pop(task.key)
+        attempt.stage = ON_LEAVING[attempt.stage]
+        if was_sent := attempt.stage in (STRAY, STOPPED):
+            attempt.result, attempt.takes_slot = task.result, task.key in worker.assigned
+            self._list(worker, task.key, attempt)
+        return was_sent
+
+    def add(
+        self, worker: Worker, key: int, task: Task | None, takes_slot: bool, number: int = 0
+    ) -> Attempt:
+        """A run that this connection was not sent."""
+        attempt = Attempt(number, STRAY, task, task.result if task else None, 0.0, takes_slot)
+        self._list(worker, key, attempt)
+        return attempt
+
+    def _list(self, worker: Worker, key: int, stray: Attempt) -> None:
+        stray.since, worker.strays[key] = self._cluster.now, stray
         self._workers[worker] = None
-        self._cluster.strays[key] += 1
-        return stray
+        self._waits.add(key, Wait.STRAY)
 
     def found(
         self,
         worker: Worker,
         key: int,
+        number: int,
         takes_slot: bool,
-        earlier: Stray | None = None,
+        earlier: Attempt | None = None,
         is_void: bool = False,
     ) -> None:
         """A worker is back with a run that can't be adopted. `earlier` is what was known of it.
@@ -82,18 +90,18 @@ class Strays:
         One that `is_void` follows tasks that must run again, and those wait for its end.
         """
         task = self._cluster.tasks.get(key)
-        stray = self.add(worker, key, task, takes_slot)
+        stray = self.add(worker, key, task, takes_slot, number)
         if earlier is not None:
-            stray.task, stray.result, stray.stopped = earlier.task, earlier.result, earlier.stopped
-        # Even its `finally` blocks could harm what a later run has written.
+            stray.task, stray.result, stray.stage = earlier.task, earlier.result, earlier.stage
+        # Whatever it still did could harm what a later run has written.
         at_once = is_void or stray.task is None or self.superseded(stray.task, worker)
         if is_void and task is not None:
             stray.holds_up = _unrecorded_ancestors(task)
             for each in stray.holds_up:
-                self.hold_up(each)
-        stray.stopped |= at_once or self._is_unwanted(stray)
-        deserted = stray.stopped and not at_once and self._is_only_deserted(stray)
-        self._cluster.tell(worker, Recall([key], stray.stopped, at_once, deserted))
+                self._waits.add(each, Wait.FOLLOWER)
+        stop = stray.stopped or at_once or self._is_unwanted(stray)
+        deserted = stop and not at_once and self._is_only_deserted(stray)
+        self._cluster.recall(worker, [key], stop, at_once, deserted)
 
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
@@ -101,9 +109,16 @@ class Strays:
             return worker.name in self._given_up_earlier
         return task.sent_to != worker.process
 
-    def reported(self, worker: Worker, key: int) -> None:
-        if worker.runs.pop(key, None) is None and key in worker.strays:
+    def reported(self, worker: Worker, key: int, number: int) -> Task | None:
+        """A run has ended. Returns its task, unless that had moved on."""
+        if (attempt := worker.runs.get(key)) is not None and number in (attempt.number, 0):
+            attempt.stage = ON_END[attempt.stage]
+            del worker.runs[key]
+            return attempt.task
+        if (attempt := worker.strays.get(key)) is not None:
+            attempt.stage = ON_END[attempt.stage]
             self._end(worker, key)
+        return None
 
     def left(self, worker: Worker) -> None:
         """Its tasks have just been taken from it."""
@@ -115,34 +130,9 @@ class Strays:
         elif worker not in self._noted:
             self._noted.add(worker)
             self.note_given_up([worker.name])
-            history.after_disk(partial(self._count_as_held, worker))
+            history.after_disk(partial(self._end_all, worker))
         elif history.error:
-            self._count_as_held(worker)
-
-    def _count_as_held(self, worker: Worker) -> None:
-        self._locked |= dict.fromkeys(worker.strays, self._cluster.now + LOCKED_SECONDS)
-        self._end_all(worker)
-
-    def excuses(self, task: Task) -> bool:
-        """Whether its error may come from a held run's locks. If so, it waits for their end."""
-        if (until := self._locked.pop(task.key, None)) is None:
-            return False
-        self._hold_up_until(task.key, until)
-        return True
-
-    def rest_if_wide(self, task: Task) -> None:
-        """An input has gone. Each start takes a look at all of them, and more may go one by one."""
-        if (width := len(task.deps) + len(task.sections)) >= WIDE_TASK:
-            self._hold_up_until(task.key, self._cluster.now + REST_SECONDS_AN_INPUT * width)
-
-    def _hold_up_until(self, key: int, until: float) -> None:
-        if key not in self._resting:
-            self.hold_up(key)
-        self._resting[key] = max(until, self._resting.get(key, until))
-
-    def hold_up(self, key: int) -> None:
-        """Its task starts nowhere until `uncount`."""
-        self._cluster.strays[key] += 1
+            self._end_all(worker)
 
     def is_deserted(self, task: Task) -> bool:
         """A run may be writing a file, so only a cancellation or its client's end stops it."""
@@ -156,9 +146,9 @@ class Strays:
         for worker in self._workers:
             for key, stray in worker.strays.items():
                 if stray.task is not None and stray.task.group.job is job:
-                    self._stop(worker, key)
+                    self._cluster.recall(worker, [key], stop=True)
 
-    def returned(self, worker: Worker) -> dict[int, Stray]:
+    def returned(self, worker: Worker) -> dict[int, Attempt]:
         """Takes the strays of its earlier incarnations off the record, and returns them."""
         cluster, earlier = self._cluster, {}
         for each in [each for each in self._workers if each.address == worker.address]:
@@ -199,16 +189,16 @@ class Strays:
                 continue
             for key, stray in worker.strays.items():
                 if not stray.stopped and self._is_unwanted(stray):
-                    self._stop(worker, key, self._is_only_deserted(stray))
+                    cluster.recall(worker, [key], True, deserted=self._is_only_deserted(stray))
             self._count_slots(worker)
         if self._back:
             self._trust_again()
-        for key in [key for key, until in self._locked.items() if until < cluster.now]:
-            if (task := cluster.tasks.get(key)) is None or task.state != RUNNING:
-                del self._locked[key]
-        for key in [key for key, until in self._resting.items() if until < cluster.now]:
-            del self._resting[key]
-            self.uncount(key)
+
+    def waits(self) -> Iterator[tuple[int, Wait]]:
+        for worker in self._workers:
+            for key, stray in worker.strays.items():
+                yield key, Wait.STRAY
+                yield from ((each, Wait.FOLLOWER) for each in stray.holds_up)
 
     def _trust_again(self) -> None:
         """Only once a worker has ended its superseded runs, as the order to may yet be lost."""
@@ -218,7 +208,7 @@ class Strays:
                 self._cluster.given_up.pop(name, None)
             self.note_given_up([])
 
-    def _is_unwanted(self, stray: Stray) -> bool:
+    def _is_unwanted(self, stray: Attempt) -> bool:
         task, result = stray.task, stray.result
         assert task is not None and result is not None
         failure, job = result.cancelled or task.failure, task.group.job
@@ -228,17 +218,12 @@ class Strays:
         is_called_off = job.declared and job.outcome == "cancelled" and not task.made
         return bool(is_called_off or self.is_deserted(task)) and not result.refs
 
-    def _is_only_deserted(self, stray: Stray) -> bool:
+    def _is_only_deserted(self, stray: Attempt) -> bool:
         task = stray.task
         assert task is not None
         is_called_off = task.group.job.outcome == "cancelled" and not task.made
         is_cancelled = is_called_off or task.in_gang or (stray.result and stray.result.cancelled)
         return self.may_finish(task) and not is_cancelled
-
-    def _stop(self, worker: Worker, key: int, deserted: bool = False) -> None:
-        worker.strays[key].stopped = True
-        if worker.alive:
-            self._cluster.tell(worker, Recall([key], stop=True, deserted=deserted))
 
     def _count_slots(self, worker: Worker) -> None:
         """Most strays end within a round trip, and are not worth moving other tasks for."""
@@ -255,18 +240,10 @@ class Strays:
 
     def _end(self, worker: Worker, key: int) -> None:
         for each in worker.strays.pop(key).holds_up:
-            self.uncount(each)
+            self._waits.remove(each, Wait.FOLLOWER)
         self._freed(worker)
         if not worker.strays:
             del self._workers[worker]
         if worker.stray_slots and worker.alive:
             self._count_slots(worker)
-        self.uncount(key)
-
-    def uncount(self, key: int) -> None:
-        cluster = self._cluster
-        cluster.strays[key] -= 1
-        if not cluster.strays[key]:
-            del cluster.strays[key]
-            if task := cluster.tasks.get(key):
-                self._cleared(task)
+        self._waits.remove(key, Wait.STRAY)

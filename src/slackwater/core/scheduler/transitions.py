@@ -1,7 +1,7 @@
 """The table of task states, and the only code that changes a task's state.
 
     IDLE       not needed now; its record stays so that what was made from it can be made again
-    WAITING    needed, and its inputs are not all known to be ready, or it has a stray run
+    WAITING    needed, and its inputs are not all known to be ready, or it has a `Wait`
     MISSING    could not be made again, but a worker that had its result may be about to return
     HELD_BACK  could run, but the cluster has no room for its result
     RESERVING  could run, but waits for a resource, the worker that keeps an input, or its gang
@@ -23,10 +23,13 @@ from typing import Protocol
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, Chores, consume
+from slackwater.core.scheduler.once import Once
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.reruns import Reruns
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.strays import Strays
+from slackwater.core.scheduler.waits import Waits
+from slackwater.core.state.attempts import SENT, Attempt
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -44,7 +47,6 @@ from slackwater.core.state.records import (
     Worker,
 )
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Recall
 
 ALLOWED: dict[int, set[int]] = {
     IDLE: {WAITING, DONE, FAILED, FORGOTTEN},
@@ -97,7 +99,9 @@ class Transitions:
         self.gone = gone
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
-        self.strays = Strays(cluster, self._check_again, reservations.stray_ended)
+        self.waits = Waits(cluster, self._check_again)
+        self.once = Once(cluster)
+        self.strays = Strays(cluster, self.waits, reservations.stray_ended)
         self.reruns = Reruns(cluster)
         self.wanted: list[Task] = []  # idle tasks that may be needed: ancestors, and the revived
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
@@ -177,7 +181,7 @@ class Transitions:
         task.group.job.runnable -= RESERVING <= task.state <= RUNNING
         task.state = _TO[state][task.state]
 
-    def run(self, task: Task) -> None:
+    def run(self, task: Task, number: int = 0, stage: int = SENT) -> None:
         task.state = _TO[RUNNING][task.state]
         if task.exchange is not None:
             task.group.job.runnable += 1
@@ -185,14 +189,15 @@ class Transitions:
                 self._exchanges_of.setdefault(dep, {})[task] = None
             self.exchanges.start(task)
         elif (worker := task.worker) is not None:
-            task.sent_to, worker.runs[task.key] = worker.process, False
-            self.reruns.sent(task)
+            task.sent_to, worker.runs[task.key] = worker.process, Attempt(number, stage, task)
+            if task.made:
+                self.reruns.sent(task)
 
-    def adopt(self, task: Task, worker: Worker) -> None:
+    def adopt(self, task: Task, worker: Worker, number: int) -> None:
         """A task turns out to be running on this worker already."""
         (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
         task.group.job.runnable += task.state == WAITING
-        self.run(task)
+        self.run(task, number)
 
     def secede(self, task: Task, worker: Worker) -> None:
         """A running task gives up its slot, and keeps its resources."""
@@ -202,14 +207,14 @@ class Transitions:
     def recall(self, task: Task, stop: bool, deserted: bool = False) -> None:
         """Asks for a task back if a worker has it. Only with `stop` is it ended in mid-run."""
         if task.state == RUNNING and task.worker is not None:
-            self._cluster.tell(task.worker, Recall([task.key], stop, deserted=deserted))
-            if stop and task.key in task.worker.runs:
-                task.worker.runs[task.key] = True
+            self._cluster.recall(task.worker, [task.key], stop, deserted=deserted)
 
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
         state, exchange = task.state, task.exchange
         self.reruns.finished(task)
+        if self._cluster.begun:
+            self.once.clear(task)
         if IDLE < state < DONE:
             self._deactivate(task)
             if exchange is None:
@@ -291,8 +296,8 @@ class Transitions:
 
     def _leave_worker(self, task: Task) -> None:
         if (worker := task.worker) is not None:
-            if task.key in worker.runs:
-                self.strays.add(worker, task.key, task, takes_slot=task.key in worker.assigned)
+            if task.key in worker.runs and not self.strays.leave(worker, task):
+                self.once.clear(task)
             if worker.seceded:
                 worker.seceded.pop(task.key, None)
             if self._reservations.booked:

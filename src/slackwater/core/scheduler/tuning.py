@@ -8,7 +8,6 @@ RETURN_SECONDS = 30.0  # for a worker to be started again, after a restart or if
 SILENT_SECONDS = 600.0  # for which a silent worker with no results may be back to take some
 LEASE_SHARE = 7 / 8  # of the time for which a lease is honoured, that its worker may use
 LONGEST_LEASE_SECONDS = 20.0  # for a slow link; as long as its silence may be excused
-LOCKED_SECONDS = 3.0  # past a lost worker's lease, until its runs' locks are free
 LINGERING_SECONDS = 0.5  # after which a run that its task has left counts as taking a slot
 SHUN_SECONDS = 30.0  # twice as long each time, so that a job finishes whatever its length
 MOST_DOUBLINGS = 12  # of that, which is then over a day

@@ -8,6 +8,7 @@ from heapq import nlargest
 from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.state.attempts import ON_STOP
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.past_jobs import PastJobs
@@ -19,13 +20,14 @@ from slackwater.core.state.records import (
     Result,
     Session,
     Task,
+    Wait,
     Worker,
 )
 from slackwater.core.state.speeds import Speeds
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.views import LostWorker, Totals
-from slackwater.protocol.workers import ToWorker
+from slackwater.protocol.workers import Recall, ToWorker
 
 REMEMBERED_DECISIONS = 20_000  # for `explain`; a few MiB
 TRACKED_LARGEST = 64  # results, for `status`, which then needs no search
@@ -60,7 +62,9 @@ class Cluster:
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.given_up: dict[str, None] = {}  # the names of those that were lost with tasks
-        self.strays: Counter[int] = Counter()  # by key
+        self.waits: dict[int, list[Wait]] = {}  # by key
+        self.inherited: set[int] = set()  # keys, while any may have a Wait.LEASE
+        self.last_run = 0  # its number. They count on from the scheduler's instance
         self.offspring: dict[int, dict[Task, None]] = {}  # by the key of what submitted them
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
@@ -147,6 +151,23 @@ class Cluster:
     def tell(self, worker: Worker, message: ToWorker) -> None:
         worker.outbox.append(message)
         self.worker_mail[worker] = None
+
+    def recall(
+        self,
+        worker: Worker,
+        keys: list[int],
+        stop: bool = False,
+        at_once: bool = False,
+        deserted: bool = False,
+    ) -> None:
+        """Asks for these runs back: see Recall."""
+        numbers = []
+        for attempt in map(worker.attempt, keys):
+            numbers.append(attempt.number if attempt else 0)
+            if attempt and stop:
+                attempt.stage = ON_STOP[attempt.stage]
+        if worker.alive:
+            self.tell(worker, Recall(keys, stop, at_once, deserted, numbers))
 
     def send_frees(self) -> None:
         self.worker_mail.update(self.struck)

@@ -8,11 +8,13 @@ from __future__ import annotations
 from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from enum import Enum
 from itertools import chain
 from typing import Final, NamedTuple, cast
 
 from msgspec import Struct
 
+from slackwater.core.state.attempts import Attempt
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.users import User
@@ -358,16 +360,16 @@ class Slowness(NamedTuple):
         return f"{' and '.join(slow)} as elsewhere"
 
 
-@dataclass(slots=True, eq=False)
-class Stray:
-    """A run that may still be going, though its task has moved on: see `core.scheduler.strays`."""
+class Wait(Enum):
+    """Why a task starts nowhere, whatever its inputs: see `core.scheduler.waits`."""
 
-    task: Task | None  # None if it was forgotten before the run was heard of
-    result: Result | None  # which a forgotten task no longer has
-    since: float
-    takes_slot: bool
-    stopped: bool = False
-    holds_up: Sequence[int] = ()  # the keys of other tasks that wait for its end
+    STRAY = "an earlier run of it may still be going"
+    FOLLOWER = "a run that took its earlier result is being stopped"
+    CHILDREN = "the tasks that its earlier run submitted are being stopped"
+    LEASE = "a worker that has not been back since the restart may be running it"
+    NEEDLESS = "only results whose originals are back need it"
+    REST = "it has many inputs, and has just lost one"
+    JOURNAL = "the end of a writer that it follows is not yet on disk"
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -409,8 +411,8 @@ class Worker:
     computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
-    runs: dict[int, bool] = field(default_factory=dict)  # of both kinds; true once told to stop
-    strays: dict[int, Stray] = field(default_factory=dict)
+    runs: dict[int, Attempt] = field(default_factory=dict)  # of both kinds
+    strays: dict[int, Attempt] = field(default_factory=dict)
     stray_slots: int = 0
     all_slots: int = field(init=False)
     lease_ends: float = float("-inf")  # the latest that it was granted; a truce may go on longer
@@ -426,6 +428,9 @@ class Worker:
 
     def task(self, key: int) -> Task | None:
         return self.assigned.get(key) or self.seceded.get(key)
+
+    def attempt(self, key: int) -> Attempt | None:
+        return self.runs.get(key) or self.strays.get(key)
 
     def has_on_slow_disk(self, result: Result) -> bool:
         return self.slow is not None and self.slow.disk > 1 and result.key in self.on_disk

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from itertools import zip_longest
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy, Cull
@@ -111,7 +112,7 @@ class Tasks:
         if known is not None:
             return
         if self._pausing.health.paused and not (description or run.sets_up):
-            self._outbox.append(link.Returned([run.key]))
+            self._outbox.append(link.Returned([run.key], runs=[run.number]))
             return
         stored = [each for each in run.inputs if each.data is None]
         size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
@@ -134,7 +135,9 @@ class Tasks:
             self._enqueue(task)
 
     def recall(self, recall: link.Recall) -> None:
-        for task in filter(None, map(self.assigned.get, recall.keys)):
+        for key, number in zip_longest(recall.keys, recall.runs, fillvalue=0):
+            if (task := self.assigned.get(key)) is None or number not in (task.run.number, 0):
+                continue
             if recall.stop and not task.abandoned:
                 task.abandoned, task.stopped_at = True, self._store.now
                 task.is_deserted = recall.deserted
@@ -183,7 +186,8 @@ class Tasks:
         if (held := self._store.copies.get(run.key)) is not None and held.number:
             self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
             self._forget(task)
-            return self._outbox.append(link.Returned([run.key], 0, result.checksum))
+            report = link.Returned([run.key], 0, result.checksum, runs=[run.number])
+            return self._outbox.append(report)
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
         else:
@@ -219,6 +223,7 @@ class Tasks:
                 meaning=result.meaning,
                 stays=result.stays,
                 drew=result.drew,
+                run=run.number,
             )
         )
         self._outbox.append(self.recent[-1])
@@ -402,11 +407,11 @@ class Tasks:
             self.begun.append(key)
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
-        if task.abandoned:
-            self._outbox.append(link.Returned([key]))
+        if failure and not task.abandoned:
+            self._outbox.append(link.Erred(key, failure, task.run.number))
         else:
-            report = link.Erred(key, failure) if failure else link.Returned([key], crashes)
-            self._outbox.append(report)
+            crashes *= not task.abandoned
+            self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
 
     def _withdraw(self, task: Task) -> None:
         """Takes it off the queue, or ends its process."""

@@ -60,7 +60,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         running = bool(job.live and not job.outcome and job.finished < total)
     # After a restart, tasks that came and went just before it are not counted.
     expected = total if job.started > cluster.started else job.received
-    if not (running or job.outcome) and job.finished < expected and cluster.strays:
+    if not (running or job.outcome) and job.finished < expected and cluster.waits:
         strays = (each for worker in cluster.workers.values() for each in worker.strays.values())
         running = any(e.task and e.task.group.job is job and not e.stopped for e in strays)
     outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")

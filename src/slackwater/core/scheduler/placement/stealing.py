@@ -23,7 +23,6 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
-from slackwater.protocol.workers import Recall
 
 _Victims = list[tuple[float, int, Worker]]  # a heap, with the most tasks for each slot first
 
@@ -72,7 +71,7 @@ class Stealing:
                 queued = islice(running, worker.slots, None)
                 keys = [t.key for t in queued if not (t.reserves or _gathers(t))]
                 if keys and worker not in earlier:
-                    cluster.tell(worker, Recall(keys))
+                    cluster.recall(worker, keys)
 
     def relieve_teams(self) -> list[Task]:
         """Takes teams' tasks from members that other work holds up, even if no worker is idle.
@@ -87,7 +86,7 @@ class Stealing:
         for worker in self._backlogs.long:
             queued = islice(worker.assigned.values(), worker.slots, None)
             if keys := [task.key for task in queued if must_leave(task, worker)]:
-                cluster.tell(worker, Recall(keys))
+                cluster.recall(worker, keys)
             heads = (queue.first() for queue in self._backlogs[worker].queues.values())
             if any(task and must_leave(task, worker) for task in heads):
                 unsent += self._backlogs.empty(worker)
@@ -129,7 +128,7 @@ class Stealing:
                 continue
             if task.key not in self.recalled and self._book(task, victim, thief, ahead, 0):
                 self.recalled[task.key] = victim, thief
-                self._cluster.tell(victim, Recall([task.key]))
+                self._cluster.recall(victim, [task.key])
                 return True
         return False
 
