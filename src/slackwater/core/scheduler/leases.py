@@ -18,6 +18,7 @@ from slackwater.protocol.truces import Fence, Heeded
 from slackwater.protocol.workers import Register
 
 WARNING_SECONDS = 10.0  # of waiting for a jury that can't be reached
+REST_SECONDS_A_WORKER = 5e-4  # between reviews of the jury, which look at each
 MOST_SUSPECTS = 16  # of an earlier scheduler's workers; only the end of all of them is of use
 
 
@@ -51,6 +52,7 @@ class Leases:
         self._lost: dict[Missing, Worker] = {}  # and this one's, past the leases that it granted
         self._stuck_since = inf  # as too few of a jury are here
         self._has_warned = False
+        self._reviewed = -inf
         self._eligible: list[tuple[Worker, bool]] = []  # when a jury was last considered
 
     @property
@@ -165,20 +167,24 @@ class Leases:
 
     def tick(self) -> None:
         cluster, juries = self._cluster, self.juries
-        self._terms = {w: terms for w, terms in self._terms.items() if w.alive or w.strays}
-        self._lost = {
-            each: w for each, w in self._lost.items() if w in self._terms and self._terms[w].juries
-        }
-        self._consider_jury()
+        self._lost = {each: worker for each, worker in self._lost.items() if worker.strays}
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
             may_ask = not juries.is_changing or bool(cluster.history.error)
             granted = cluster.started + cluster.settings.worker_timeout
-            if self._are_up(next(iter(self._away.values())).fences, granted, lambda _: may_ask):
+            fences = next(iter(self._away.values())).fences
+            if self._are_up(fences, granted, lambda _: may_ask) and cluster.now > granted:
                 self._away = {}
-        if not self._away:
-            juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
+        if cluster.now >= self._reviewed + REST_SECONDS_A_WORKER * len(self._terms):
+            self._review()
         self._warn_if_stuck()
+
+    def _review(self) -> None:
+        self._reviewed = self._cluster.now
+        self._terms = {w: terms for w, terms in self._terms.items() if w.alive or w.strays}
+        self._consider_jury()
+        if not self._away:
+            self.juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
 
     def _are_up(
         self, fences: tuple[Fence, ...], granted: float, may_ask: Callable[[Worker], bool]

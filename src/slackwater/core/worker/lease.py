@@ -7,7 +7,7 @@ from math import inf
 from slackwater.config.limits import HOLD_SECONDS
 from slackwater.core.worker.effects import Leased
 from slackwater.core.worker.store import Store
-from slackwater.core.worker.truces import SHORT_SHARE, Truces
+from slackwater.core.worker.truces import PLEA_SECONDS, SHORT_SHARE, Truces
 from slackwater.protocol.tasks import Lease, Renew
 from slackwater.protocol.truces import Fence, Fenced, Heeded, Jury
 
@@ -28,6 +28,7 @@ class Leasing:
         self.jury: Jury | None = None
         self._store = store
         self._asked = -inf
+        self._unanswered = inf  # since when
         self._pause = FIRST_SECONDS
         self._round_trip = 0.0
         self._ends = self._granted = self._stamp = -inf
@@ -36,7 +37,7 @@ class Leasing:
     def due(self) -> float:
         """When it next has something to ask, if there are tasks."""
         renewal = self._asked + self._pause if self._store.connected else inf
-        return min(renewal, self._short_at)
+        return min(renewal, self.short_at)
 
     def connected(self, has_tasks: bool) -> None:
         """The scheduler takes a worker that joins with no task to have no lease."""
@@ -55,12 +56,20 @@ class Leasing:
         if store.now >= self._asked + self._pause and store.connected:
             self._asked = store.now
             store.outbox.append(Renew(store.now, ROUND_TRIPS * self._round_trip))
-        if store.now >= self._short_at:
+            self._unanswered = min(self._unanswered, store.now)
+        is_late = store.now > self._unanswered + PLEA_SECONDS or not store.connected
+        if is_late and store.now >= self.short_at:
             self.extend()
+
+    def rest(self) -> None:
+        """While there are none. One that began under the tail of a lease might soon be killed."""
+        if self._store.now >= self.short_at:
+            self.lapse()
 
     def granted(self, lease: Lease) -> None:
         self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
         self._granted, self._stamp = lease.asked, lease.stamp
+        self._unanswered = inf if lease.asked == self._asked else lease.asked
         self._last_until(lease.asked + lease.seconds)
 
     def appointed(self, jury: Jury) -> None:
@@ -86,7 +95,8 @@ class Leasing:
         return max(self._ends + HOLD_SECONDS - self._store.now, 0.0)
 
     @property
-    def _short_at(self) -> float:
+    def short_at(self) -> float:
+        """When its lease will be in need of a truce."""
         if self.jury is None or not self.left:
             return inf
         return self._ends - SHORT_SHARE * self.jury.seconds

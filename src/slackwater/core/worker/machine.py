@@ -141,6 +141,8 @@ class WorkerMachine:
             self.store.report_moves()  # while the scheduler still knows whose results they are
         if self.assigned:
             self._leasing.advance()
+        else:
+            self._leasing.rest()
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:

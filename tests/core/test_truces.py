@@ -1,0 +1,293 @@
+"""Leases through a scheduler's absence: its machine, and workers that have nothing but a lease."""
+
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from slackwater.core.scheduler.events import Closed, Stopping, Tick, WorkerSpoke
+from slackwater.core.worker.effects import Call
+from slackwater.core.worker.lease import Leasing
+from slackwater.protocol.tasks import Lease, Returned, Run
+from slackwater.protocol.truces import Fence, Jury
+from slackwater.protocol.workers import Health
+from tests.core.desk import Desk
+
+STEP = 0.1  # a worker's tick
+SCHEDULER = "scheduler"
+
+
+class Node:
+    def __init__(self, name, process):
+        self.name, self.process, self.keys = name, process, []
+        self.store = SimpleNamespace(now=0.0, connected=False, outbox=[], effects=[])
+        self.leasing = Leasing(self.store)
+        self.has_begun = self.was_killed = False
+
+    @property
+    def is_running(self):
+        return self.has_begun and not self.was_killed
+
+    def hear(self, message):
+        match message:
+            case Run():
+                self.keys.append(message.key)
+            case Lease():
+                self.leasing.granted(message)
+                self.has_begun = True
+            case Jury():
+                self.leasing.appointed(message)
+            case Fence():
+                self.store.outbox.append(self.leasing.fence(message))
+
+
+class Court:
+    """Workers with endless tasks. No task may ever be running on two of them.
+
+    Only those on one side reach each other. `unlinked` ones reach all but the scheduler.
+    """
+
+    def __init__(self, workers, busy=None, seed=0, **settings):
+        self.settings, self.random = settings, Random(seed)
+        self.desk = Desk(**settings)
+        self.nodes, self.sides, self.unlinked, self.pleas = {}, {}, set(), 0
+        for _ in range(workers):
+            self.add()
+        self.wait(1.5)
+        self.client = self.desk.client(1)
+        self.client.batch(*[self.client.spec() for _ in range(busy or workers)])
+        self.wait(1)
+        self.busy = [each for each in self.nodes.values() if each.is_running]
+        assert self.busy
+
+    def add(self):
+        node = Node(f"w{len(self.nodes)}", self.random.getrandbits(56))
+        self.nodes[node.name] = node
+        self.join(node)
+        return node
+
+    def join(self, node):
+        jury = node.leasing.jury.number if node.leasing.jury else 0
+        node.store.connected, node.store.outbox = True, []
+        node.leasing.connected(bool(node.keys))
+        self.desk.worker(node.name, process=node.process, running=node.keys[:], jury=jury)
+
+    @property
+    def jurors(self):
+        return [each for each in self.nodes.values() if each.leasing.jury.seat >= 0]
+
+    def part(self, *nodes):
+        self.sides |= {getattr(each, "name", each): nodes for each in nodes}
+
+    def destroy(self, *nodes):
+        for node in nodes:
+            self.part(node)
+            node.store.is_dead = node.was_killed = True
+
+    def restart(self, **settings):
+        self.sides.pop(SCHEDULER, None)
+        self.desk = Desk(self.desk.journal, self.desk.now, **self.settings | settings)
+        for node in self.nodes.values():
+            node.store.connected = False
+            if self.reach(node.name, SCHEDULER):
+                self.join(node)
+
+    def reach(self, one, other):
+        is_unlinked = other == SCHEDULER and one in self.unlinked
+        return self.sides.get(one) is self.sides.get(other) and not is_unlinked
+
+    def has_moved(self, node):
+        others = (each for each in self.nodes.values() if each is not node)
+        return bool(set(node.keys) & {key for each in others for key in each.keys})
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / STEP)):
+            self.desk.now += STEP
+            nodes = [each for each in self.nodes.values() if not hasattr(each.store, "is_dead")]
+            linked = [each for each in nodes if self.reach(each.name, SCHEDULER)]
+            self.desk.handle(Tick([each.name for each in linked]))
+            for node in nodes:
+                node.store.now = self.desk.now
+                node.was_killed |= node.has_begun and not node.leasing.left
+                node.leasing.advance() if node.keys else node.leasing.rest()
+            for node in linked:
+                self.talk(node)
+            self.carry_pleas(nodes)
+            running = [key for each in nodes if each.is_running for key in each.keys]
+            assert len(running) == len(set(running))
+
+    def talk(self, node):
+        if node.store.connected and node.store.outbox:
+            messages, node.store.outbox = node.store.outbox, []
+            self.desk.handle(WorkerSpoke(node.name, messages))
+        for message in self.desk.mail.pop(node.name, ()):
+            node.hear(message)
+
+    def carry_pleas(self, nodes):
+        """Each hop takes a whole step."""
+        calls = [(n, each) for n in nodes for each in n.store.effects if isinstance(each, Call)]
+        for node in nodes:
+            node.store.effects = []
+        self.pleas += len(calls)
+        answers = [
+            (node, self.nodes[name].leasing.truces.asked(call.plea))
+            for node, call in calls
+            if self.reach(node.name, name := call.address.removesuffix(":1"))
+        ]
+        for node, truce in answers:
+            node.leasing.truces.heard(truce)
+
+
+def test_no_worker_calls_another_while_the_scheduler_answers():
+    court = Court(12, busy=1)
+    for gap in range(1, 40, 3):  # so tasks find leases of every age
+        court.wait(gap * STEP)
+        court.busy[0].keys, keys = [], court.busy[0].keys
+        court.wait(gap * STEP)
+        court.busy[0].keys = keys
+    assert not court.pleas
+
+
+@pytest.mark.parametrize("workers, busy", [(1, 1), (2, 2), (3, 1), (200, 200), (200, 3)])
+def test_tasks_outlast_a_scheduler_that_is_cut_off_and_then_replaced(workers, busy):
+    court = Court(workers, busy)
+    court.part(SCHEDULER)
+    court.wait(20)
+    court.restart()
+    court.wait(10)
+    assert all(each.is_running for each in court.busy)
+
+
+@pytest.mark.parametrize("workers", [2, 3, 40])
+@pytest.mark.parametrize("reaches_peers", [False, True])
+def test_a_cut_off_workers_task_moves_once_its_run_has_ended(workers, reaches_peers):
+    court = Court(workers, busy=1)
+    (node,) = court.busy
+    court.unlinked.add(node.name) if reaches_peers else court.part(node)
+    court.wait(9 if reaches_peers else 5.5)
+    assert court.has_moved(node) and node.was_killed
+
+
+def test_a_worker_that_was_given_up_has_no_part_in_a_later_truce():
+    court = Court(5, busy=4)
+    lost, *rest = court.busy
+    court.unlinked.add(lost.name)
+    court.wait(5.5)  # the jury has been fenced, and the lost worker's truce is not over yet
+    assert lost.is_running
+    court.part(SCHEDULER)
+    court.wait(10)
+    assert lost.was_killed and all(each.is_running for each in rest)
+
+
+def test_half_of_a_jury_makes_no_truce():
+    court = Court(4, busy=2)
+    court.part(*court.busy[:2])
+    court.wait(6)
+    assert all(each.was_killed and court.has_moved(each) for each in court.busy[:2])
+
+
+def test_tasks_outlast_the_loss_of_the_leader_and_a_fifth_of_the_workers():
+    court = Court(200, busy=150)
+    lost, rest = court.busy[:40], court.busy[40:]
+    court.part(SCHEDULER), court.destroy(*lost)
+    court.wait(7)
+    court.restart(recovery_wait=10)
+    court.wait(8)
+    assert all(each.is_running for each in rest) and all(map(court.has_moved, lost))
+
+
+@pytest.mark.parametrize("restarts", [0, 1, 2])
+def test_tasks_wait_for_workers_that_are_cut_off_with_most_of_their_jury(restarts):
+    court = Court(3, busy=2, longest_outage=30)
+    court.part(*(lost := court.busy[:2]))
+    court.add()
+    for _ in range(restarts):
+        court.restart()
+        court.wait(2)
+    court.wait(20)
+    assert all(each.is_running and not court.has_moved(each) for each in lost)
+    court.wait(20)
+    assert all(each.was_killed and court.has_moved(each) for each in lost)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_operator_ends_the_wait_for_the_only_worker(restarts):
+    court = Court(1)
+    court.destroy(lost := court.busy[0])
+    if restarts:
+        court.restart()
+    court.add()
+    court.wait(20)
+    assert not court.has_moved(lost)
+    assert court.desk.client(2).ask("give_up", workers=[lost.name]).value == [lost.name]
+    court.wait(1)
+    assert court.has_moved(lost)
+
+
+def test_workers_that_come_back_one_by_one_keep_their_runs():
+    court = Court(3)
+    court.part(SCHEDULER)
+    for node in court.busy:
+        node.store.connected = False
+        court.desk.handle(Closed(node.name))
+    court.wait(20)
+    court.sides.clear()
+    for node in court.busy:
+        court.join(node)
+        court.wait(1.5)
+    court.wait(10)
+    assert all(each.is_running and not court.has_moved(each) for each in court.busy)
+
+
+def test_a_quick_restart_honours_the_last_schedulers_own_leases():
+    court = Court(5, busy=1)
+    court.part(node := court.busy[0])
+    court.restart()
+    court.wait(5)
+    assert node.was_killed and court.has_moved(node)
+
+
+def test_a_jury_is_replaced_as_its_workers_are():
+    court = Court(3, busy=1)
+    (node,) = court.busy
+    for _ in range(6):
+        court.destroy(next(e for e in court.jurors if e is not node and not e.was_killed))
+        court.add()
+        court.wait(5)
+    assert len(court.desk.machine.engine.leases.juries.stored) == 1
+    court.part(SCHEDULER)
+    court.wait(10)
+    assert node.is_running
+
+
+def test_a_scheduler_that_stops_with_no_task_out_leaves_no_one_to_wait_for():
+    court = Court(1)
+    (node,), (key,) = court.busy, court.busy[0].keys
+    court.desk.handle(WorkerSpoke(node.name, [Health(paused="full"), Returned([key])]))
+    court.desk.journal.commit(court.desk.machine.handle(Stopping(), court.desk.now).write.rows)
+    court.destroy(node)
+    court.restart()
+    court.add()
+    court.wait(3)
+    assert court.has_moved(node)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_task_runs_twice_at_once_under_any_partitions_and_restarts(seed):
+    court = Court(2 + seed % 11, busy=1 + seed % 4, seed=seed, longest_outage=25)
+    random = court.random
+    for _ in range(8):
+        nodes = list(court.nodes.values())
+        some = random.sample(nodes, random.randint(1, len(nodes)))
+        match random.randrange(5):
+            case 0:
+                court.part(*some)
+            case 1:
+                court.part(SCHEDULER, *some)
+            case 2:
+                court.unlinked.add(some[0].name)
+            case 3 if SCHEDULER not in court.sides:
+                court.restart()
+            case 4:
+                court.add()
+        court.wait(random.uniform(0, 8))
