@@ -64,12 +64,17 @@ def test_tiles_finish_from_their_bundles_and_no_task_runs_twice(upgraded, restar
         assert judged(seed, dict(enumerate(futures)), {}) == []
 
 
-def test_without_their_bundles_only_what_follows_from_a_delivered_draw_fails(upgraded):
+def test_without_their_bundles_only_what_follows_from_a_published_draw_fails(upgraded):
     fleet = upgraded
+    finished = set((fleet.folder / "runs").read_text().splitlines())
     fleet.scheduler()
     start(fleet, "0")
     client = fleet.client(token=TOKEN)
     for seed in old_webs.SEEDS:
         futures, draws = client.get_dataset(f"web-{seed}")
+        outputs, published = old_webs.outputs(seed, draws), set(draws)
+        for at in futures:
+            if outputs[at] and f"{seed} {old_webs.TASKS + at}" in finished:
+                published |= outputs[at][1].keys()
         for value in judged(seed, futures, draws):
-            assert value is None or value[1].keys() & draws.keys()
+            assert value is None or value[1].keys() & published

@@ -8,17 +8,29 @@ from __future__ import annotations
 import re
 from collections.abc import Callable, Iterable, Iterator
 
+from msgspec.structs import replace
+
 from slackwater.core.scheduler.absences import row_of_worker
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
-from slackwater.core.state.stored import PRESENT, Shelf, StoredWorker, decode
+from slackwater.core.state.stored import (
+    PRESENT,
+    Shelf,
+    StoredFile,
+    StoredUser,
+    StoredWorker,
+    decode,
+)
 from slackwater.former import payloads
 from slackwater.former.batches import Batch, decode_batch
+from slackwater.former.effects import Effects
 from slackwater.former.tiles import Tiles
 from slackwater.protocol.clients import TaskSpec
+from slackwater.protocol.slots import PLUGIN_SUFFIX
 
 Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
 
+LAST_LEASES = 20  # a shelf of format 4, about workers that an upgrade has stopped
 FORMAT_1_DATASETS = 1 << 32  # their rows have lower names
 _QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
 # Formats before 4 tell a name such as np.int64(7) from the equal plain one.
@@ -31,15 +43,21 @@ def upgraded(version: int, load: Callable[[], Iterable[Stored]]) -> Iterator[Sto
     A later release left the rows of an earlier one as they were, so `version` says little of each.
     """
     tiles, exchanged = Tiles(), _exchanged(load()) if version <= 2 else set()
+    effects, plugins = Effects(), _plugins_of_users(load())
     last: list[Stored] = []
     names: list[str] = []
     knows_workers = False
     for shelf, name, blob in load():
         if shelf == Shelf.BATCH:
             batch = decode_batch(blob)
-            blob = encode(batch.with_tasks(_tasks(batch, name, tiles, exchanged)))
+            blob = encode(batch.with_tasks(_tasks(batch, name, tiles, effects, exchanged)))
         elif shelf == Shelf.FACTS:
-            blob = encode(list(tiles.translate(decode(shelf, name, blob).value)))
+            told = tiles.translate(decode(shelf, name, blob).value)
+            blob = encode(list(effects.completed(told)))
+        elif shelf == LAST_LEASES or (shelf == Shelf.FILE and plugins.get(name) == ""):
+            continue
+        elif shelf == Shelf.FILE and name in plugins:
+            blob = encode(replace(decode(shelf, name, blob).value, name=plugins[name]))
         elif shelf == Shelf.ITEM and "np." in (item := decode(shelf, name, blob).value).name:
             item.name = _NUMPY_NAME.sub(lambda found: found[1] or found[2], item.name)
             blob = encode(item)
@@ -59,7 +77,7 @@ def upgraded(version: int, load: Callable[[], Iterable[Stored]]) -> Iterator[Sto
 
 
 def _tasks(
-    batch: Batch, name: int, tiles: Tiles, exchanged: set[int]
+    batch: Batch, name: int, tiles: Tiles, effects: Effects, exchanged: set[int]
 ) -> Iterator[tuple[TaskSpec, str]]:
     for old in batch.tasks:
         if old.members:
@@ -70,6 +88,7 @@ def _tasks(
                 task.payload = payloads.of_task(old.payload, old.key in exchanged)
         for task, group in named:
             tiles.note_inputs(task)
+            effects.mark(task)
             yield task, group
 
 
@@ -90,3 +109,23 @@ def _exchanged(rows: Iterable[Stored]) -> set[int]:
             told = decode(shelf, name, blob).value
             checksums.update((key, value) for fact, key, value in told if fact == Fact.CHECKSUM)
     return {key for key in beside if checksums.get(key)}
+
+
+def _plugins_of_users(rows: Iterable[Stored]) -> dict[int, str]:
+    """Everyone shared a plugin's name, but now one from a user's token has that user's before it.
+
+    Gives such a plugin's newest version its new name, and its others "", by version.
+    """
+    users: set[str] = set()
+    versions: dict[str, dict[int, str]] = {}  # by name, each with its uploader
+    for shelf, name, blob in rows:
+        value = decode(shelf, name, blob).value if shelf in (Shelf.USER, Shelf.FILE) else None
+        if isinstance(value, StoredUser) and value.ticket:
+            users.add(value.name)
+        elif isinstance(value, StoredFile) and value.name.endswith(PLUGIN_SUFFIX):
+            versions.setdefault(value.name, {})[name] = value.user
+    renamed: dict[int, str] = {}
+    for plugin, uploaders in versions.items():
+        if (owner := uploaders[newest := max(uploaders)]) in users:
+            renamed |= dict.fromkeys(uploaders, "") | {newest: f"{owner}/{plugin}"}
+    return renamed

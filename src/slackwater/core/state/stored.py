@@ -43,7 +43,7 @@ class Shelf(IntEnum):
     PAST_DAY = 14  # name: a hash of its user and day
     WORKER = 15  # name: a hash of its own; one that is here, or may be back with results
     WANTS = 16  # name: a hash of its session and batch
-    LAST_LEASES = 20  # only in format 4, and not used
+    # 20 was format 4's: see `former.state`
     DRAW = 21  # name: a hash of a session and a mark; the first step that drew those numbers
     JURIES = 30  # those whose truces may be extending a lease
 
@@ -206,7 +206,6 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.FILE: Decoder(StoredFile),
     Shelf.WORKERS: Decoder(list[str]),
     Shelf.WORKER: Decoder(StoredWorker),
-    Shelf.LAST_LEASES: Decoder(),
     Shelf.JURIES: Decoder(list[StoredJury]),
     Shelf.DRAW: Decoder(str),
     Shelf.USER: Decoder(StoredUser),
