@@ -98,20 +98,19 @@ def test_a_marked_result_of_middle_size_is_saved(size, is_saved):
     assert desk.to_save == [(clear, clear)] * is_saved
 
 
-@pytest.mark.parametrize("marked", ["clearing", "sibling", "neither"])
-def test_a_retry_runs_an_input_afresh_only_if_no_effect_is_known(marked):
+def test_a_retry_does_not_run_a_finished_input_again_though_no_effect_was_seen():
     desk = Desk()
     desk.worker("a", slots=2)
     client = desk.client(1)
     clear = client.submit()
     sibling, failed = client.submit([clear]), client.submit([clear])
     client.change(clients.Release, [clear])
-    say(desk, "a", report(clear, data=SMALL, had_effect=marked == "clearing"))
-    say(desk, "a", report(sibling, clear, SMALL, had_effect=marked == "sibling"))
+    say(desk, "a", report(clear, data=SMALL))
+    say(desk, "a", report(sibling, clear, SMALL))
     say(desk, "a", workers.Erred(failed, RAISED))
     desk.wait(1)
     client.change(clients.Retry, [failed])
-    assert runs(desk, "a")[3:] == [clear if marked == "neither" else failed]
+    assert runs(desk, "a")[3:] == [failed]
 
 
 def crash_that_loses_a_finish():

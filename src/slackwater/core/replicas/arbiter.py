@@ -76,7 +76,7 @@ class Arbiter:
         cluster, key = self._cluster, result.key
         coming = self.coming.get(key, {})
         if (
-            not result.ready
+            not (result.ready or result.holders)
             or result.stays
             or not target.open
             or key in target.held

@@ -39,7 +39,7 @@ class Transfers:
 
     def locate(self, worker: Worker, key: int, checksum: int, failed: str | None) -> None:
         result = self._cluster.result(key)
-        if result is None or not result.ready or result.checksum != checksum:
+        if result is None or not (result.ready or result.holders) or result.checksum != checksum:
             self.end(worker, key)
             self._cluster.tell(worker, Source(key, None))
             return

@@ -232,7 +232,8 @@ class Claims:
         if result.ready and result.stays and worker.process not in keepers:
             cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
             return
-        if result.ready:
+        is_passed_on = held.basis < 0 and self._states.reruns.has_original(task)  # and waits too
+        if result.ready or is_passed_on:
             cluster.record(result, worker, held.copy)
             self._transfers.gained(result, worker)
             if not result.refs:

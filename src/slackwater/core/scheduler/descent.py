@@ -43,32 +43,30 @@ def is_for_its_only_taker(result: Result) -> bool:
     return is_private and any(task.made and task.active for task in result.dependents or ())
 
 
-def too_late(results: Collection[Result], for_retry: bool = False) -> set[Result]:
+def too_late(results: Collection[Result]) -> set[Result]:
     """Those that can't be replaced, since they or something made from them must stand.
 
     What a walk finds is noted, so thousands of results with one large graph after them need one.
     """
-    late = {each for each in results if _is_users(each, for_retry) and not each.stays}
+    late = {each for each in results if _is_users(each) and not each.stays}
     undecided = [each for each in results if not (each in late or each.task.is_built_on)]
     for task in derived_from(undecided):
-        if any(_must_stand(each, for_retry) for each in task.results):
+        if any(_must_stand(each) for each in task.results):
             note_built_on(task)
     return late | {each for each in results if each.task.is_built_on or each.delivered}
 
 
-def _is_users(result: Result, for_retry: bool) -> bool:
-    """Whether a user has it or holds it. Its owner's `retry` may redo one that nobody has read."""
+def _is_users(result: Result) -> bool:
+    """Whether a user has it or holds it."""
     task = result.task
     if result.delivered or not (result.checksum and result.holds):
         return bool(result.delivered)
     if result.holders and not result.ready:  # the user's copy is only out of reach, or waits
         return True
-    is_owners_alone = result.holds == 1 and result.key in result.group.session.held
-    may_be_redone = task.is_repeatable or task.is_incidental or (for_retry and is_owners_alone)
-    return result.watched and not may_be_redone
+    return result.watched and not (task.is_repeatable or task.is_incidental)
 
 
-def _must_stand(result: Result, for_retry: bool) -> bool:
+def _must_stand(result: Result) -> bool:
     """One that a user waited for and released would not run again, and may have left files."""
     is_released = result.watched and not (result.refs or result.task.is_incidental)
-    return bool(is_released and result.checksum) or _is_users(result, for_retry)
+    return bool(is_released and result.checksum) or _is_users(result)

@@ -37,6 +37,7 @@ from slackwater.core.scheduler.reachability import Reachability
 from slackwater.core.scheduler.recovery import Recovery
 from slackwater.core.scheduler.rescue import remake_awaited
 from slackwater.core.scheduler.reservations import Reservations
+from slackwater.core.scheduler.retries import Retries
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.second_runs import SecondRuns
 from slackwater.core.scheduler.transitions import Transitions
@@ -119,7 +120,8 @@ class Engine:
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
-        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, keeping)
+        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations)
+        self.retries = Retries(cluster, states, lifecycle, failures)
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,
@@ -135,6 +137,7 @@ class Engine:
             draws,
             keeping,
             self.second_runs,
+            self.retries,
         )
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
@@ -269,6 +272,7 @@ class Engine:
         self.reachability.tick()
         self.exchanges.tick()
         self.generations.tick()
+        self.retries.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
         remake_awaited(cluster, self.lifecycle)

@@ -127,7 +127,7 @@ class Failures:
     def retry(self, results: list[Result]) -> list[Task]:
         """Takes back the failures that these come from, wherever running again could help.
 
-        Returns the tasks that had failed in their own right.
+        Returns the tasks whose own failures those were.
         """
         stack, retried = [result.task for result in results], []
         seen = set(stack)

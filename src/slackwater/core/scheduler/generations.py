@@ -52,7 +52,6 @@ class Generations:
         self._lifecycle = lifecycle
         self._failures = failures
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
-        self._afresh: set[Task] = set()  # that run again for a user's `retry`
 
     def accept(self, task: Task, checksum: int, meaning: int = 0, wrote: bool = False) -> bool:
         """Judges a result made from current inputs. If False, the task has been dealt with."""
@@ -87,9 +86,6 @@ class Generations:
             self._facts.record(task.result, _CHECKSUM, DISPUTED)
         else:
             self._failures.fail(task, diverged())
-
-    def run_afresh(self, tasks: set[Task]) -> None:
-        self._afresh |= tasks
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
         """A running exchange's results are ready, with these sizes and no holders."""
@@ -151,8 +147,6 @@ class Generations:
 
     def tick(self) -> None:
         """Lets replaced results go once their client has no work left."""
-        if self._afresh and not self._lifecycle.activating:
-            self._afresh = {task for task in self._afresh if task.active}
         sessions = {result.group.session for result in self._replaced}
         busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
         for result in [each for each in self._replaced if each.group.session not in busy]:
@@ -160,7 +154,7 @@ class Generations:
                 self._lifecycle.let_go(result)
 
     def _is_too_late(self, result: Result) -> bool:
-        return bool(too_late([result], for_retry=result.task in self._afresh))
+        return bool(too_late([result]))
 
     def _meaning(self, result: Result) -> int:
         known = self._cluster.meanings.get(result.key)

@@ -33,7 +33,7 @@ class Intake:
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._failures = engine.failures
-        self._second_runs = engine.second_runs
+        self._retries = engine.retries
         self._saving = engine.saving
         self._durable = durable
         self._holds = durable.holds
@@ -133,7 +133,7 @@ class Intake:
                 raise _Refusal(change.reason)
 
     def _retry(self, results: list[Result]) -> None:
-        self._second_runs.retry(results)
+        self._retries.retry(results)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += [r for r in results if r.error or r.ready]
 

@@ -6,16 +6,14 @@ little. So size decides. That a task was declared or seen to write, its *mark*, 
 
 from __future__ import annotations
 
-from collections.abc import Callable
 from functools import partial
 
-from slackwater.core.scheduler.descent import too_late
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import IDLE, Result, Task
+from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
 
 _KEPT = int(Fact.KEPT)
@@ -39,7 +37,7 @@ class Keeping:
         result, options, data = task.result, task.options, done.data
         is_marked = done.had_effect
         if options is not None:
-            is_marked = (is_marked or options.writes) and not options.incidental
+            is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:
             self._mark(task, done)
         if data is None or done.stays or result.kept or (options and options.repeatable):
@@ -47,7 +45,7 @@ class Keeping:
         size = len(data)
         if size <= ALWAYS_KEPT_BYTES or is_marked or self._quota.may_keep(task.batch.user, size):
             self._facts.record(result, _KEPT, data)
-            if options and options.writes:
+            if options and task.is_writer:
                 self.unwritten.add(result)
                 self._cluster.history.after_disk(partial(self.unwritten.discard, result))
 
@@ -66,20 +64,6 @@ class Keeping:
             if task is not None and task.result.checksum == done.checksum:
                 self.keep(task, done)
 
-    def forget_inputs(self, retried: list[Task]) -> set[Task]:
-        """Has the released ancestors of these run afresh, as what they read may have been mended.
-
-        Not one that is marked, nor one that anything which must stand was made from.
-        Returns those that will run.
-        """
-        ancestors = _released_ancestors(retried, lambda each: not each.task.must_not_repeat)
-        late = too_late([each for each in ancestors if each.kept], for_retry=True)
-        afresh = _released_ancestors(retried, lambda each: each in ancestors and each not in late)
-        for result in afresh:
-            if result.kept:
-                self._facts.record(result, _KEPT, b"")
-        return {result.task for result in afresh}
-
     def _mark(self, task: Task, done: Done) -> None:
         cost = max(done.size, LEAST_FILE_BYTES)
         is_plain = done.data is None and not (done.stays or task.is_repeatable)
@@ -87,15 +71,3 @@ class Keeping:
         self._facts.record(task.result, Fact.EFFECT, cost if is_plain and fits else 0)
         if is_plain and fits:
             self._saving.secure(task.result)
-
-
-def _released_ancestors(tasks: list[Task], passes: Callable[[Result], bool]) -> dict[Result, None]:
-    found, stack, met = dict[Result, None](), tasks.copy(), set[Task]()
-    while stack:
-        for dep in stack.pop().deps:
-            if dep.task.state == IDLE and not dep.refs and passes(dep):
-                found[dep] = None
-                if dep.task not in met:
-                    met.add(dep.task)
-                    stack.append(dep.task)
-    return found

@@ -19,6 +19,7 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
 from slackwater.core.scheduler.rescue import drop_stranded, remake_inputs
+from slackwater.core.scheduler.retries import Retries
 from slackwater.core.scheduler.runs import run_of
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.second_runs import SecondRuns, may_have_run
@@ -50,6 +51,7 @@ class Outcomes:
         draws: Draws,
         keeping: Keeping,
         second_runs: SecondRuns,
+        retries: Retries,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -65,6 +67,7 @@ class Outcomes:
         self._draws = draws
         self._keeping = keeping
         self._second_runs = second_runs
+        self._retries = retries
         self._offspring = second_runs.offspring
 
     def start(self, assignments: list[Assignment]) -> None:
@@ -177,6 +180,8 @@ class Outcomes:
         if self._may_retry(task, worker, failure):
             self._lifecycle.requeue(task)
         else:
+            if failure.cause is Cause.RAISED:
+                self._retries.raised(task, worker)
             self._lifecycle.fail(task, with_skew_named(task, failure))
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:

@@ -133,8 +133,7 @@ def _sick_holder(cluster: Cluster, result: Result) -> Worker | None:
 
 def _may_have_had_effect(task: Task) -> bool:
     is_small = task.exchange is None and task.result.size <= INLINE_BYTES
-    is_declared = task.options is not None and task.options.writes
-    return (task.has_effect or is_declared or is_small) and not task.is_repeatable
+    return (task.has_effect or task.is_writer or is_small) and not task.is_repeatable
 
 
 def _remake(

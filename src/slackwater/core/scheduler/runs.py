@@ -6,7 +6,7 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.core.scheduler.placement.following import follower
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Result, Task
+from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.workers import Input, Run
 
 MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
@@ -58,7 +58,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         run.once, run.logs = options.once or options.gang is not None, options.logs
         run.repeatable = options.repeatable
     if task.made and not run.repeatable:
-        run.repeats, run.fenced = True, task.is_built_on
+        run.repeats, run.fenced = True, _may_be_written_from(task)
     # A worker with a slow disk is given only what fits in memory.
     slow = task.worker and task.worker.spared
     if group.size >= LEAST_FORECAST and cluster.room and not (slow and slow.disk > 1):
@@ -69,6 +69,12 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
     elif bulk > MOST_UNRESERVED:
         run.payload, run.inputs, run.bulk, run.outline = b"", [], bulk, True
     return run
+
+
+def _may_be_written_from(task: Task) -> bool:
+    """What a running task does is not yet known, and a small result is a sign of an effect."""
+    users = task.result.dependents or ()
+    return task.is_built_on or any(each.state == RUNNING or each.result.kept for each in users)
 
 
 def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:

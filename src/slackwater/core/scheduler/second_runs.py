@@ -5,13 +5,12 @@ from __future__ import annotations
 from slackwater.core.scheduler.descent import is_for_its_only_taker, too_late
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations
-from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.offspring import Offspring
 from slackwater.core.scheduler.rescue import calls_off
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, WAITING, Result, Task, Wait, Worker
+from slackwater.core.state.records import QUEUED, WAITING, Task, Wait, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Done, Returned
 
@@ -31,14 +30,12 @@ class SecondRuns:
         lifecycle: Lifecycle,
         failures: Failures,
         generations: Generations,
-        keeping: Keeping,
     ) -> None:
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
         self._generations = generations
-        self._keeping = keeping
         self._reruns = states.reruns
         self.offspring = Offspring(cluster, states, lifecycle)
 
@@ -87,12 +84,6 @@ class SecondRuns:
         else:
             self._lifecycle.requeue(task)
 
-    def retry(self, results: list[Result]) -> None:
-        retried = self._failures.retry(results)
-        for task in retried:
-            self._states.once.clear(task)
-        self._generations.run_afresh(self._keeping.forget_inputs(retried))
-
     def _objection(self, task: Task) -> Failure | None:
         if task.is_once:
             return self._states.once.objection(task)
@@ -109,5 +100,4 @@ class SecondRuns:
 
 
 def _wrote(task: Task, was_seen_to: bool) -> bool:
-    is_declared = task.options is not None and task.options.writes
-    return (was_seen_to or is_declared) and not task.is_repeatable
+    return (was_seen_to or task.is_writer) and not task.is_repeatable

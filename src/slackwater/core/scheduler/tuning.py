@@ -49,6 +49,7 @@ ALWAYS_KEPT_BYTES = 128  # None, a number or a path: less than its task's own ro
 MOST_KEPT_BYTES = 256 * MIB  # of one user's results. Those that come in reports are in memory too
 MOST_SAVED_BYTES = 256 * KIB  # of a marked result; a wide Parquet file's footer has 132 KB
 LEAST_FILE_BYTES = 16 * KIB  # that such a one counts for, which bounds the files and their syncs
+RETRY_INPUTS_SHARE = 1 / 32  # of the workers' room, for the shared inputs of failed tasks
 
 # --- Saving a result in place of its lineage
 

@@ -34,7 +34,7 @@ class Fact(IntEnum):
     RETRIES = 19  # that it has used
     CRASHES = 20  # of its process, in runs that were given back afterwards
     REMAKING = 21  # how far it is with being made again: a `Remaking`
-    KEPT = 22  # its bytes, or none if they are given up
+    KEPT = 22  # its bytes
     EFFECT = 23  # its task is marked. The value is what saving it counts for, or 0
     BEGUN = 24  # a task that runs once may have, in the process with this `process_mark`; or 0
 
@@ -79,7 +79,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         batch.kept += size
         batch.user.stored += size
         batch.user.retained += size
-        result.kept, result.data, result.size = size > 0, value or None, size or result.size
+        result.kept, result.data, result.size = True, value, size
     elif not fact:  # CHECKSUM, which every task has
         if result is task.result and bool(value) != bool(result.checksum):
             job = task.group.job

@@ -157,9 +157,9 @@ class Task(Struct, gc=False, eq=False):
         return self.options is not None and self.options.repeatable
 
     @property
-    def must_not_repeat(self) -> bool:
-        """Unless its result is lost, and can be had in no other way."""
-        return self.has_effect and not self.is_repeatable
+    def is_writer(self) -> bool:
+        """Whether it is declared to have an effect."""
+        return self.options is not None and (self.options.writes or self.options.once)
 
     @property
     def in_gang(self) -> bool:
