@@ -10,6 +10,7 @@ import pytest
 from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.former.tiles import stand_in
 from slackwater.runtime import StartError, spill
 from slackwater.runtime.catalogue import FORMER_MARK, Catalogue, is_former
 from slackwater.serialization import Bundle, Packed, serialize
@@ -60,6 +61,8 @@ def listed(path):
 def test_every_member_is_stored_by_itself(tmp_path, is_compressed):
     spill.upgrade(path := old_file(tmp_path, is_compressed))
     assert listed(path) == MEMBERS and not is_former(spill.catalogue_of(path))
+    members = (each for each in Catalogue(spill.catalogue_of(path)).load() if each.disk)
+    assert {each.basis for each in members} == {~stand_in(BUNDLE.checksum())}
 
 
 def test_a_result_that_is_there_already_is_not_hidden(tmp_path):

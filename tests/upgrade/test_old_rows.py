@@ -11,7 +11,7 @@ from slackwater.core.scheduler import events
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredItem
 from slackwater.former import batches, payloads, state
-from slackwater.former.tiles import CUT, MEMBERS, Roster
+from slackwater.former.tiles import CUT, MEMBERS, Roster, stand_in
 from slackwater.program import CARRIED, CONSTANT, INDIRECT, INPUT, LIST
 from slackwater.protocol import workers
 from slackwater.protocol.base import COUNTER_BITS
@@ -56,9 +56,10 @@ def sent_to_run(desk, inventory):
     return sorted(run.key for run in desk.heard("a", workers.Run))
 
 
-def test_members_that_a_worker_brings_are_taken():
-    desk = upgraded(MADE).restarted()
-    members = [workers.Held(key, 8 + at, 100, OWN[at], -1, True) for at, key in enumerate(KEYS)]
+@pytest.mark.parametrize("facts", [MADE, MADE[:1]], ids=["known", "lost in two crashes"])
+def test_a_bundle_gives_its_members_results_and_their_checksums(facts):
+    desk, basis = upgraded(facts).restarted(), ~stand_in(BUNDLE)
+    members = [workers.Held(key, 8 + at, 100, OWN[at], basis, True) for at, key in enumerate(KEYS)]
     assert sent_to_run(desk, [workers.Held(FIRST, 7, 300, BUNDLE, 3, True), *members]) == [OUTPUT]
     assert checksums(desk) == checksums(desk.restarted()) == OWN
 

@@ -16,6 +16,7 @@ from xxhash import xxh3_64
 from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import MOST_PACKED, packed_size, whole_pages
+from slackwater.former.tiles import stand_in
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import buffer_spans
 from slackwater.system import compression
@@ -117,7 +118,7 @@ def _take_apart(file: int, bundle: Copy, listed: set[int], end: int) -> tuple[li
         digest.update(piece)
     if as_checksum(digest.intdigest()) != bundle.checksum:
         raise _Damaged
-    pieces = _pieces(file, bundle)
+    pieces, basis = _pieces(file, bundle), ~stand_in(bundle.checksum)
     piece, position, members = next(pieces), 0, []
     for key, (start, size) in enumerate(buffer_spans(piece), bundle.key):
         if not size or key in listed:  # an empty one was taken only by other members
@@ -131,6 +132,6 @@ def _take_apart(file: int, bundle: Copy, listed: set[int], end: int) -> tuple[li
             else:
                 position, piece = position + len(piece), next(pieces)
         end = place + (packed_size(size) if is_packed else whole_pages(size))
-        members.append(Copy(key, size, as_checksum(digest.intdigest()), basis=-1, disk=place))
+        members.append(Copy(key, size, as_checksum(digest.intdigest()), basis, disk=place))
         members[-1].recorded_by = bundle.recorded_by
     return members, end

@@ -45,6 +45,12 @@ class Roster(Record):
 _decode_roster = Decoder(Roster).decode
 
 
+def stand_in(bundle: int) -> int:
+    """A member's checksum until MEMBERS gives its own, which two crashes may have lost. No copy
+    has it, but one that came out of that bundle has its complement for a basis."""
+    return basis_of([bundle, 1])
+
+
 class _Opener(pickle.Unpickler):
     """A payload's own pickle has only plain values, so opening it runs none of a user's code."""
 
@@ -115,8 +121,7 @@ class Tiles:
                 pairs = zip(members, array("q", checksums), strict=False)
                 return [(Fact.CHECKSUM, member, checksum) for member, checksum in pairs]
             case int(bundle) if fact == Fact.CHECKSUM:
-                # Until MEMBERS comes, they count as made, with a checksum that no copy has.
-                return [(fact, member, bundle and basis_of([bundle, 1])) for member in members]
+                return [(fact, member, bundle and stand_in(bundle)) for member in members]
             case _ if fact == Fact.DELIVERED:
                 tile.delivered = True
             case Failure(cause=cause):  # which of them lack an input is worked out anew

@@ -215,10 +215,17 @@ class Claims:
             return False
         return any(not dep.checksum or _was_run_here(dep) for dep in task.deps)
 
+    def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
+        return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
+
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster
         task = cluster.tasks.get(held.key)
-        if task is None or (task.state == IDLE and needs_known) or not _is_current(task, held):
+        if (
+            task is None
+            or (task.state == IDLE and needs_known)
+            or not (_is_current(task, held) or self._is_current_once_named(task, held))
+        ):
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result

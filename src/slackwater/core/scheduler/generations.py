@@ -101,6 +101,12 @@ class Generations:
             if meaning:
                 self._facts.record(task.result, Fact.MEANING, meaning)
 
+    def name(self, task: Task, stand_in: int, checksum: int) -> bool:
+        """Learns a checksum that an upgrade could only give a stand-in for: see `former.tiles`."""
+        if is_meant := task.result.checksum == stand_in > 0:
+            self._facts.record(task.result, _CHECKSUM, checksum)
+        return is_meant
+
     def learn_exchange(self, task: Task) -> None:
         """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""
         if task.deps and all(dep.checksum for dep in task.deps):
