@@ -18,9 +18,9 @@ Storing and reporting each member as it ends would cure them, but that is what a
 only graphs that are known to be harmless was weighed too. Nothing shows that a user's function
 ends, takes no lock and draws no random number, and the night is made of such functions.
 
-A format 3 state folder may hold tiles. `core/scheduler/old_tiles.py` reads each as its tasks, and a
-worker copies each result out of a spilled bundle, so nothing that had finished runs again. That
-needs room on its disk for one more bundle, and it waits until there is. One thing can't be kept:
+A format 3 state folder may hold tiles. [An upgrade](upgrading-once.md) turns each into its tasks, and
+a worker copies each result out of a spilled bundle, so nothing that had finished runs again.
+One thing can't be kept:
 0.3 hashed the *meaning* of a whole bundle only, so a member that is lost after the upgrade is
 judged by its bytes.
 

@@ -14,4 +14,4 @@ Status: fixed
 - **Cost:** speed, in graphs with very many short tasks: see [the
   figures](../tiles.md#what-that-costs)
 - **Test:**
-  `tests/core/test_old_tiles.py::test_a_bundle_gives_its_members_results_and_their_checksums`
+  `tests/upgrade/test_old_rows.py::test_a_bundle_gives_its_members_results_and_their_checksums`
