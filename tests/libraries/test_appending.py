@@ -73,7 +73,9 @@ def runs_once(write):
     graph = dask.base.collections_to_expr(write).optimize()
     keys = list(flatten(graph.__dask_keys__()))
     batches = compile_graph(graph, keys, lambda _: 1, None, get_annotations()).batches()
-    return any(task.options and task.options.once for each in batches for task in each.tasks)
+    once = [task for each in batches for task in each.tasks if task.options and task.options.once]
+    assert not 0 < len(once) < frame().npartitions
+    return bool(once)
 
 
 @pytest.mark.parametrize("parallel", [False, True])
@@ -122,6 +124,21 @@ def test_a_user_who_may_not_make_tables_appends_once(default, uri, server):
     write = frame().to_sql("t", server.format("clerk"), if_exists="append", compute=False)
     assert runs_once(write) and write.compute() == [100] * 4
     assert Counter(rows_in(uri)) == Counter(ADDED * 2)
+
+
+@pytest.mark.parametrize("uri", ["postgresql"], indirect=True)
+def test_no_ledger_is_sent_to_logical_replicas(default, uri):
+    execute(uri, "create publication everything for all tables")
+    try:
+        assert runs_once(frame().to_sql("t", uri, compute=False))
+    finally:
+        execute(uri, "drop publication everything")
+
+
+def test_a_write_that_is_marked_once_keeps_no_ledger(default, tmp_path):
+    with dask.annotate(once=True):
+        write = frame().to_sql("t", f"sqlite:///{tmp_path}/db", compute=False)
+    assert runs_once(write) and not os.listdir(tmp_path)
 
 
 @pytest.mark.parametrize("modes", [("a", "a"), ("x", "at", "w"), ("wb", "ab")])
@@ -199,13 +216,18 @@ def cut_short(path, monkeypatch):
     return stage
 
 
+def test_an_append_that_is_given_up_leaves_no_half_row(tmp_path, monkeypatch):
+    cut_short(path := tmp_path / "rows.csv", monkeypatch).clear()
+    assert path.read_text() == "a,b\n" and os.listdir(tmp_path) == ["rows.csv"]
+
+
 @pytest.mark.parametrize("other", ["", "1,2\n"])
-def test_a_stopped_append_is_finished_by_whichever_comes_next(tmp_path, monkeypatch, other):
+def test_a_stopped_append_is_taken_back_by_whichever_comes_next(tmp_path, monkeypatch, other):
     first = cut_short(path := tmp_path / "rows.csv", monkeypatch)
     if other:
         staged(path, "second", other).append(1)
     first.append(1)
-    assert path.read_text() == "a,b\n1,2\n3,4\n" + other
+    assert path.read_text() == f"a,b\n{other}1,2\n3,4\n"
 
 
 def test_a_stopped_append_fails_on_another_programs_bytes(tmp_path, monkeypatch):

@@ -142,6 +142,16 @@ def test_what_a_killed_run_leaves_is_never_read_and_the_next_run_clears_it(defau
     assert sorted(os.listdir(tmp_path)) == ["0.txt", "other.txt"]
 
 
+@pytest.mark.parametrize("kind", ["parquet", "orc", "csv", "json"])
+def test_no_reader_takes_a_draft(default, tmp_path, kind):
+    WRITERS[kind](str(tmp_path))
+    draft = on_disk(str(min(tmp_path.glob("[!_]*"))))
+    draft.write(b"half a file")
+    draft.file.close()
+    for source in [f"{tmp_path}/[!_]*", *[str(tmp_path)] * (kind in ("parquet", "orc"))]:
+        assert len(getattr(dd, f"read_{kind}")(source).compute()) == len(ROWS)
+
+
 def test_an_older_run_never_overwrites_a_later_one(tmp_path):
     with on_disk(str(tmp_path / "file")) as older:
         older.write(b"older")

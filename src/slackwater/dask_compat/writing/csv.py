@@ -98,7 +98,7 @@ def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
         return begun
     stage.check(len(staged))
     with stage.locked():
-        stage.finish_others()
+        stage.settle_others()
         if is_new := "x" in file.mode and not stage.has(_TRIED):
             stage.note(_TRIED)
         with open_draft(file.fs, file.path, "xb" if is_new else "wb") as draft:

@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 _DRAFT = "draft-"
+_DESCRIPTORS = ("/dev/std", "/dev/fd/", "/proc/")  # which may lead to a log that is open
 
 
 def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
@@ -101,6 +102,8 @@ def on_disk(path: str, mode: str = "wb") -> Draft:
 
 def can_be_replaced(path: str) -> bool:
     """Not a pipe or a device, nor what we may not write to, nor in a folder that we may not."""
+    if path.startswith(_DESCRIPTORS):
+        return False
     if os.path.exists(path) and not (os.path.isfile(path) and os.access(path, os.W_OK)):
         return False
     return os.access(os.path.dirname(os.path.realpath(path)), os.W_OK)
@@ -192,7 +195,7 @@ class _Hidden(Draft):
             with suppress(OSError):
                 os.unlink(os.path.join(self._home, name))
         try:
-            os.replace(self._own, self._path)
+            shutil.move(self._own, self._path, shutil.copyfile)  # a mounted bucket can't rename
         except FileNotFoundError:
             if not os.path.exists(self._path):  # or else a later run has written it
                 raise

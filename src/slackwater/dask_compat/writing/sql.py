@@ -10,6 +10,7 @@ from typing import Any
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_on
+from slackwater.dask_compat.marks import Mark, current_mark
 from slackwater.dask_compat.relative_paths import sql_url
 from slackwater.dask_compat.writing import jobs
 from slackwater.dask_compat.writing.jobs import call
@@ -69,7 +70,7 @@ def _to_sql(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     options = bound.arguments
     frame, uri, computes, is_parallel = map(options.pop, ("df", "uri", "compute", "parallel"))
     is_known = isinstance(uri, str) and uri.split(":")[0].split("+")[0] in _TRANSACTIONAL
-    if not (is_known and is_on()):
+    if not (is_known and is_on()) or current_mark() is Mark.ONCE:
         return original(*args, **kwargs)
     ledger = Ledger(uri, options.pop("engine_kwargs") or {}, options["schema"])
     if not call(can_be_kept, ledger, jobs.new_token()).compute():
@@ -95,25 +96,23 @@ def _to_sql(original: Any, /, *args: Any, **kwargs: Any) -> Any:
 
 
 def can_be_kept(ledger: Ledger, token: str) -> bool:
-    """Whether this user may make a table, and can take it back. That leaves nothing behind."""
-    import sqlalchemy as sa
-
+    """Tries one in a transaction, which it takes back."""
     table = ledger.table(token)
     with suppress(Exception), ledger.connected() as connection:
-        if connection.dialect.name == "sqlite":  # whose driver begins none for a new table
-            connection.exec_driver_sql("SAVEPOINT ledger")
+        driver = connection.connection.dbapi_connection
+        is_sqlite = connection.dialect.name == "sqlite"
+        if getattr(driver, "autocommit", None) is True or (
+            is_sqlite and driver.isolation_level is None
+        ):
+            return False
+        if is_sqlite:  # whose driver begins no transaction for a new table
+            connection.exec_driver_sql("BEGIN IMMEDIATE")
         table.create(connection)
         connection.execute(table.insert().values(step=_TABLE))
-        connection.rollback()
-        if not sa.inspect(connection).has_table(table.name, table.schema):
-            return not _commits_each_statement(connection)
-        table.drop(connection)
+        # A logical replica would stop at the first row of a table that it lacks.
+        published = f"SELECT 1 FROM pg_publication_tables WHERE tablename = '{table.name}'"
+        return is_sqlite or not connection.exec_driver_sql(published).all()
     return False
-
-
-def _commits_each_statement(connection: Any) -> bool:
-    driver = connection.connection.dbapi_connection
-    return connection.dialect.name == "sqlite" and driver.isolation_level is None
 
 
 def begin(ledger: Ledger, token: str) -> str:

@@ -100,56 +100,57 @@ class Stage:
     def append(self, count: int) -> None:
         """Adds the parts to the file once, however often this is begun."""
         with self.locked():
-            self.finish_others()
-            if not self.has(_PLAN):
-                self.check(count)
-                self.note(_PLAN, f"{self.size()} {count}")
-            self._follow_plan()
+            self.settle_others()
+            self._settle()
             if self.has(_SPOILT):
                 raise OSError(
                     f"something else changed {self.path} after a run had begun to append to it "
                     "and was stopped, so it may have some of these rows. Check it before you "
                     "append them again"
                 )
+            if not self.has(_DONE):
+                self.check(count)
+                self.note(_PLAN, f"{self.size()} {count}")
+                self._add(count)
+                self.note(_DONE)
 
-    def finish_others(self) -> None:
-        """A killed run may have left half a row. Only a disk's lock says that it is not at work."""
+    def _add(self, count: int) -> None:
+        path = self.path
+        with open(path, "ab") if self._is_disk else open_draft(self.fs, path, "ab") as file:
+            file.writelines(self.pieces(count))
+
+    def settle_others(self) -> None:
+        """Only the lock of a file on a disk says that they are not at work."""
         for token in self.others() if self._is_disk else ():
-            Stage(self.fs, self.path, token)._follow_plan()
+            Stage(self.fs, self.path, token)._settle()
 
-    def _follow_plan(self) -> None:
+    def _settle(self) -> None:
+        """Finds what came of an append that was stopped, and takes it back if it was cut short."""
         if not self.has(_PLAN) or self.has(_DONE) or self.has(_SPOILT):
             return
         start, count = map(int, self.fs.cat_file(self / _PLAN).split())
-        self.note(_DONE if self._complete(start, self.pieces(count)) else _SPOILT)
-
-    def _complete(self, start: int, pieces: Iterator[bytes]) -> bool:
-        """Adds what the file lacks of these bytes. False if it has others in their place."""
-        size, rest = self.size(), b""
-        if size < start:
-            return False
-        while start < size and (piece := next(pieces, b"")):
-            stop = min(start + len(piece), size)
-            if self.fs.cat_file(self.path, start=start, end=stop) != piece[: stop - start]:
-                return False
-            start, rest = stop, piece[stop - start :]
-        rest = rest or next(pieces, b"")
-        if rest or not size:
-            opened = open if self._is_disk else lambda *args: open_draft(self.fs, *args)
-            with opened(self.path, "ab") as file:
-                file.write(rest)
-                for piece in pieces:
-                    file.write(piece)
-        return True
+        at, size = start, self.size()
+        for piece in self.pieces(count):
+            stop = min(at + len(piece), size)
+            found = self.fs.cat_file(self.path, start=at, end=stop) if at < stop else b""
+            if found == piece:
+                at = stop
+            elif size <= start or (self._is_disk and piece.startswith(found)):
+                if size > start:
+                    os.truncate(self.path, start)
+                self.fs.rm_file(self / _PLAN)
+                return
+            else:
+                return self.note(_SPOILT)
+        self.note(_DONE)
 
     def clear(self) -> None:
-        """An append that has begun is finished first, if it can be."""
         if self._is_disk and not os.path.isdir(self._folder):
             return
         with self.locked():
             if self._is_disk:
                 with suppress(OSError):
-                    self._follow_plan()
+                    self._settle()
                 # In one step, so that parts that are still being written can't keep it there.
                 with suppress(FileNotFoundError):
                     os.rename(self._folder, gone := f"{self._folder}-cleared")
