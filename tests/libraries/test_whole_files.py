@@ -148,8 +148,15 @@ def test_no_reader_takes_a_draft(default, tmp_path, kind):
     draft = on_disk(str(min(tmp_path.glob("[!_]*"))))
     draft.write(b"half a file")
     draft.file.close()
-    for source in [f"{tmp_path}/[!_]*", *[str(tmp_path)] * (kind in ("parquet", "orc"))]:
-        assert len(getattr(dd, f"read_{kind}")(source).compute()) == len(ROWS)
+    read = getattr(dd, f"read_{kind}")
+    frames = [read(f"{tmp_path}/[!_]*"), read(f"{tmp_path}/**/[!_]*")]
+    if kind in ("parquet", "orc"):
+        frames.append(read(str(tmp_path)))
+    if kind == "parquet":
+        for path in tmp_path.glob("_*"):
+            path.unlink()
+        frames.append(read(str(tmp_path), filesystem="arrow"))
+    assert {len(each.compute()) for each in frames} == {len(ROWS)}
 
 
 def test_an_older_run_never_overwrites_a_later_one(tmp_path):

@@ -15,7 +15,7 @@ from slackwater.dask_compat import (
     seeds,
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
-from slackwater.dask_compat.writing import csv, hdf, sql
+from slackwater.dask_compat.writing import csv, hdf, hiding, sql
 from slackwater.system.imports import after_import
 
 
@@ -48,6 +48,8 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
     after_import("dask.dataframe.io.csv", csv.install)
     after_import("dask.dataframe.io.hdf", hdf.install)
+    after_import("dask.dataframe.dask_expr.io.parquet", hiding.install_for_parquet)
+    after_import("fsspec.implementations.local", hiding.install_for_disks)
     after_import("dask.dataframe.io.sql", sql.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)

@@ -7,6 +7,7 @@ import errno
 import hashlib
 import io
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from typing import Any
 
 import numpy as np
 
+_HOME = re.compile(r"(^|/)\.slackwater-[0-9a-f]{16}(/|$)")
 _DRAFT = "draft-"
 _DESCRIPTORS = ("/dev/std", "/dev/fd/", "/proc/")  # which may lead to a log that is open
 
@@ -65,10 +67,14 @@ def protocols(fs: Any) -> set[str]:
 
 
 def home_of(path: str) -> str:
-    """The hidden folder for what is on its way to a file. Dask's patterns skip any folder."""
+    """The hidden folder for what is on its way to a file. Unlike a file, `*` skips it."""
     folder, name = os.path.split(path)
     digest = hashlib.blake2b(os.fsencode(name), digest_size=8).hexdigest()
     return os.path.join(folder, f".slackwater-{digest}")
+
+
+def is_in_a_home(path: str) -> bool:
+    return _HOME.search(path) is not None
 
 
 def create_in(home: str, create: Callable[[], Any]) -> Any:
