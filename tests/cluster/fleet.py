@@ -136,8 +136,9 @@ class Fleet:
         self.processes[name].wait()
 
     def stop(self, name):
-        """SIGTERM to the program alone. Returns its status."""
-        self.processes[name].terminate()
+        """Asks the program alone to stop, with no wait for a replacement. Returns its status."""
+        is_worker = self._commands[name][0] in ("worker", "nodes")
+        self.processes[name].send_signal(signal.SIGUSR1 if is_worker else signal.SIGTERM)
         return self.processes[name].wait(120)
 
     def restart(self, name):

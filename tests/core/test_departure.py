@@ -40,7 +40,15 @@ def test_it_waits_no_longer_than_drain_timeout():
     node.acquire(MIB)
     node.tell(events.Signal.DISCONNECTED, events.Signal.TERMINATED)
     node.wait(10)
-    assert node.take(effects.Exit)
+    assert [each.left for each in node.take(effects.Exit)] == [1]
+
+
+def test_it_says_once_that_nobody_takes_its_results():
+    node = Node()
+    node.acquire(MIB)
+    node.tell(events.Signal.TERMINATED)
+    node.wait(20)
+    assert [each.results for each in node.take(effects.Stranded)] == [1]
 
 
 def test_what_nobody_can_take_is_written_out_and_offered_by_the_next_worker():
@@ -91,7 +99,7 @@ def test_a_disk_that_refuses_writes_is_tried_until_the_deadline():
         assert node.finish_writes(effects.DISK_FULL) and not node.take(effects.Exit)
         node.wait(2.1)
     node.finish_writes(effects.DISK_FULL)
-    assert node.take(effects.Exit)[0] == effects.Exit(1, effects.DISK_FULL)
+    assert node.take(effects.Exit)[0] == effects.Exit(1, effects.DISK_FULL, left=1)
 
 
 def test_a_disk_that_is_still_writing_at_the_deadline_is_waited_for():

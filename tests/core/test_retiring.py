@@ -40,7 +40,7 @@ def test_the_last_worker_to_be_stopped_finishes_its_task_first():
     desk = Desk()
     desk.worker("a")
     key = desk.client(1).submit()
-    desk.handle(WorkerSpoke("a", [workers.Health(draining=True)]))
+    desk.handle(WorkerSpoke("a", [workers.Health(draining=True, dismissed=True)]))
     desk.wait(10)
     assert not desk.heard("a", workers.Stop)
     desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
@@ -77,7 +77,7 @@ def _stopping_beside_a_silent_peer(restarts):
             "a", process=1, inventory=[workers.Held(key, 1, 10_000, 7, basis_of([]), False)]
         )
         desk.client(1)
-    desk.handle(WorkerSpoke("a", [workers.Health(draining=True)]))
+    desk.handle(WorkerSpoke("a", [workers.Health(draining=True, dismissed=True)]))
     return desk
 
 
@@ -101,7 +101,20 @@ def test_workers_that_are_stopped_together_do_not_wait_for_each_other():
         key = ann.submit(options=Options(workers=[name]))
         desk.handle(WorkerSpoke(name, [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
     for name in "ab":
-        desk.handle(WorkerSpoke(name, [workers.Health(draining=True)]))
+        desk.handle(WorkerSpoke(name, [workers.Health(draining=True, dismissed=True)]))
     desk.handle(Closed("a"))
     desk.wait(10)
     assert list(desk.cluster.workers) == ["b"] and desk.heard("b", workers.Stop)
+
+
+def test_the_last_worker_to_be_stopped_waits_for_a_replacement():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Done(key, 1, 10_000, 7, basis_of([]), 10.0)]))
+    desk.handle(WorkerSpoke("a", [workers.Health(draining=True)]))
+    desk.wait(50)
+    assert not desk.heard("a", workers.Stop)
+    desk.worker("b", process=2)
+    desk.wait(1)
+    assert key in [each.key for each in desk.heard("b", workers.Acquire)]

@@ -17,6 +17,7 @@ from slackwater.cli.locate import find_scheduler
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine
 from slackwater.deploy import nodes as node_group
+from slackwater.deploy.outcome import RESULTS_LEFT
 from slackwater.deploy.sources import load
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import contact_of
@@ -89,7 +90,8 @@ def nodes(options: argparse.Namespace) -> None:
         {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
     )
     terminated: list[int] = []
-    signal.signal(signal.SIGTERM, lambda number, _: terminated.append(number))
+    for each in signal.SIGTERM, signal.SIGUSR1:
+        signal.signal(each, lambda number, _: terminated.append(number))
     with contextlib.ExitStack() as stack:
         folders = _lasting_folders(settings, earlier_prefixes, count) if settings.spill_dir else {}
         for lasting in folders.values():
@@ -106,14 +108,17 @@ def nodes(options: argparse.Namespace) -> None:
             time.sleep(POLL_SECONDS)
             supervisor.check()
             supervisor.reap_orphans()
-        supervisor.drain(supervisor.names())
-        _await_exits(supervisor, time.monotonic() + settings.drain_timeout)
+        _await_exits(supervisor, terminated, time.monotonic() + settings.drain_timeout)
+    if supervisor.any_left_results:
+        raise SystemExit(RESULTS_LEFT)
 
 
-def _await_exits(supervisor: Supervisor, deadline: float) -> None:
+def _await_exits(supervisor: Supervisor, signals: list[int], deadline: float) -> None:
     """Each worker gives up by itself on a disk that makes no progress, unless it is frozen."""
     seen, seen_at = list[str](), deadline
     while supervisor.names():
+        while signals:
+            supervisor.drain(supervisor.names(), signals.pop(0))
         time.sleep(POLL_SECONDS)
         if (now := time.monotonic()) < deadline:
             continue

@@ -14,7 +14,7 @@ from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSe
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
-from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
 from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of
@@ -84,7 +84,8 @@ def worker(options: argparse.Namespace) -> None:
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            run_worker(address, settings, token)
+            if run_worker(address, settings, token):
+                raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:
                 raise

@@ -6,6 +6,7 @@ import asyncio
 import atexit
 import itertools
 import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Generator, Mapping
@@ -179,7 +180,7 @@ class LocalCluster:
         self._stop_adapting()
         present = self._names()
         surplus = present[n:]
-        self._supervisor.drain(surplus)
+        self._supervisor.drain(surplus, signal.SIGUSR1)  # as no replacement is coming
         self._wait_until(
             lambda: set(surplus).isdisjoint(self._supervisor.names()),
             "workers to drain",

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+RESULTS_LEFT = 3  # the exit status of a worker that was stopped, and could not hand everything over
+
 
 class Outcome(msgspec.Struct):
     port: int = 0

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from slackwater.deploy import janitor
-from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
 from slackwater.deploy.scratch import scratch_folder
 from slackwater.runtime import StartError
 
@@ -48,11 +48,12 @@ class Child:
 
 
 class Supervisor:
-    """Each child leads its own process group. One that exits with status 0 stays stopped."""
+    """Each child leads its own process group. One that exits in good order stays stopped."""
 
     def __init__(self, parent_folder: str = "") -> None:
         self._children: dict[str, Child] = {}
         self._failure = ""
+        self.any_left_results = False
         self._lock = threading.RLock()
         self._closed = threading.Event()
         self._owner = os.getpid()
@@ -117,13 +118,13 @@ class Supervisor:
                 else:
                     os.waitpid(ended.si_pid, 0)
 
-    def drain(self, names: list[str]) -> None:
+    def drain(self, names: list[str], how: int = signal.SIGTERM) -> None:
         """Asks these children to stop in their own time, and for good."""
         with self._lock:
             for child in filter(None, map(self._children.get, names)):
                 child.restart = False
                 if child.process:
-                    child.process.terminate()
+                    child.process.send_signal(how)
                 else:
                     del self._children[child.name]
 
@@ -187,7 +188,8 @@ class Supervisor:
         settled = time.monotonic() - child.started_at >= SETTLED_SECONDS
         if refusal and child.starts == 1 and not settled:
             self._failure, child.restart = self._failure or refusal, False
-        if status == 0 or not child.restart:
+        self.any_left_results |= status == RESULTS_LEFT
+        if status in (0, RESULTS_LEFT) or not child.restart:
             del self._children[child.name]
             return
         if settled:

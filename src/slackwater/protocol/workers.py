@@ -77,6 +77,7 @@ class Health(Message):
     paused: str = ""  # the reason, or "" when it takes work
     out_of_room: bool = False  # paused because its disk takes no more
     draining: bool = False  # it was told to stop, and asks to be retired
+    dismissed: bool = False  # and not to wait for a replacement
     room: int = 0  # bytes of results that fit in memory before spilling starts
     overhead: int = 0  # the worker process and the slack
     task_memory: int = 0  # task processes, with their grants

@@ -64,7 +64,8 @@ MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
 
-def run_worker(address: str, settings: WorkerSettings, token: str) -> None:
+def run_worker(address: str, settings: WorkerSettings, token: str) -> int:
+    """Returns how many results it could not hand over."""
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
         raise StartError(
@@ -72,12 +73,13 @@ def run_worker(address: str, settings: WorkerSettings, token: str) -> None:
             f"{settings.slots} slot(s) need at least {least // MIB} MiB"
         )
 
-    async def main() -> None:
-        await Worker(address, settings, token).run()
+    async def main() -> int:
+        await (worker := Worker(address, settings, token)).run()
+        return worker.left
 
     try:
         check_machine()
-        uvloop.run(main())
+        return uvloop.run(main())
     except Unsupported as error:
         raise StartError(str(error)) from None
 
@@ -124,13 +126,15 @@ class Worker:
         self._lingering: asyncio.TimerHandle | None = None
         self._has_served = False
         self._ending: Exception | None = None
+        self.left = 0  # see Exit
         self._report(spill.find_leftovers(most_listed(machine.ledger)))
 
     async def run(self) -> None:
         settings, loop = self._settings, self._loop
         stop_on_error(self._stopped)
         loop.add_signal_handler(signal.SIGINT, self._stop)
-        loop.add_signal_handler(signal.SIGTERM, self._terminate)
+        loop.add_signal_handler(signal.SIGTERM, self._terminate, events.Signal.TERMINATED)
+        loop.add_signal_handler(signal.SIGUSR1, self._terminate, events.Signal.DISMISSED)
         try:
             self._bound = _resolve(settings)  # once, as a later look-up may fail for a while
             peers = count_links(settings.memory_limit) + COPY_LINKS
@@ -152,9 +156,9 @@ class Worker:
             self._spill.close()
             await self._slots.close()
 
-    def _terminate(self) -> None:
+    def _terminate(self, how: events.Signal) -> None:
         self._spill.catalogue.note_leaving()
-        self._act_on(events.Signal.TERMINATED)
+        self._act_on(how)
 
     def _stop(self) -> None:
         end(self._stopped, self._ending)
@@ -340,10 +344,16 @@ class Worker:
                     spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
                 case effects.Uncatalogue():
                     spill.catalogue.remove(effect.disk)
-                case effects.Exit(unsaved, error):
+                case effects.Stranded(results, seconds):
+                    text = "stopping, and waiting up to %.0f s for a worker to take %d results"
+                    log.warning(text, seconds, results)
+                case effects.Exit(unsaved, error, left):
                     if unsaved:
                         why = error or "the spill disk did not take them"
                         log.error("stopping with %d results unsaved: %s", unsaved, why)
+                    elif left:
+                        log.error("stopping with %d results that no other worker took", left)
+                    self.left = left
                     self._stop()
                 case effects.StopGathering():
                     self._gathering.stop(effect.holders)

@@ -294,11 +294,8 @@ class Orders:
             wanted = max(min(cluster.requested_copies.get(result.key, 1), cluster.staying), 1)
             if self._top_up(result, wanted, targets, reason):
                 self._arbiter.drop(result, worker, reason)
-        all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
-        hopeless = worker.health.draining and not cluster.staying and all_back
-        hopeless = hopeless and not self._membership.may_be_joined()
         drained = self._bequests.settle(worker) and not (worker.held or worker.sending)
-        if (drained or hopeless) and not worker.has_tasks and worker not in self._stopped:
+        if not (worker.has_tasks or worker in self._stopped) and (drained or self._is_vain(worker)):
             self._stopped.add(worker)
             if drained:
                 self._membership.note_drained(worker)
@@ -306,6 +303,18 @@ class Orders:
         elif worker not in self._stopped and self._is_stuck(worker):
             # Whoever asked may have gone, so giving up can't be left to them.
             self._membership.reinstate(worker)
+
+    def _is_vain(self, worker: Worker) -> bool:
+        """Whether a worker that was told to stop would gain nothing by waiting."""
+        cluster = self._cluster
+        all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
+        is_alone = all_back and not (cluster.staying or self._membership.may_be_joined())
+        return worker.health.draining and is_alone and not self._awaits_heir(worker)
+
+    def _awaits_heir(self, worker: Worker) -> bool:
+        """A replacement may yet join, and take what would be lost with this worker's machine."""
+        at_risk = (not (each.literal or each.kept or each.stays) for each in worker.held.values())
+        return not worker.health.dismissed and bool(worker.health.unclaimed or any(at_risk))
 
     def _next_to_drain(self, worker: Worker) -> list[Result]:
         """Its oldest results, and the others in turn, since the oldest may be unable to move."""

@@ -1,4 +1,4 @@
-"""A worker's end: after SIGTERM, or when the scheduler has retired it."""
+"""A worker's end: after SIGTERM or SIGUSR1, or when the scheduler has retired it."""
 
 from __future__ import annotations
 
@@ -6,11 +6,12 @@ from math import inf
 
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.worker.disk import AT_LIMIT
-from slackwater.core.worker.effects import Busy, Copy
+from slackwater.core.worker.effects import Busy, Copy, Exit, Stranded
 from slackwater.core.worker.store import Store
 
 WRITES_AT_ONCE = 4_096
-STALLED_SECONDS = 5.0  # in which no result has been handed over, after which they are written out
+QUIET_SECONDS = 1.5  # in which no result has been handed over, after which the log says so
+STALLED_SECONDS = 5.0  # and after which they are written out
 # Past its deadline, a worker gives up on a disk that finishes no write for this long, and for as
 # long again as those that are under way could take.
 HUNG_SECONDS, LEAST_RATE, LARGEST_WRITE = 5.0, 10 * MIB, 2 * GIB
@@ -28,6 +29,7 @@ class Departure:
         self._store = store
         self._timeout = timeout
         self._released = False  # the scheduler will take no more
+        self._is_overdue = self._has_warned = False
         self._unsaved: list[Copy] = []
         self._listed_any = False
         self._was_refused = False  # a write, since that list was made
@@ -45,11 +47,17 @@ class Departure:
         """True once the worker may exit."""
         store = self._store
         if not self._released and store.now >= self.deadline:
+            self._is_overdue = True
             self.begin(released=True)
         if not (self._released or store.connected or store.copies or has_tasks):
             return True  # with anything to hand over, it waits for the scheduler to come back
         if has_tasks or len(store.copies) != self._copies:
             self._copies, self._stalled_since = len(store.copies), store.now
+        is_stalled = store.now > self._stalled_since + QUIET_SECONDS
+        if is_stalled and not (self._released or self._has_warned):
+            self._has_warned = True
+            if held := sum(map(self._is_wanted, store.copies.values())):
+                store.effects.append(Stranded(held, self.deadline - store.now))
         doubt_begins = min(self.deadline - self._timeout / 2, self._stalled_since + STALLED_SECONDS)
         in_doubt = not store.connected or store.now > doubt_begins
         is_saved = (self._released or in_doubt) and self._save()
@@ -90,9 +98,15 @@ class Departure:
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
 
-    def count_unsaved(self) -> int:
-        return sum(map(self._is_unsaved, self._store.copies.values()))
+    def exit(self, is_dismissed: bool) -> Exit:
+        """The scheduler lets a worker go with results that can't be pickled, which end with it."""
+        wanted = list(filter(self._is_wanted, self._store.copies.values()))
+        unsaved = sum(map(self._is_unsaved, wanted))
+        left = len(wanted) if self._is_overdue else sum(copy.stays for copy in wanted)
+        return Exit(unsaved, self._store.disk.error, max(unsaved, 0 if is_dismissed else left))
+
+    def _is_wanted(self, copy: Copy) -> bool:
+        return bool(copy.number) or copy in self._store.unclaimed
 
     def _is_unsaved(self, copy: Copy) -> bool:
-        is_wanted = bool(copy.number) or copy in self._store.unclaimed
-        return is_wanted and (copy.disk < 0 or copy.busy is Busy.WRITING)
+        return self._is_wanted(copy) and (copy.disk < 0 or copy.busy is Busy.WRITING)

@@ -145,6 +145,14 @@ class Exit(Struct, gc=False):
 
     unsaved: int = 0  # results that are lost with it
     error: str = ""  # of its disk
+    left: int = 0  # results that it was meant to hand over and did not, the unsaved ones included
+
+
+class Stranded(Struct, gc=False):
+    """Log that the worker is stopping, and that nobody is taking its results."""
+
+    results: int
+    seconds: float  # for which it will wait
 
 
 class Tell(Struct, gc=False):
@@ -198,5 +206,5 @@ class Uninstall(Struct, gc=False):
 
 SlotEffect = Tell | Start | End | Cull | Leased | Install | Uninstall
 CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
-NodeEffect = Catalogue | Uncatalogue | Call | Exit
+NodeEffect = Catalogue | Uncatalogue | Call | Stranded | Exit
 Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect

@@ -36,6 +36,7 @@ class Signal(Enum):
     DISCONNECTED = auto()  # the link to the scheduler has broken
     SUSPENDED = auto()  # the machine has been, and its clock missed that time
     TERMINATED = auto()  # SIGTERM: hand over the results, and then exit
+    DISMISSED = auto()  # SIGUSR1: the same, but no replacement is coming
     TICK = auto()  # about ten times a second
     READS_HUNG = auto()  # at each tick, while reads of the disk have been waiting for too long
     WRITES_HUNG = auto()

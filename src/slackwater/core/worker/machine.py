@@ -16,7 +16,7 @@ from slackwater.core.worker.acquiring import Acquiring
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.assembling import Assembling
 from slackwater.core.worker.departure import Departure
-from slackwater.core.worker.effects import Effect, Exit, Send
+from slackwater.core.worker.effects import Effect, Send
 from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
@@ -225,8 +225,9 @@ class WorkerMachine:
                 self._hand_back()
             case events.Signal.SUSPENDED:
                 self._leasing.lapse()
-            case events.Signal.TERMINATED:
+            case events.Signal.TERMINATED | events.Signal.DISMISSED:
                 self.health.draining = True
+                self.health.dismissed |= event is events.Signal.DISMISSED
                 self._departure.begin(released=False)
                 self._report_health()
             case events.Found():
@@ -257,7 +258,7 @@ class WorkerMachine:
         self._vouching.advance()
         self._timesheet.update()
         if self._departure.deadline < inf and self._departure.advance(self._is_needed):
-            self._effects.append(Exit(self._departure.count_unsaved(), self.store.disk.error))
+            self._effects.append(self._departure.exit(self.health.dismissed))
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle(spare=self.slots.exposed)
 
