@@ -176,7 +176,7 @@ class FakeWorker:
                 )
         return total + shared_memory(pids)
 
-    def run(self, *steps, inputs=(), grant=4 * MIB, room=0, to_disk=False, staged=False):
+    def run(self, *steps, inputs=(), grant=4 * MIB, room=0, to_disk=False, staged=False, **order):
         """Returns the value or the exception. The last message is in `end`."""
         steps = [step(each, *range(len(inputs))) if callable(each) else each for each in steps]
         allowance = self.held + grant
@@ -184,7 +184,7 @@ class FakeWorker:
         self.gate.begin_task(allowance)
         source, offset = self.arena, self.reserve(room)
         placed = None if staged else list(inputs)
-        self.send(Execute(7, pickle.dumps(steps), placed, allowance, offset, room))
+        self.send(Execute(7, pickle.dumps(steps), placed, allowance, offset, room, **order))
         stage = self.reserve(32 * MIB) if staged else 0
         while not isinstance(message := self.receive(), Result | Raised):
             self.heard.append(message)

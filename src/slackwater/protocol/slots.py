@@ -59,6 +59,7 @@ class Execute(Message):
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
     repeatable: bool = False  # as in Run
+    fenced: bool = False  # as in Run
 
 
 class Granted(Message):
@@ -158,6 +159,7 @@ class Result(Message):
     stays: bool = False  # see Done.stays
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
+    had_effect: bool = False  # see Done.had_effect
 
 
 class Raising(Message):

@@ -74,6 +74,11 @@ class Gate:
         return bool(self._page.overheld)
 
     @property
+    def overreached(self) -> bool:
+        """Whether the tree killed itself, as it was about to remove a file that it must spare."""
+        return bool(self._page.overreached)
+
+    @property
     def disk_call(self) -> int:
         """The number of the root's call to the spill disk, or 0 if it is in none or is stopped."""
         page = self._page

@@ -232,7 +232,8 @@ class SlotDriver:
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)
-                message.logs = slot.task.run.logs if slot.task else None
+                if slot.task is not None:
+                    message.logs, message.fenced = slot.task.run.logs, slot.task.run.fenced
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
@@ -282,6 +283,7 @@ class SlotDriver:
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
+        died.overreached = gate.overreached
         self._report(died)
         self._step()
 

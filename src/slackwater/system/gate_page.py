@@ -10,6 +10,7 @@ MOST_DEVICES = 256
 MOST_PAID_FOR = 64
 MOST_WRITTEN = 4
 MOST_KNOWN = 4096
+MOST_MADE = 32
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -40,6 +41,10 @@ class Page(ctypes.Structure):
         ("memory_devices", ctypes.c_int64 * MOST_DEVICES),
         ("paid_for", SizedFile * MOST_PAID_FOR),
         ("written", Written * MOST_WRITTEN),
+        *_cells("effects"),
+        ("made", ctypes.c_int64 * MOST_MADE),
+        *_cells("spares_files overreached"),
+        ("scratch", ctypes.c_char * 256),
         *_cells("began knows_files"),
         ("known", SizedFile * MOST_KNOWN),
         *_cells("count"),

@@ -36,6 +36,7 @@ from slackwater.system.linux import trim_heap
 from slackwater.task import finalisers, forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
+from slackwater.task.effects import Effects
 from slackwater.task.execution import Execution
 from slackwater.task.imports import ImportClock
 from slackwater.task.link import Link
@@ -67,6 +68,7 @@ class Slot:
             self._setup.plugins.hold_tasks_data,
         )
         self._allowance = Allowance(gate)
+        self._effects = Effects(self._allowance, files.removesuffix("-files"))  # or the spill file
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
 
@@ -115,6 +117,7 @@ class Slot:
         in_child = forking.fork(order.address, *self._descriptors)
         if in_child:
             self._allowance.move_to(order.gate)
+            self._effects.after_fork()
         self._setup.after_fork(in_child)
         if in_child:
             leave_stopping_to_the_worker()
@@ -181,6 +184,7 @@ class Slot:
         began = time.monotonic()
         finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
+        self._effects.begin_task(order.fenced)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():
             obstacle = f"a task can't run on the worker {worker.get_worker().name}, as {obstacle}"
@@ -188,6 +192,7 @@ class Slot:
             outcome = Raised(Failure(Cause.RAISED, f"RuntimeError: {obstacle}", error))
         else:
             outcome = Execution(order, link, allowance, self._kept).run()
+        had_effect = self._effects.end_task()
         cancel_timers()
         if staying.is_touched:
             self._kept.surrender(began)
@@ -214,6 +219,7 @@ class Slot:
             return self._leave_task()
         outcome.tainted = tainted
         if isinstance(outcome, Result):
+            outcome.had_effect = had_effect
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
             staying.note_failure(task, outcome.failure)

@@ -141,6 +141,7 @@ class SlotDied(Struct, gc=False):
     was_refused: bool = False  # it had asked for one block larger than the cap
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
     overheld: bool = False  # it was killed as its lease had lapsed
+    overreached: bool = False  # see Run.fenced
 
 
 class StuckOnDisk(Struct, gc=False):

@@ -10,6 +10,11 @@ from enum import Enum
 from slackwater.config.limits import MOST_CRASHES
 from slackwater.protocol.base import Cause, Failure
 
+OVERREACHED = (
+    "was run again, since its result was gone, and was stopped before it removed a file that later "
+    "tasks may have written. Run the whole job again, or mark the task repeatable if that is safe"
+)
+
 
 class Reason(Enum):
     """The most times for one task, what it fails with after that, and the user's words for it."""

@@ -12,7 +12,7 @@ from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.records import Task
-from slackwater.core.worker.restarts import Reason, not_started_again
+from slackwater.core.worker.restarts import OVERREACHED, Reason, not_started_again
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -186,7 +186,7 @@ class Tasks:
         if (held := self._store.copies.get(run.key)) is not None and held.number:
             self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
             self._forget(task)
-            report = link.Returned([run.key], 0, result.checksum, runs=[run.number])
+            report = link.Returned([run.key], 0, result.checksum, result.had_effect, [run.number])
             return self._outbox.append(report)
         if result.data is None:
             copy = self._slots.take_output(slot, result.size)
@@ -224,6 +224,7 @@ class Tasks:
                 stays=result.stays,
                 drew=result.drew,
                 run=run.number,
+                had_effect=result.had_effect,
             )
         )
         self._outbox.append(self.recent[-1])
@@ -261,6 +262,8 @@ class Tasks:
         if code == process.DISK_FAILED_EXIT and to_disk:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
+        elif event.overreached:
+            self.end(task, Failure(Cause.LOST, OVERREACHED))
         elif event.overheld:
             self.restart(task, Reason.OVERHELD)
         elif event.outgrew:

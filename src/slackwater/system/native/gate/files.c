@@ -130,6 +130,7 @@ static int64_t note_closing(int file) {
 static void charge_closing(int file) {
     int saved = errno;
     int64_t size = note_closing(file);
+    watch_closing(file);
     if (size && (credit -= size) < 0) settle(0, 0);
     errno = saved;
 }
@@ -145,13 +146,15 @@ static void note_removal(int folder, const char *path) {
             each->closed -= MIN(each->closed, 512 * status.st_blocks);
 }
 
-EXPORT int unlink(const char *path) { return note_removal(AT_FDCWD, path), NEXT(unlink)(path); }
-EXPORT int remove(const char *path) { return note_removal(AT_FDCWD, path), NEXT(remove)(path); }
+#define REMOVE(folder, call) return watch_removal(folder, path, 0), note_removal(folder, path), call
+
+EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, NEXT(unlink)(path)); }
+EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, NEXT(remove)(path)); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
-    return note_removal(folder, path), NEXT(unlinkat)(folder, path, flags);
+    REMOVE(folder, NEXT(unlinkat)(folder, path, flags));
 }
 EXPORT int rename(const char *from, const char *to) {
-    return note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
+    return watch_removal(AT_FDCWD, from, 1), note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
 }
 
 /* The nearest folder of its path that is still there stands for the file system. */

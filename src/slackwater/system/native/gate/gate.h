@@ -9,6 +9,7 @@
  *   heap.c      counts freed heap that is kept warm, and gives it back on request
  *   threads.c   a timer for the ways that make no call, and the names of threads
  *   files.c     counts closed files that are in memory
+ *   effects.c   notes that a task has changed files
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   waits.c     keeps the signals of those from cutting a task's waits short
  *
@@ -39,6 +40,7 @@
 #define MOST_PAID_FOR 64
 #define MOST_WRITTEN 4
 #define MOST_KNOWN 4096
+#define MOST_MADE 32
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
@@ -111,6 +113,10 @@ struct page {
     cell memory_devices[MOST_DEVICES]; /* memfd's, the other file systems in memory, zeros */
     struct sized_file paid_for[MOST_PAID_FOR]; /* by others: the worker's two logs, and its parent's */
     struct written written[MOST_WRITTEN];
+    cell effects;                   /* that the task has been seen to have, */
+    cell made[MOST_MADE];           /* and the inodes of those that are new files */
+    cell spares_files, overreached; /* it may remove no older file, and was killed for trying */
+    char scratch[256];              /* how the paths of the worker's own files begin */
     cell began, knows_files;             /* when the task began, by the clock that stamps files */
     struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
     cell count;                       /* of members ever in use */
@@ -167,6 +173,9 @@ int64_t paid_for(struct page *tree, struct file file);
 int64_t closed_files(struct page *tree, int64_t in_use);
 void count_files_from_now(void);
 void forget_closed_files(void);
+void watch_closing(int file);
+void watch_removal(int folder, const char *path, int is_renamed);
+void watch_program(void);
 int64_t survey_processes(struct page *tree, struct family *family);
 int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);
 struct holding holding_of(struct page *tree);

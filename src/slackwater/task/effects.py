@@ -1,0 +1,61 @@
+"""Tells whether a run was seen to have an effect outside its process.
+
+The gate sees files and programs (`native/gate/effects.c`), and two HTTP libraries are watched here.
+Much goes unseen, such as what is sent to a database, so the mark may only add caution.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import os
+from functools import partial, wraps
+from typing import Any
+
+from slackwater.system.imports import after_import
+from slackwater.task.allowance import Allowance
+
+_SENDERS = {  # the first argument of each is the request's method
+    "http.client": ("HTTPConnection", "putrequest"),  # under urllib, requests and boto3
+    "aiohttp.client": ("ClientSession", "_request"),  # under s3fs and gcsfs
+}
+_CHANGING = ("PUT", "POST", "PATCH", "DELETE")
+
+
+class Effects:
+    def __init__(self, allowance: Allowance, scratch: str) -> None:
+        """Files whose paths begin with `scratch` are the worker's own."""
+        self._allowance = allowance
+        self._scratch = os.fsencode(os.path.realpath(scratch))
+        self.after_fork()
+        for module, names in _SENDERS.items():
+            after_import(module, partial(self._watch, *names), needed_by=module)
+
+    def after_fork(self) -> None:
+        """A fork has a page of its own."""
+        page = self._allowance.page
+        page.scratch = self._scratch[: type(page).scratch.size - 1]
+
+    def begin_task(self, spares_files: bool) -> None:
+        """With `spares_files`, the run is killed before it removes a file that it did not make."""
+        page = self._allowance.page
+        page.spares_files = spares_files
+        if page.effects:
+            page.effects = 0
+            ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
+
+    def end_task(self) -> bool:
+        """Whether it had any."""
+        page = self._allowance.page
+        page.spares_files = False
+        return bool(page.effects)
+
+    def _watch(self, kind: str, name: str, module: Any) -> None:
+        send = getattr(getattr(module, kind), name)
+
+        @wraps(send)
+        def note_and_send(sender: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
+            if str(method).upper() in _CHANGING:
+                self._allowance.page.effects += 1
+            return send(sender, method, *args, **kwargs)
+
+        setattr(getattr(module, kind), name, note_and_send)
