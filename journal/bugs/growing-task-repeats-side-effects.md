@@ -1,6 +1,6 @@
 # Of two tasks that outgrow a worker together, one starts again
 
-Status: open
+Status: stated limit
 
 - **Found by:** an independent review of 0.3's promises
 - **Showed as:** Two tasks each write to a ledger and then grow to 300 MiB, on a node of 512 with
@@ -17,5 +17,9 @@ Status: open
   `zlib.compress`, that thread gave a wrong answer in 2 of 3 runs, as it read zeros. Other threads
   can't be held by signals, which a task may block, and `SIGSTOP` holds the one that must do the
   work too. So it was not kept. A version for tasks with no other thread and no child is untried.
+
+  So it is a limit. Beside it, two such tasks on `distributed` each wrote their line four times, and
+  both failed with `KilledWorker`. A task that is marked `once` fails instead of starting again, with
+  an error that says why, and one with `resources` that keep the two apart runs once and finishes.
 - **Cost:** none
-- **Test:** `tests/cluster/test_strays.py::test_two_tasks_that_fit_only_one_at_a_time_each_run_once`
+- **Test:** `tests/cluster/test_strays.py::test_of_two_tasks_that_fit_only_one_at_a_time`

@@ -10,7 +10,7 @@ import time
 import dask
 import pytest
 
-from slackwater import KilledWorker, Lock, Semaphore, WorkerPlugin, get_client
+from slackwater import KilledWorker, Lock, Semaphore, WorkerPlugin, get_client, get_worker
 from tests.cluster.rig import Rig, eventually
 from tests.cluster.runs import has_ended, note_process
 
@@ -197,3 +197,22 @@ def test_a_task_that_may_run_once_is_not_started_again_after_a_crash(rig, tmp_pa
     with pytest.raises(KilledWorker, match=r"exit code 7.*only once.*Check what it had done"):
         future.result(60)
     assert (tmp_path / "ledger").read_text() == "x"
+
+
+def test_a_superseded_run_is_killed_though_its_process_keeps_a_result(fleet):
+    def export(_):
+        if get_worker().name == "w0":
+            upload(fleet.folder)
+
+    client = fleet.start(1, "--worker-timeout=2")
+    future = client.compute(
+        dask.delayed(export)(dask.delayed(socket.socket)()), optimize_graph=False
+    )
+    process = process_of(fleet.folder)
+    fleet.worker("w1", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    fleet.freeze("w0")
+    future.result(60)
+    fleet.thaw("w0")
+    await_end(process)
+    assert not (fleet.folder / "committed").exists()

@@ -1,6 +1,7 @@
 """Nothing that a task starts or writes escapes its node's accounts."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -8,6 +9,7 @@ import threading
 import time
 from pathlib import Path
 
+import dask
 import pytest
 
 from slackwater import TaskMemoryError, wait
@@ -130,9 +132,10 @@ def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
         assert rig.client.submit(spare).result(120) > least
 
 
-@pytest.mark.xfail(strict=True, reason="the younger of two growing tasks is started again")
+@pytest.mark.parametrize("once", [False, True])
 @pytest.mark.filterwarnings("ignore:a task was stopped")
-def test_two_tasks_that_fit_only_one_at_a_time_each_run_once(tmp_path):
+def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, once):
+    """One starts again or, if it may run only once, fails."""
     (ledger := tmp_path / "ledger").touch()
 
     def grow(name):
@@ -145,7 +148,13 @@ def test_two_tasks_that_fit_only_one_at_a_time_each_run_once(tmp_path):
             time.sleep(0.01)
         return len(kept + [b"x" * MIB for _ in range(70)])
 
-    with Rig(1, slots=2) as rig:
+    with Rig(1, slots=2) as rig, dask.annotate(once=once):
         tasks = [rig.client.submit(lambda: grow("a")), rig.client.submit(lambda: 0 + grow("b"))]
-        assert rig.client.gather(tasks) == [160, 160]
+        errors = [each.exception(120) for each in tasks]
+        assert all(each.result() == 160 for each in tasks if each.status == "finished")
+    if not once:
+        assert errors == [None, None] and len(ledger.read_text().split()) == 3
+        return
+    (error,) = filter(None, errors)
+    assert re.search("did not fit beside.*only once.*resources", str(error))
     assert sorted(ledger.read_text().split()) == ["a", "b"]
