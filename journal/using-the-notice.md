@@ -17,3 +17,6 @@ the state folder has all that it holds, or if the rest can't be pickled.
 
 The cost is that restarting a cluster's only worker by SIGTERM takes `drain_timeout`. It writes its
 results to its folder after 5 s, so a harder signal later on loses nothing more.
+
+A successor that is started in the same spill folder waits for its predecessor's file, so at first each
+waited for the other. It now leaves a note beside that file, which counts as SIGUSR1.

@@ -161,7 +161,7 @@ def test_nodes_that_start_again_in_one_folder_recompute_nothing(start, tmp_path)
         nodes = start("nodes", cluster.scheduler_address, *flags)
         noise = client.submit(os.urandom, 100_000)
         seen = noise.result()
-        nodes.terminate()
+        nodes.send_signal(signal.SIGUSR1)
         assert nodes.wait(60) == 0
         nodes = start("nodes", cluster.scheduler_address, *flags)
         assert client.submit(bytes, noise).result() == seen

@@ -137,7 +137,7 @@ class Fleet:
 
     def stop(self, name):
         """Asks the program alone to stop, with no wait for a replacement. Returns its status."""
-        is_worker = self._commands[name][0] in ("worker", "nodes")
+        is_worker = not {"worker", "nodes"}.isdisjoint(self.processes[name].args)
         self.processes[name].send_signal(signal.SIGUSR1 if is_worker else signal.SIGTERM)
         return self.processes[name].wait(120)
 

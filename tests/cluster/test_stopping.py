@@ -200,9 +200,11 @@ def test_a_task_that_may_run_once_is_not_started_again_after_a_crash(rig, tmp_pa
 
 
 def test_a_superseded_run_is_killed_though_its_process_keeps_a_result(fleet):
+    folder = fleet.folder
+
     def export(_):
         if get_worker().name == "w0":
-            upload(fleet.folder)
+            upload(folder)
 
     client = fleet.start(1, "--worker-timeout=2")
     future = client.compute(

@@ -60,7 +60,7 @@ def test_restarting_every_worker_in_turn_recomputes_nothing(start, workers):
     cluster, client = start(workers)
     made = make(client, SIZES * 4)
     for name in list(cluster.workers):
-        restart(cluster, client, name, signal.SIGTERM)
+        restart(cluster, client, name, signal.SIGTERM if workers > 1 else signal.SIGUSR1)
     check(client, *made)
 
 

@@ -8,6 +8,7 @@ import socket
 import pytest
 
 from slackwater import Client, LocalCluster, Lock, Variable, wait
+from slackwater.deploy.outcome import RESULTS_LEFT
 from slackwater.serialization import bytecode
 from tests.cluster.fleet import TOKEN, worker_names
 from tests.deploy.operating import SLACKWATER, make_counted, run, runs
@@ -76,7 +77,7 @@ def test_a_worker_finds_its_own_file_in_a_shared_folder(fleet):
     fleet.freeze("scheduler")  # so that neither hands over to the other
     for name in ("w0", "w1"):
         fleet.processes[name].terminate()
-    assert [fleet.processes[name].wait(60) for name in ("w0", "w1")] == [0, 0]
+    assert [fleet.processes[name].wait(60) for name in ("w0", "w1")] == [RESULTS_LEFT] * 2
     fleet.thaw("scheduler")
     eventually(lambda: not worker_names(client))
     fleet.restart("w1")

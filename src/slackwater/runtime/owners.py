@@ -22,5 +22,18 @@ def note_owner(spill_file: Path, name: str) -> None:
             _note(spill_file).write_bytes(os.fsencode(name))
 
 
-def _note(spill_file: Path) -> Path:
-    return spill_file.with_name(f"owner-of-{spill_file.name}")
+def note_successor(spill_file: Path) -> None:
+    """Tells the worker that is leaving this file that another waits for it."""
+    with contextlib.suppress(OSError):
+        _note(spill_file, "successor").touch()
+
+
+def take_successors_note(spill_file: Path) -> bool:
+    with contextlib.suppress(OSError):
+        _note(spill_file, "successor").unlink()
+        return True
+    return False
+
+
+def _note(spill_file: Path, of: str = "owner") -> Path:
+    return spill_file.with_name(f"{of}-of-{spill_file.name}")

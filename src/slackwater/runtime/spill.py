@@ -35,7 +35,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue, is_former, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
-from slackwater.runtime.owners import note_owner, owner_of
+from slackwater.runtime.owners import note_owner, note_successor, owner_of, take_successors_note
 from slackwater.runtime.rates import Rate
 from slackwater.system import compression
 from slackwater.system.folders import is_in_memory
@@ -85,7 +85,10 @@ def claim(folder: Path, name: str) -> tuple[Path, int]:
         for path in own if waits else chain(own, found, new):
             if (descriptor := _lock(path)) is not None:
                 note_owner(path, name)
+                take_successors_note(path)
                 return path, descriptor
+        for path in leaving:  # or it would wait for this one to join
+            note_successor(path)
         if not has_said:
             log.warning("waiting for the worker that still has %s to exit", (own + leaving)[0])
         has_said = True
@@ -271,6 +274,7 @@ class SpillFile:
         keep = bool(self.catalogue)
         self._writers.shutdown(wait=False, cancel_futures=True)
         self.catalogue.close(keep, self._patience)
+        take_successors_note(self.path)
         if not keep:
             note_owner(self.path, "")
             with contextlib.suppress(OSError):

@@ -41,6 +41,7 @@ from slackwater.protocol.tasks import Erred
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gathering import Gathering, count_links
+from slackwater.runtime.owners import take_successors_note
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.pleas import Pleas
 from slackwater.runtime.sections import Sections
@@ -255,6 +256,8 @@ class Worker:
             self._slots.tick()
             spill.catalogue.recorders = self._machine.recorders
             spill.catalogue.flush()
+            if self._machine.health.draining and take_successors_note(spill.path):
+                self._report(events.Signal.DISMISSED)
             if spill.hangs.tick(pause):
                 self._report(events.Signal.READS_HUNG)
             if spill.write_hangs.tick(pause) or spill.is_probing:
