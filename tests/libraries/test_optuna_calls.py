@@ -3,10 +3,12 @@
 import contextlib
 import sqlite3
 import threading
+from functools import partial
 
 import pytest
 
 from slackwater import ClusterError
+from slackwater.bridge import optuna as bridge
 
 # `load_if_exists` tries to make the study, and Optuna's storage refuses that call.
 
@@ -79,7 +81,6 @@ def test_a_study_goes_on(fleet, fault):
         assert study.best_value >= 1
 
 
-@pytest.mark.xfail(strict=False, raises=ClusterError, reason="the call may have taken effect")
 def test_a_study_is_made_though_the_scheduler_restarts(fleet):
     fleet.start(workers=0)
     path = fleet.folder / "studies.db"
@@ -97,3 +98,20 @@ def test_a_study_is_made_though_the_scheduler_restarts(fleet):
         finally:
             timer.join()
         assert optuna.get_all_study_names(storage) == ["search"]
+
+
+def test_a_call_that_may_have_been_made_is_repeated_only_if_that_is_safe():
+    scheduler = bridge._new_scheduler()
+    bridge._register(scheduler, storage := optuna.storages.InMemoryStorage(), "storage")
+
+    def again(handler, **options):
+        call = partial(bridge._handle, f"optuna_{handler}")
+        return bridge._again(call, scheduler, options | {"storage_name": "storage"})
+
+    number = again("create_new_study", study_name="search", directions=["MINIMIZE"])
+    with pytest.raises(ClusterError, match="may have taken effect"):  # or another client made it
+        again("create_new_study", study_name="search", directions=["MINIMIZE"])
+    with pytest.raises(ClusterError, match="may have taken effect"):
+        again("delete_study", study_id=number)
+    storage.delete_study(number)
+    assert again("delete_study", study_id=number) is None

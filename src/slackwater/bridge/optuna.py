@@ -134,19 +134,32 @@ def _handle(handler: str, scheduler: Any, options: dict[str, Any]) -> Any:
     return scheduler.handlers[handler](None, **options)
 
 
+def _storage(scheduler: Any, options: dict[str, Any]) -> Any:
+    return scheduler.extensions["optuna"].get_storage(options["storage_name"])
+
+
 def _again(function: Any, scheduler: Any, options: dict[str, Any]) -> Any:
     """An earlier scheduler may have made this call. A spare new trial stays running, unused."""
     handler = function.args[0]
     is_unsure = handler == "optuna_create_new_trial" and options.get("template_trial") is not None
-    if handler == "optuna_set_trial_state_values":
-        storage = scheduler.extensions["optuna"].get_storage(options["storage_name"])
-        if storage.get_trial(options["trial_id"]).state.name == options["state"]:
-            if options["state"] != "RUNNING":
+    if handler == "optuna_create_new_study":
+        studies = _storage(scheduler, options).get_all_studies()
+        is_unsure = options["study_name"] in (each.study_name for each in studies)
+    elif handler == "optuna_delete_study":
+        studies = _storage(scheduler, options).get_all_studies()
+        if options["study_id"] not in (each._study_id for each in studies):
+            return None
+        is_unsure = True  # SQLite may have given its number to another
+    elif handler == "optuna_set_trial_state_values":
+        state = _storage(scheduler, options).get_trial(options["trial_id"]).state.name
+        if state == options["state"]:
+            if state != "RUNNING":
                 return True
             is_unsure = True  # another client may have taken that trial
-    if is_unsure or handler in ("optuna_create_new_study", "optuna_delete_study"):
+    if is_unsure:
         raise slackwater.ClusterError(
-            f"the scheduler was replaced during {handler}, which may have taken effect"
+            f"the scheduler was replaced during {handler}, which may have taken effect. "
+            "Look at the study before you repeat the call"
         )
     return function(scheduler, options)
 
