@@ -203,3 +203,17 @@ def test_a_revoked_token_is_shut_out_at_once_and_after_a_restart(desk):
     assert ann.link in desk.closed and ann.heard(Rejected) and 1 not in desk.cluster.sessions
     desk = desk.restarted()
     assert desk.client(2, ticket=1).heard(Rejected) and desk.cluster.users["ann"].weight == 3
+
+
+UNSTAMPED = pytest.mark.xfail(strict=True, reason="work is stamped only every 2 s")
+
+
+@pytest.mark.parametrize("seconds", [3, pytest.param(0.5, marks=UNSTAMPED)])
+def test_a_folder_is_known_to_lack_work_that_came_just_before_a_crash(desk, seconds):
+    (ann := desk.client(1)).submit()
+    desk.wait(0.2)
+    backup = copy.deepcopy(desk.journal)
+    ann.submit()
+    desk.wait(seconds)
+    welcome = rejoined(desk, backup).heard("a", workers.WorkerWelcome)[0]
+    assert welcome.strangers == [desk.instance]
