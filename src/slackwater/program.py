@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
 from typing import Any
 
-from slackwater.serialization import Bundle, Packed, deserialize
+from slackwater.serialization import Bundle, Packed, class_data, deserialize
 from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
 
@@ -33,6 +33,7 @@ SUBGRAPH = 6  # body, arguments...; a body is a list of (position, expression, p
 CONSTANT = 7  # a tuple of immutable values
 INDIRECT = 8  # an expression that gives the expression, when that is too large for a payload
 UNPACKED = 9  # packs, length, expression: those inputs are lists of so many of the expression's
+AFTER = 10  # expression, expression: the second's value
 
 CACHED_PICKLES = 256
 
@@ -76,6 +77,7 @@ def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str
     cloudpickle keeps one class for all the pickles of it, so that `isinstance` works, and each
     load overwrites only the attributes that it brings.
     """
+    class_data.has_run = True
     before = [(kind, set(vars(kind))) for kind in pickled_classes()]
     try:
         result = function(*arguments, **keywords)
@@ -198,6 +200,8 @@ def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) ->
     parts = [evaluate(part, carried, values) for part in expression[1:]]
     if operation == LIST:
         return parts
+    if operation == AFTER:
+        return parts[1]
     if operation == INDIRECT:
         return evaluate(parts[0], carried, values)
     body = parts[0]

@@ -211,21 +211,6 @@ class Options(HighsOptions):
     def look(self): return self.presolve
 look(Options())
 """,
-}
-
-
-def run(cluster, script):
-    command = [sys.executable, "-c", START + script, cluster.scheduler_address]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
-    assert done.returncode == 0, done.stderr
-
-
-@pytest.mark.parametrize("case", CASES)
-def test_a_scripts_class(cluster, case):
-    run(cluster, CASES[case])
-
-
-OPEN = {
     "a task's own load rewinds a class": """
 from slackwater import get_client
 class Node:
@@ -241,9 +226,154 @@ assert client.submit(count_up).result() == 1
 class Model:
     scale = 1
 earlier = sent(Model())
+def scale(model): return model.scale
+assert (first := client.submit(scale, earlier)).result() == 1
 Model.scale = 2
-assert client.submit(lambda model: model.scale, earlier).result() == 2
+assert client.submit(scale, earlier).result() == 2
+assert client.submit(scale, model=earlier).result() == 2
 """,
+    "an earlier result has later globals and methods": """
+import dask
+SCALE, SETTINGS = 1, {"add": 0}
+class Model:
+    def look(self): return SCALE + SETTINGS["add"]
+earlier = sent(Model())
+def looks(): return client.submit(lambda model: model.look(), earlier, pure=False).result()
+SCALE = 2
+assert looks() == 2
+SETTINGS["add"] = 10
+assert looks() == 12
+passed_on = sent(earlier)
+Model.look = lambda self: -SCALE
+assert looks() == -2
+assert dask.delayed(lambda model: model.look())(passed_on).compute() == -2
+Model.table = list(range(5000))
+assert client.gather(client.map(lambda m, at: m.table[at], [earlier] * 2, [1, 2])) == [1, 2]
+""",
+    "a change that can't be pickled fails no other task": """
+import threading
+class Model: pass
+number = client.submit(lambda _: 1, Model())
+Model.lock = threading.Lock()
+assert client.submit(abs, number).result() == 1
+""",
+    "a task's change reaches a task that names the class": """
+WORDS = {}
+class Model:
+    mode = "off"
+    def fit(self):
+        Model.mode, WORDS["a"] = "on", 1
+        return self
+    def look(self): return self.mode, WORDS.get("a")
+fitted, other = client.submit(Model().fit), sent(Model())
+assert client.submit(lambda model: Model.look(model), fitted).result() == ("on", 1)
+assert client.submit(lambda a, b: a.look(), fitted, other).result() == ("on", 1)
+assert client.submit(lambda: Model().look()).result() == ("off", None)
+""",
+    "a task's change does not undo a later one": """
+class Model:
+    mode = "off"
+def switch(mode, *_):
+    Model.mode = mode
+    return Model()
+first = client.submit(switch, "a")
+second = client.submit(switch, "b", first)
+assert (second.result().mode, first.result().mode) == ("b", "b")
+third = client.submit(switch, "c")
+Model.mode = "d"
+assert third.result().mode == "d"
+assert client.submit(lambda model: model.mode, third).result() == "d"
+""",
+    "fused steps see each other's changes": """
+import dask
+class Node:
+    count = 0
+def step(_):
+    Node.count += 1
+    return Node()
+def other(_): return Node.count
+assert dask.delayed(other)(dask.delayed(step)(dask.delayed(step)(0))).compute() == 2
+""",
+    "registries and caches get every side's entries": """
+CACHE, SCALE = {}, 1
+class Unit:
+    known = {}
+    def __init__(self, name):
+        self.name, Unit.known[name], CACHE[name] = name, len(name), name.upper()
+    def look(self): return SCALE * self.known[self.name], CACHE[self.name]
+futures = client.map(Unit, ["m", "kg"])
+own = Unit("mol")
+def looks(units): return [each.look() for each in units]
+expected = [(1, "M"), (2, "KG"), (3, "MOL")]
+assert client.submit(looks, [*futures, own]).result() == expected
+assert client.submit(lambda units: sorted(units[0].known), futures).result() == ["kg", "m", "mol"]
+assert looks([*client.gather(futures), own]) == expected
+SCALE = 2
+assert own.look() == (6, "MOL")
+""",
+    "a cache that has been emptied stays so": """
+class Model:
+    cache = {"a": 1}
+    def fill(self):
+        self.cache["b"] = 2
+        return self
+future = client.submit(Model().fill)
+Model.cache.clear()
+assert future.result().cache == {}
+future = client.submit(Model().fill)
+Model.cache = {}
+assert future.result().cache == {}
+""",
+    "dicts that tasks assign are not merged": """
+class Model:
+    settings = {}
+def configure(name):
+    Model.settings = {name: 1}
+    return Model()
+assert client.gather(client.map(configure, "ab"))[0].settings == {"b": 1}
+""",
+    "methods that a task has changed follow the script again": """
+CALLS, SCALE = 0, 1
+class Model:
+    def fit(self):
+        global CALLS
+        CALLS += 1
+        return self
+    def look(self): return CALLS, SCALE
+model = client.submit(Model().fit).result()
+SCALE = 2
+assert client.submit(model.look).result() == model.look() == (1, 2)
+""",
+    "counters and a cell that is run again fail nothing": """
+results = []
+for scale in 1, 2:
+    class Model:
+        calls, history, factor = 0, [], scale
+        def run(self, number):
+            Model.calls += 1
+            Model.history.append(number)
+            self.answer = number * self.factor
+            return self
+    futures = client.map(Model().run, range(4))
+    Model().run(9)
+    results += futures
+assert [each.answer for each in client.gather(results)] == [0, 1, 2, 3, 0, 2, 4, 6]
+""",
+}
+
+
+def run(cluster, script):
+    command = [sys.executable, "-c", START + script, cluster.scheduler_address]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_scripts_class(cluster, case):
+    run(cluster, CASES[case])
+
+
+OPEN = {
     "a result is not in a set that has grown": """
 class Unit:
     known = set()

@@ -27,6 +27,7 @@ from slackwater.client.naming import call_token, shared_token, unique_token
 from slackwater.dask_compat.marks import current_mark
 from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
+from slackwater.serialization.class_news import Bulletin
 from slackwater.system.collector import collector_paused
 
 T = TypeVar("T")
@@ -157,10 +158,12 @@ class Calling(Connection):
             token = unique_token()
             return (f"{prefix}-{token}-{index}" for index in range(len(rows)))
         # A call may import what was uploaded, so it is another call once that has changed.
-        shared = shared_token(func, kwargs) + "".join(self._uploaded.values())
+        shared = shared_token(func, kwargs, bulletin := Bulletin()) + "".join(
+            self._uploaded.values()
+        )
         if mark := current_mark():  # it must not share the run of an unmarked call
             shared += str(mark)
-        return (f"{prefix}-{call_token(shared, args)}" for args in rows)
+        return (f"{prefix}-{call_token(shared, args, bulletin)}" for args in rows)
 
     @cached_property
     def _gangs(self) -> Gangs:

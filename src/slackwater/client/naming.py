@@ -15,6 +15,8 @@ import xxhash
 
 from slackwater.dask_compat.names import mark_for, token_for, unmarked
 from slackwater.graph import Handle
+from slackwater.serialization import class_data
+from slackwater.serialization.class_news import Bulletin
 from slackwater.serialization.values import goes_by_name
 
 _PLAIN = frozenset({int, float, str, bool, type(None)})
@@ -49,7 +51,9 @@ def unique_token() -> str:
     return secrets.token_hex(16)
 
 
-def token_of(value: Any) -> str:
+def token_of(value: Any, bulletin: Bulletin | None = None) -> str:
+    """With a `bulletin`, a future counts as another once a class in its result has been changed."""
+    class_data.follow_scripts()
     digest = _Digest()
     pickler = _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer)
     pickler.ids = []
@@ -57,17 +61,19 @@ def token_of(value: Any) -> str:
         pickler.dump(value)
     except Exception:
         return unique_token()  # the compiler will explain what can't be pickled
+    for _, news in bulletin.news_for(pickler.ids) if bulletin and pickler.ids else ():
+        digest.write(news)
     return digest.hash.hexdigest() + (mark_for(str(pickler.ids)) if pickler.ids else "")
 
 
-def shared_token(function: Any, kwargs: dict[str, Any]) -> str:
+def shared_token(function: Any, kwargs: dict[str, Any], bulletin: Bulletin | None = None) -> str:
     if not kwargs and goes_by_name(function):
         return f"{function.__module__}:{function.__qualname__}:"
-    return token_of((function, sorted(kwargs.items())))
+    return token_of((function, sorted(kwargs.items())), bulletin)
 
 
-def call_token(shared: str, args: tuple[Any, ...]) -> str:
+def call_token(shared: str, args: tuple[Any, ...], bulletin: Bulletin | None = None) -> str:
     """`shared` stands for what the calls of one `map` have in common."""
     plain = _PLAIN.issuperset(map(type, args))
-    own = xxhash.xxh3_128_hexdigest(pickle.dumps(args)) if plain else token_of(args)
+    own = xxhash.xxh3_128_hexdigest(pickle.dumps(args)) if plain else token_of(args, bulletin)
     return token_for(shared + own, xxhash.xxh3_128_hexdigest)

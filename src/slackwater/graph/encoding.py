@@ -48,6 +48,7 @@ from slackwater.graph.nodes import (
     is_fused,
 )
 from slackwater.program import (
+    AFTER,
     CACHED,
     CALL,
     CONSTANT,
@@ -61,6 +62,7 @@ from slackwater.program import (
 )
 from slackwater.protocol.clients import Literal, Options, TaskSpec
 from slackwater.serialization import Serialized, nans, serialize
+from slackwater.serialization.class_news import Bulletin, catch_up
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
@@ -131,6 +133,7 @@ class Encoder:
         self._reserve = reserve
         self._reader = reader
         self._naming = Naming()
+        self._bulletin = Bulletin()
         self._groups: dict[str, int] = {}
         self._room = FIRST_BATCH_TASKS
         self._bytes = self._upload_bytes = 0
@@ -154,6 +157,7 @@ class Encoder:
         """Any later task may share a literal, so literals are held until the last batch."""
         batch, self.batch = self.batch, Batch()
         batch.groups = list(self._groups)
+        self._bulletin.note_keys(batch.tasks)
         if last:
             batch.release += self._held_literals
         else:
@@ -174,6 +178,8 @@ class Encoder:
         uses: int,
         options: Options | None,
     ) -> None:
+        if self._bulletin and scope.positions:
+            steps = self._with_news(steps, scope)
         refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
@@ -181,6 +187,15 @@ class Encoder:
             payload = _payload(self._lifted(steps, scope))
         deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
         self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
+
+    def _with_news(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
+        """Has them catch up with changes to the classes that their inputs may hold."""
+        if not (news := self._bulletin.news_for(scope.positions)):
+            return steps
+        told = self.value(news, scope, "classes")
+        first = CALL, (), self.value(catch_up, scope), told
+        literal = [told[1]] if told[0] == INPUT else []
+        return [(name, (*at, *literal), (AFTER, first, each)) for name, at, each in steps]
 
     def _packed(
         self, steps: list[EncodedStep], inputs: list[int], options: Options | None

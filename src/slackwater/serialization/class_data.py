@@ -1,9 +1,9 @@
-"""Keeps a load from rewinding a class that this process sent by value.
+"""Keeps a load from rewinding a class that goes by value.
 
-cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. That
-undoes changes to its data, and leaves its methods with copies of their globals. So the class leaves
-with a stamp, which other processes pass on: a digest of each data attribute, and one of all its
-methods. What comes back as it left is no news.
+cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. So a
+class travels with a stamp, which has the version of each of its parts, and no load replaces a part
+by an earlier one. A dict that has only gained entries, on both sides, gets them all. In a task
+process, a task's first load of a class replaces all that earlier tasks have left.
 """
 
 from __future__ import annotations
@@ -11,119 +11,296 @@ from __future__ import annotations
 import contextlib
 import dis
 import functools
+import itertools
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from enum import Enum
 from types import CodeType, FunctionType
-from typing import Any, NamedTuple
+from typing import Any
 
+from slackwater.protocol.base import COUNTER_BITS
 from slackwater.serialization import contents, registries
+from slackwater.serialization.class_parts import (
+    METHODS,
+    Parts,
+    is_declaration,
+    is_global,
+    methods_of,
+)
+from slackwater.serialization.class_versions import NEVER, Ledger, Stamp, ledgers, packed, unpacked
 from slackwater.serialization.tables import SCALARS
 
-Stamp = dict[str, bytes]
 Setter = Callable[[type, Any], Any]
 
-_METHODS = ""  # their name in a stamp
+_task: int | None = None  # in a task process: the running task's number in its session
+has_run = False  # some of that task's code
+met: set[type] = set()  # the classes that it has loaded
+sendings = itertools.count(1)
+sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()  # by a client
+
+_unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
+_arrivals: ContextVar[dict[type, Arrival]] = ContextVar("arrivals")
+_scripts: weakref.WeakKeyDictionary[type, dict[str, Any]] = weakref.WeakKeyDictionary()
 
 
-class Returned(NamedTuple):
-    """One of this process's classes, in a value that is being loaded."""
-
-    kind: type
-    methods: dict[str, Any]  # copies that came back as they left, and have not been set
-    data: dict[str, Any]  # likewise
-    others: list[Any]  # attributes that have been
+def begin_task(key: int) -> None:
+    global _task, has_run
+    _task, has_run = 1 + key % (1 << COUNTER_BITS), False
+    met.clear()
 
 
-_is_task_process = False
-_own: weakref.WeakSet[type] = weakref.WeakSet()
-_passed_on: weakref.WeakKeyDictionary[type, Stamp] = weakref.WeakKeyDictionary()
-_returned: ContextVar[list[Returned]] = ContextVar("returned")
+def is_client() -> bool:
+    return _task is None
 
 
-def own_no_class() -> None:
-    """For a task process, where each task is to see a class as it was sent to that task."""
-    global _is_task_process
-    _is_task_process = True
+def parts_of(kind: type) -> Parts:
+    parts = Parts(kind, dict(vars(kind)))
+    _follow_script(kind, parts)
+    return parts
 
 
-def setter(usual: Setter, kind: type, attributes: dict[str, Any]) -> Setter:
+def setter(usual: Setter, kind: type) -> Setter:
     """What is to set the attributes as the class is loaded, in place of cloudpickle's `usual`."""
-    stamp = _passed_on.get(kind)
-    if stamp is None and not _is_task_process:
-        _own.add(kind)
-        parts = {name: each for name, each in attributes.items() if _is_data(name, each)}
-        parts[_METHODS] = _methods(attributes)
-        stamp = {name: digest for name, each in parts.items() if (digest := contents.digest(each))}
-    return functools.partial(set_attributes, usual, stamp) if stamp else usual
+    if is_client():
+        ledgers.setdefault(kind, Ledger({}))
+        sent_at[kind] = next(sendings)
+        parts_of(kind)  # before its globals are pickled
+    elif kind in _unversioned:
+        return functools.partial(set_attributes, usual, _unversioned[kind])
+    return _Stamping(usual, kind) if kind in ledgers else usual
 
 
-def set_attributes(usual: Setter, stamp: Stamp, kind: type, state: Any) -> None:
-    """Stored values name this function.
+class _Stamping:
+    """Reads the class only if it is pickled, as it is not for a meaning."""
 
-    Data that is alike on both sides is replaced, since the objects that come with the class may be
-    compared with it by identity.
-    """
+    def __init__(self, usual: Setter, kind: type) -> None:
+        self._usual, self._kind = usual, kind
+
+    def __call__(self, kind: type, state: Any) -> None:
+        raise NotImplementedError("pickle only asks that it can be called")
+
+    def __reduce__(self) -> Any:
+        (ledger := ledgers[self._kind]).note_changes(parts_of(self._kind), _task)
+        return functools.partial, (set_later_parts, self._usual, packed(ledger.stamp))
+
+
+def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:
+    """Values that version 0.4 stored name this. A task passes their stamp on, to keep its bytes."""
+    if not is_client() and kind not in met:
+        _unversioned[kind] = stamp
+    usual(kind, state)
+
+
+def set_later_parts(usual: Setter, stamp: bytes | Stamp, kind: type, state: Any) -> None:
+    """Stored values name this function."""
+    stamp = unpacked(stamp) if isinstance(stamp, bytes) else dict(stamp)
+    arrivals = _arrivals.get(None)
+    # A value may be loaded twice over, and what the first load set is no change.
+    arrival = (arrivals or {}).get(kind) or Arrival(kind, stamp)
     attributes, slots = state
-    if kind not in _own:
-        _passed_on[kind] = stamp
-        usual(kind, state)
-        return
-    own, methods, returned = vars(kind), _methods(attributes), _returned.get(None)
-    if returned is None or contents.digest(methods) != stamp.get(_METHODS, b""):
-        methods = {}
-    news = {
-        name: each
-        for name, each in attributes.items()
-        if name not in methods
-        if name not in stamp
-        or (name in own and contents.digest(own[name]) == stamp[name])
-        or contents.digest(each) != stamp[name]
-    }
-    usual(kind, (news, slots))
-    if returned is not None:
-        data = {name: attributes[name] for name in attributes.keys() - news.keys() - methods.keys()}
-        others = [each for name, each in news.items() if not _is_declaration(name)]
-        returned.append(Returned(kind, methods, data, [*others, *_methods(news).values()]))
+    usual(kind, (arrival.choose(attributes), slots))
+    if arrivals is None:
+        settle([arrival], None)
+    else:
+        arrivals[kind] = arrival
+
+
+def stamp_of(kind: type) -> Stamp | None:
+    return dict(ledgers[kind].stamp) if kind in met else None
+
+
+def restore(kind: type, stamp: Stamp | None, attributes: dict[str, Any]) -> None:
+    """As another load would, of a value that was loaded when the class had these."""
+    if stamp is None:
+        _set_each(kind, (attributes, {}))
+    else:
+        set_later_parts(_set_each, stamp, kind, (attributes, {}))
+
+
+def _set_each(kind: type, state: Any) -> None:
+    for name, each in state[0].items():
+        if vars(kind).get(name, state) is not each:
+            type.__setattr__(kind, name, each)
+
+
+class Arrival:
+    """A class in a value that is being loaded. Its globals are whole only once the value is."""
+
+    def __init__(self, kind: type, stamp: Stamp) -> None:
+        self.kind, self._stamp = kind, stamp
+        self.unset: dict[str, Any] = {}  # the attributes that have not been set
+        self.others: list[Any] = []  # those that have
+        self._attributes: dict[str, Any] = {}
+        self._present: Parts | None = None  # unless there is nothing to keep
+        self._own: Stamp = {}
+        if kind in (ledgers if is_client() else met):
+            self._own = ledgers[kind].stamp
+            if is_client() or has_run or stamp != self._own:
+                self._present = parts_of(kind)
+                if is_client() or has_run:
+                    ledgers[kind].note_changes(self._present, _task)
+        else:
+            ledgers[kind] = Ledger(stamp)
+            if not is_client():
+                met.add(kind)
+                _unversioned.pop(kind, None)
+        self._earlier = {n for n, own in self._own.items() if stamp.get(n, NEVER).order < own.order}
+        self._later = {n for n, new in stamp.items() if new.order > self._own.get(n, NEVER).order}
+        self._grown = {
+            name
+            for name, own in self._own.items()
+            if own.size >= 0 and (new := stamp.get(name, NEVER)).root == own.root and new != own
+        }
+
+    def choose(self, attributes: dict[str, Any]) -> dict[str, Any]:
+        """The attributes to set.
+
+        Data that is alike on both sides is replaced, since the objects that come with the class may
+        be compared with it by identity. A script keeps its methods if it can, as copies of them
+        have copies of its globals.
+        """
+        unset = self._earlier.intersection(attributes)
+        code = {name for name in self._later - self._grown if name == METHODS or is_global(name)}
+        if METHODS in self._earlier or (is_client() and self._own and not code):
+            unset.update(methods_of(attributes))
+        self._attributes = attributes
+        self.unset = {name: attributes[name] for name in unset}
+        chosen = {name: each for name, each in attributes.items() if name not in unset}
+        if is_client():
+            self.others = [each for name, each in chosen.items() if not is_declaration(name)]
+            self.others += methods_of(chosen).values()
+        return chosen
+
+    @property
+    def spare_methods(self) -> dict[str, Any]:
+        """Copies that have not been set, and are as good as the originals."""
+        return {} if METHODS in self._earlier else methods_of(self.unset)
+
+    def finish(self) -> None:
+        kind, present, ledger = self.kind, self._present, ledgers[self.kind]
+        if present is not None:
+            self._mend(present)
+            ledger.stamp = self._own | {name: self._stamp[name] for name in self._later}
+        if is_client():
+            parts = Parts(kind, dict(vars(kind)))
+            values = present.values if present else {}
+            new = [n for n, each in parts.values.items() if each is not values.get(n, self)]
+            ledger.note_loaded(parts, [*new, *self._grown])
+        else:
+            ledger.ids = _ids_of_dicts(kind)
+
+    def _mend(self, present: Parts) -> None:
+        """Sees to the dicts that have grown, and to the globals."""
+        methods = methods_of(self._attributes).items()
+        has_copies = all(vars(self.kind).get(name) is each for name, each in methods)
+        if not (self._earlier or self._later or self._grown or (has_copies and is_client())):
+            return
+        loaded = Parts(self.kind, self._attributes)
+        for name in present.values.keys() & loaded.values.keys() - {METHODS}:
+            own, new = present.values[name], loaded.values[name]
+            keeps_own = name in self._earlier or (is_global(name) and not has_copies)
+            if name in self._grown and isinstance(own, dict) and isinstance(new, dict):
+                if not keeps_own:
+                    add_missing(new, own)
+                elif self._stamp[name].by_task:  # or else it has nothing that this one lacks
+                    add_missing(own, new)
+            if is_global(name) and has_copies:
+                if name in self._earlier:
+                    loaded.set_global(name, own)
+                if is_client():
+                    _note_script(self.kind, present, name)
+            elif is_global(name) and name in self._later - self._grown and not is_client():
+                present.set_global(name, new)
+
+
+def add_missing(entries: dict[Any, Any], other: dict[Any, Any]) -> None:
+    """Except under a key whose copies are unequal, which would be there twice."""
+    for key, value in list(other.items()):
+        kind: Any = type(key)
+        is_unique = key is None or isinstance(key, Enum) or contents.has_name(key)
+        if key not in entries and (is_unique or kind.__eq__ is not object.__eq__):
+            entries[key] = value
+
+
+def _ids_of_dicts(kind: type) -> dict[str, int]:
+    """As `Parts` would give them, which takes longer than loading the class."""
+    ids = {name: id(each) for name, each in vars(kind).items() if isinstance(each, dict)}
+    functions = (each for each in vars(kind).values() if type(each) is FunctionType)
+    for namespace in {id(each.__globals__): each.__globals__ for each in functions}.values():
+        module = namespace.get("__name__")
+        ids |= {f"{module} {n}": id(v) for n, v in namespace.items() if isinstance(v, dict)}
+    return ids
+
+
+def _note_script(kind: type, originals: Parts, name: str) -> None:
+    """The class has been given copies of its methods, which no longer see that global."""
+    followed, value = _scripts.setdefault(kind, {}), originals.values[name]
+    if name not in followed:
+        followed[name] = originals.namespace_of(name), id(value), contents.digest(value)
+
+
+def _follow_script(kind: type, parts: Parts) -> None:
+    """Gives such copies the globals that the script has changed since."""
+    for name, (namespace, identity, digest) in list(_scripts.get(kind, {}).items()):
+        value = namespace.get(name.rpartition(" ")[2], own := parts.values.get(name))
+        if value is not own and (identity, digest) != (now := (id(value), contents.digest(value))):
+            _scripts[kind][name] = namespace, *now
+            parts.set_global(name, value)
+
+
+def follow_scripts() -> None:
+    """Comes before pickling, in which a method may be met before its class."""
+    for kind, followed in list(_scripts.items()) if _scripts else ():
+        for name, (namespace, identity, _) in list(followed.items()):
+            if id(namespace.get(name.rpartition(" ")[2])) != identity:
+                parts_of(kind)
 
 
 @contextlib.contextmanager
-def loading() -> Iterator[list[Returned]]:
-    """Gives the list for `settle`."""
-    token = _returned.set(returned := list[Returned]())
+def loading() -> Iterator[dict[type, Arrival]]:
+    """Gives the arrivals for `settle`."""
+    token = _arrivals.set(arrivals := dict[type, Arrival]())
     try:
-        yield returned
+        yield arrivals
     finally:
-        _returned.reset(token)
+        _arrivals.reset(token)
 
 
-def settle(returned: list[Returned], value: Any) -> None:
-    """Sees to the objects that `value` shares with attributes that have not been set."""
-    roots = [value, *[each.others for each in returned]]
-    _settle_methods(returned, roots)
-    _settle_data(returned, roots)
+def settle(arrivals: list[Arrival], value: Any) -> None:
+    """In a client, also sees to the objects that `value` shares with what has not been set."""
+    if is_client():
+        roots = [value, *[each.others for each in arrivals]]
+        _settle_methods(arrivals, roots)
+        _settle_data(arrivals, roots)
+    for each in arrivals:
+        each.finish()
 
 
-def _settle_data(returned: list[Returned], roots: list[Any]) -> None:
-    kept = [(vars(one.kind).get(name), each) for one in returned for name, each in one.data.items()]
+def _settle_data(arrivals: list[Arrival], roots: list[Any]) -> None:
+    kept = [
+        (vars(one.kind).get(name), each)
+        for one in arrivals
+        for name, each in one.unset.items()
+        if not contents.functions_of(each)
+    ]
     if entries := [entry for own, copy in kept for entry in registries.entries(own, copy)]:
         loaded = {id(each.copy) for each in entries}.intersection(map(id, contents.within(roots)))
         if shared := [each for each in entries if id(each.copy) in loaded]:
             registries.adopt(shared, [own for own, _ in kept])
 
 
-def _settle_methods(returned: list[Returned], roots: list[Any]) -> None:
+def _settle_methods(arrivals: list[Arrival], roots: list[Any]) -> None:
     """Sets the copies of methods after all if they share an object, such as a sentinel, with what
     was loaded. The originals would not know it."""
-    copies = [method for each in returned for method in each.methods.values()]
-    if not (brought := _objects_in(copies)):
+    spare = [(one.kind, *each) for one in arrivals for each in one.spare_methods.items()]
+    if not (brought := _objects_in([method for _, _, method in spare])):
         return
-    originals = [vars(each.kind).get(name) for each in returned for name in each.methods]
+    originals = [vars(kind).get(name) for kind, name, _ in spare]
     shared = brought.keys() - map(id, contents.within(originals))
     if shared and not shared.isdisjoint(map(id, contents.within(roots))):
-        for kind, methods, *_ in returned:
-            for name, method in methods.items():
-                setattr(kind, name, method)
+        for kind, name, method in spare:
+            setattr(kind, name, method)
 
 
 def _objects_in(methods: list[Any]) -> dict[int, Any]:
@@ -140,15 +317,3 @@ def _objects_in(methods: list[Any]) -> dict[int, Any]:
 def _tests_identity(code: CodeType) -> bool:
     inner = (each for each in code.co_consts if type(each) is CodeType)
     return dis.opmap["IS_OP"] in code.co_code[::2] or any(map(_tests_identity, inner))
-
-
-def _methods(attributes: Any) -> dict[str, Any]:
-    return {name: each for name, each in attributes.items() if contents.functions_of(each)}
-
-
-def _is_data(name: str, value: Any) -> bool:
-    return not _is_declaration(name) and not hasattr(type(value), "__get__")
-
-
-def _is_declaration(name: str) -> bool:
-    return name == "_abc_impl" or (name.startswith("__") and name.endswith("__"))

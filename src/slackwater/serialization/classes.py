@@ -88,7 +88,7 @@ def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
     if value.__base__ is tuple and attributes.keys() >= {"__new__", "_fields", "_make"}:
         names.append("__new__")
     made = (empty_class, (names, make, *arguments)) if names else (make, arguments)
-    return *made, (attributes, slots), None, None, class_data.setter(reduced[5], value, attributes)
+    return *made, (attributes, slots), None, None, class_data.setter(reduced[5], value)
 
 
 def _as_defined(
@@ -119,10 +119,10 @@ def _empty_property(kind: Any) -> Any:
 
 def loaded(load: Callable[[], T]) -> T:
     """What `load()` gives, with its classes right."""
-    with class_data.loading() as returned:
+    with class_data.loading() as arrivals:
         value = _once_whole(load)
-    if returned:
-        class_data.settle(returned, value)
+    if arrivals:
+        class_data.settle(list(arrivals.values()), value)
     return value
 
 

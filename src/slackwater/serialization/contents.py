@@ -43,9 +43,14 @@ def functions_of(attribute: Any) -> list[Any]:
     return [attribute] if kind is FunctionType else []
 
 
-def globals_of(function: FunctionType) -> list[Any]:
+def names_in(function: FunctionType) -> list[str]:
+    """Of the globals that it uses."""
     names = _cloudpickle()._extract_code_globals(function.__code__)
-    return [function.__globals__[name] for name in names if name in function.__globals__]
+    return [name for name in names if name in function.__globals__]
+
+
+def globals_of(function: FunctionType) -> list[Any]:
+    return [function.__globals__[name] for name in names_in(function)]
 
 
 def within(roots: Iterable[Any]) -> Iterator[Any]:
@@ -54,7 +59,7 @@ def within(roots: Iterable[Any]) -> Iterator[Any]:
     while stack:
         if type(each := stack.pop()) in SCALARS:
             yield each
-        elif id(each) not in met and not _has_name(each):
+        elif id(each) not in met and not has_name(each):
             met[id(each)] = each
             yield each
             if type(each) is FunctionType:
@@ -72,7 +77,7 @@ def _cloudpickle() -> Any:
     return importlib.import_module("cloudpickle.cloudpickle")
 
 
-def _has_name(value: Any) -> bool:
+def has_name(value: Any) -> bool:
     if type(value) is FunctionType:
         return bool(_cloudpickle()._should_pickle_by_reference(value))
     return issubclass(type(value), type | ModuleType)
@@ -87,11 +92,12 @@ def _held_by(function: FunctionType) -> list[Any]:
 def _digest(value: Any, met: _Met) -> bytes:
     if type(value) in SCALARS:
         return marshal.dumps(value, _WITHOUT_REFERENCES)
-    if _has_name(value):
+    if has_name(value):
         return str(value.__name__).encode()
     if id(value) not in met:
         met[id(value)] = value, b""  # for when it is within itself
-        parts = [type(value).__name__.encode(), *_parts(value, met)]
+        name = "dict" if isinstance(value, dict) else type(value).__name__  # see `_has_grown`
+        parts = [name.encode(), *_parts(value, met)]
         met[id(value)] = value, xxh3_64_digest(b"".join(parts))
     return met[id(value)][1]
 

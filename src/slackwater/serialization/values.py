@@ -26,6 +26,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     bytecode,
     canonical,
+    class_data,
     classes,
     masks,
     nans,
@@ -449,4 +450,5 @@ def dump(value: Any, start: Callable[[], _Output], sort: bool = False) -> _Outpu
             raise
         except Exception:
             pass
+    class_data.follow_scripts()
     return attempt(_cloud_pickler())

@@ -45,7 +45,7 @@ def main(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
-    class_data.own_no_class()
+    class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
 

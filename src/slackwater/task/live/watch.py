@@ -20,6 +20,7 @@ from collections.abc import Hashable
 from typing import Any
 
 from slackwater.program import pickled_classes
+from slackwater.serialization import class_data
 from slackwater.task.live import opaque
 from slackwater.task.live.kinds import (
     SCALARS,
@@ -54,7 +55,7 @@ class Watch:
         self._parts: dict[Hashable, Any] = {}  # of opaque objects, that are watched
         self._functions: list[Any] = []  # that came by value
         self._enums: list[enum.Enum] = []  # likewise
-        self._classes: dict[type, dict[str, Any]] = {}  # likewise, with their attributes
+        self._classes: dict[type, tuple[Any, dict[str, Any]]] = {}  # with stamps and attributes
         self._by_value = set(pickled_classes())
         try:
             self._walk(value)
@@ -80,10 +81,8 @@ class Watch:
 
     def restore_classes(self) -> None:
         """As a new load would. All pickles of a class by value set the attributes of one class."""
-        for kind, attributes in self._classes.items():
-            for name, each in attributes.items():
-                if vars(kind).get(name, self) is not each:
-                    type.__setattr__(kind, name, each)
+        for kind, (stamp, attributes) in self._classes.items():
+            class_data.restore(kind, stamp, attributes)
 
     def make_permanent(self) -> None:
         """The members are then never freed, which saves the lists of them."""
@@ -168,9 +167,9 @@ class Watch:
 
     def _watch_class(self, kind: type) -> None:
         if kind in self._by_value:
-            named = vars(kind).items()
-            self._classes[kind] = {n: each for n, each in named if not n.startswith(_DECLARATIONS)}
-            self._walk(*self._classes[kind].values(), type(kind), *kind.__bases__)
+            named = {n: each for n, each in vars(kind).items() if not n.startswith(_DECLARATIONS)}
+            self._classes[kind] = class_data.stamp_of(kind), named
+            self._walk(*named.values(), type(kind), *kind.__bases__)
 
     def _watch_member(self, member: enum.Enum) -> None:
         """A process makes an Enum's members once, even if their class comes by value."""

@@ -1,0 +1,77 @@
+"""The parts of a class that goes by value, each of which may change by itself.
+
+They are its data attributes, the globals that its methods name, and the methods themselves.
+"""
+
+from __future__ import annotations
+
+import enum
+import gc
+from collections.abc import Mapping
+from types import FunctionType
+from typing import Any
+
+from slackwater.serialization import contents
+from slackwater.serialization.tables import SCALARS
+
+METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
+
+
+class Parts:
+    """As they are now, given the class's `attributes`."""
+
+    def __init__(self, kind: type, attributes: Mapping[str, Any]) -> None:
+        self.values = {n: each for n, each in attributes.items() if is_data(kind, n, each)}
+        self._namespaces: dict[str, list[dict[str, Any]]] = {}
+        code: list[Any] = []
+        met: set[int] = set()
+        methods = sorted(methods_of(attributes).items())
+        stack = [function for _, each in methods for function in contents.functions_of(each)]
+        while stack:
+            if type(each := stack.pop()) is not FunctionType or contents.has_name(each):
+                code.append(each)
+            elif id(each) not in met:
+                met.add(id(each))
+                constants = [one for one in each.__code__.co_consts if type(one) in SCALARS]
+                code += each.__code__.co_code, each.__code__.co_names, constants
+                stack += gc.get_referents(*each.__closure__ or ())
+                stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
+                stack += self._add_globals(each)
+        self.values[METHODS] = code
+
+    def _add_globals(self, function: FunctionType) -> list[Any]:
+        """Gives those that are code."""
+        namespace, code = function.__globals__, []
+        for name in sorted(contents.names_in(function)):
+            if type(value := namespace[name]) is FunctionType or contents.has_name(value):
+                code.append(value)
+            else:
+                part = f"{namespace.get('__name__')} {name}"
+                self.values.setdefault(part, value)
+                self._namespaces.setdefault(part, []).append(namespace)
+        return code
+
+    def namespace_of(self, part: str) -> dict[str, Any]:
+        return self._namespaces[part][0]
+
+    def set_global(self, part: str, value: Any) -> None:
+        for namespace in self._namespaces.get(part, ()):
+            self.values[part] = namespace[part.rpartition(" ")[2]] = value
+
+
+def is_global(part: str) -> bool:
+    return " " in part
+
+
+def methods_of(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: each for name, each in attributes.items() if contents.functions_of(each)}
+
+
+def is_data(kind: type, name: str, value: Any) -> bool:
+    if isinstance(kind, enum.EnumMeta) and name.startswith("_") and name.endswith("_"):
+        return False
+    return not (is_declaration(name) or is_global(name) or hasattr(type(value), "__get__"))
+
+
+def is_declaration(name: str) -> bool:
+    return name == "_abc_impl" or (name.startswith("__") and name.endswith("__"))
