@@ -1,4 +1,4 @@
-"""Set-up that a task process must repeat, or that was stored."""
+"""Set-up that a task process must repeat."""
 
 import os
 import socket
@@ -10,10 +10,8 @@ import pytest
 
 from slackwater import WorkerPlugin, get_worker, wait
 
-FAILS = pytest.mark.xfail(strict=True, reason="the older process takes its repeat for a first try")
 
-
-@pytest.mark.parametrize("result_is_older", [False, pytest.param(True, marks=FAILS)])
+@pytest.mark.parametrize("result_is_older", [False, True])
 def test_a_task_takes_a_result_that_cannot_be_pickled(fleet, result_is_older):
     """A plugin that can be set up only once fails no task, even in a process that is older than
     it."""
@@ -61,7 +59,7 @@ def test_a_plugin_that_leaves_a_thread_and_cannot_run_twice_is_whole(fleet):
         def setup(self, worker):
             self.rate = worker.rate = 1
             path.mkdir()
-            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
             self.rate = worker.rate = 7
 
     def rates():
@@ -76,7 +74,7 @@ def test_a_plugin_that_leaves_a_file_open_is_set_up_once(fleet):
 
     class Rows(WorkerPlugin):
         def setup(self, worker):
-            worker.rows = path.open("w+", buffering=1)
+            worker.rows = path.open("w", buffering=1)
 
     client.register_plugin(Rows())
     for row in "abc":
@@ -91,45 +89,50 @@ def test_a_repeat_that_fails_leaves_no_global_half_set(fleet):
     def set_up():
         sys.rate = 1
         path.mkdir()
-        threading.Thread(target=threading.Event().wait, daemon=True).start()
+        threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
         sys.rate = 7
 
     client.register_worker_callbacks(set_up)
     assert client.submit(lambda: sys.rate).result(60) == 7
 
 
-def test_several_repeats_may_fail_and_are_tried_again_in_later_processes(fleet):
-    client, folder = fleet.start(1, slots=2), fleet.folder
+def test_a_repeat_that_fails_is_reported_and_tried_again(fleet):
+    client, path = fleet.start(1), fleet.folder / "rate"
 
-    class Claiming(WorkerPlugin):
-        def __init__(self, name):
-            self.name = name
+    class Rate(WorkerPlugin):
+        scope = "process"
 
         def setup(self, worker):
-            setattr(sys, self.name, None)
-            (folder / self.name).mkdir()
-            threading.Thread(target=threading.Event().wait, daemon=True).start()
-            setattr(sys, self.name, os.getpid())
+            worker.rate = 1
+            worker.rate = int(path.read_text())
 
-    def makers(_):
-        return sys.first, sys.second, os.getpid()
-
-    for name in "first", "second":
-        client.register_plugin(Claiming(name))
-    (base,) = client.run(os.getpid).values()
-    assert {each[:2] for each in client.gather(client.map(makers, range(20)))} == {(base, base)}
-    (folder / "second").rmdir()
-
-    def is_repeated():
-        client.run(int)  # which replaces the task processes
-        first, second, own = client.submit(makers, None, pure=False).result(60)
-        assert first == base and second in (base, own)
-        return (folder / "second").exists()
-
-    assert any(is_repeated() for _ in range(5))
+    path.write_text("7")
+    client.register_plugin(Rate(), name="rate")
+    path.unlink()
+    with pytest.raises(RuntimeError, match=r"plugin rate failed: FileNotFound.*scope = 'worker'"):
+        client.submit(lambda: get_worker().rate).result(60)
+    path.write_text("8")
+    assert client.submit(lambda: get_worker().rate, pure=False).result(60) == 8
 
 
-@pytest.mark.parametrize("mode", ["a", "a+", "w+"])
+def test_a_repeat_undoes_no_later_set_up(fleet):
+    client = fleet.start(1)
+
+    def set_rate(rate, dask_worker):
+        os.environ["RATE"] = dask_worker.rate = rate
+
+    class Rate(WorkerPlugin):
+        scope = "process"
+
+        def setup(self, worker):
+            set_rate("old", worker)
+
+    client.register_plugin(Rate())
+    client.run(set_rate, "new")
+    assert client.submit(lambda: (os.getenv("RATE"), get_worker().rate)).result(60) == ("new",) * 2
+
+
+@pytest.mark.parametrize("mode", ["a", "a+"])
 def test_a_replaced_processs_rows_reach_the_plugins_file(fleet, mode):
     """A plugin's teardown must write the rows of a replaced task process to the real file."""
     client, path = fleet.start(1), fleet.folder / "rows"

@@ -1,190 +1,168 @@
-"""Files that set-up opened and tasks use."""
+"""A file that set-up opened has the right bytes, or its task fails and says what to do."""
 
-import ctypes
 import fcntl
+import gzip
 import os
+import sqlite3
 import subprocess
 import sys
-import time
+from functools import partial
 
 import numpy as np
 import pytest
 
 from slackwater import WorkerPlugin, get_worker
 
+ROWS = [f"{number:99}\n" for number in range(600)]
 
-@pytest.mark.parametrize("reads", [False, True])
-def test_arrays_that_tasks_add_after_a_read_are_kept(fleet, reads):
-    """Arrays that tasks add to a file of set-up must all be there, though a task has read it."""
+
+def leave_open(client, open_file):
+    client.run(lambda dask_worker: setattr(dask_worker, "file", open_file()))
+
+
+def complaint(future):
+    error = future.exception(60)
+    return " ".join([str(error), *getattr(error, "__notes__", ())])
+
+
+def add(first):
+    for row in ROWS[first::6]:
+        get_worker().file.write(row)
+
+
+def add_all(client):
+    client.gather(client.map(add, range(3)))
+    client.run(int)  # which replaces the task processes
+    client.gather(client.map(add, range(3, 6)))
+
+
+@pytest.mark.parametrize("mode", ["w", "a", "a+"])
+def test_rows_are_whole_and_follow_one_header(fleet, mode):
+    client, path = fleet.start(1, slots=3), fleet.folder / "rows"
+
+    def begin():
+        (file := path.open(mode)).write("header\n")
+        return file
+
+    leave_open(client, begin)
+    add_all(client)
+    header, *rows = path.read_text().splitlines(keepends=True)
+    assert header == "header\n" and sorted(rows) == ROWS
+
+
+@pytest.mark.parametrize("stays_open", [False, True])
+def test_no_repeat_empties_a_plugins_file(fleet, stays_open):
+    client, path = fleet.start(1, slots=3), fleet.folder / "rows"
+
+    class Log(WorkerPlugin):
+        def setup(self, worker):
+            worker.file = path.open("w")
+            if not stays_open:
+                with worker.file:
+                    worker.file.write("header\n")
+                worker.file = path.open("a")
+
+        def teardown(self, worker):
+            with worker.file:
+                worker.file.write("footer\n")
+
+    client.register_plugin(Log())
+    add_all(client)
+    fleet.stop("w0")
+    *rows, footer = path.read_text().splitlines(keepends=True)
+    assert footer == "footer\n" and sorted(rows) == ROWS + ["header\n"] * (not stays_open)
+
+
+def test_a_plugin_for_each_process_fails_rather_than_empty_its_file(fleet):
     client, path = fleet.start(1), fleet.folder / "rows"
 
-    def open_rows(dask_worker):
-        dask_worker.rows = path.open("w+b")
+    class Log(WorkerPlugin):
+        scope = "process"
 
-    def add(number):
-        file = get_worker().rows
-        np.array([number]).tofile(file)
-        if reads:
-            file.seek(0)
-            np.fromfile(file, int)
+        def setup(self, worker):
+            path.write_text("header")
 
-    client.run(open_rows)
-    for number in range(6):
-        client.submit(add, number).result(60)
-        if number % 2:
-            client.run(int)  # which replaces the task process
-    assert np.fromfile(path, int).tolist() == list(range(6))
+    client.register_plugin(Log(), name="log")
+    text = complaint(client.submit(int))
+    assert "the plugin log failed: FileExistsError" in text and "scope = 'worker'" in text
+    assert path.read_text() == "header"
 
 
-# What tasks write to a file that `client.run` opened must all be there.
+OVERWRITERS = {
+    "w+": (lambda path: path.open("w+b"), lambda file: file.write(b"row")),
+    "unbuffered": (lambda path: path.open("r+b", buffering=0), lambda file: file.write(b"row")),
+    "bare": (lambda path: os.open(path, os.O_RDWR), lambda file: os.write(file, b"row")),
+    "gzip": (partial(gzip.open, mode="wt"), lambda file: print(1, file=file, flush=True)),
+    "buffered gzip": (partial(gzip.open, mode="wb"), lambda file: file.write(b"row")),
+    "seek": (lambda path: path.open("wb"), lambda file: file.seek(5)),
+    "tofile": (lambda path: path.open("wb"), lambda file: np.ones(1).tofile(file)),
+}
 
 
-@pytest.mark.parametrize("mode", ["w", "w+"])
-def test_task_processes_keep_each_others_rows(fleet, mode):
+@pytest.mark.parametrize("way", OVERWRITERS)
+def test_a_task_that_could_overwrite_anothers_bytes_fails(fleet, way):
     client, path = fleet.start(1), fleet.folder / "rows"
-
-    def open_rows(dask_worker):
-        dask_worker.rows = path.open(mode, buffering=1)
-
-    client.run(open_rows)
-    for row in "abc":
-        client.submit(lambda row: get_worker().rows.write(f"{row}\n"), row).result(60)
-        client.run(int)  # which replaces the task process
-    assert path.read_text().split() == ["a", "b", "c"]
+    path.touch()
+    open_file, write = OVERWRITERS[way]
+    leave_open(client, lambda: open_file(path))
+    text = complaint(client.submit(lambda: write(get_worker().file)))
+    assert str(path) in text and "scope = 'process'" in text
+    assert client.submit(abs, -1).result(60) == 1
 
 
-@pytest.mark.parametrize("buffering", [0, -1])
-def test_slots_read_and_add_to_one_file_at_once(fleet, buffering):
-    client, path = fleet.start(1, slots=3), fleet.folder / "records"
-    records = [b"%9d\n" % number for number in range(5000)]
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND])
+def test_slots_read_one_descriptor_at_once(fleet, flags):
+    client, path = fleet.start(1, slots=3), fleet.folder / "rows"
+    path.write_text("".join(ROWS))
 
-    def open_records(dask_worker):
-        dask_worker.records = path.open("w+b", buffering=buffering)
-        dask_worker.records.write(b"".join(records))
-        dask_worker.records.flush()
+    def read(_):
+        file = get_worker().file
+        places = (os.lseek(file, 100 * at, os.SEEK_SET) for at in range(len(ROWS)))
+        return [os.read(file, 100).decode() for _ in places]
 
-    def copy(first):
-        file = get_worker().records
-        for number in range(first, 5000, 10):
-            file.seek(10 * number)
-            record = file.read(10)
-            file.seek(0, os.SEEK_END)
-            file.write(record)
-            file.flush()
-
-    client.run(open_records)
-    client.gather(client.map(copy, range(10)))
-    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(2 * records)
+    leave_open(client, lambda: os.open(path, flags))
+    assert client.gather(client.map(read, range(12))) == 12 * [ROWS]
+    found = client.run(lambda dask_worker: os.lseek(dask_worker.file, 0, os.SEEK_CUR))
+    assert list(found.values()) == [0]
 
 
-def test_a_task_writes_where_it_has_sought(fleet):
-    client, path = fleet.start(1), fleet.folder / "records"
-    path.write_bytes(b"....")
+def test_slots_place_their_records_if_each_process_opens_the_file(fleet):
+    client, path = fleet.start(1, slots=3), fleet.folder / "rows"
+    path.touch()
 
-    def put(at):
-        file = get_worker().records
-        file.seek(at)
-        file.write(b"%d" % at)
-        file.flush()
+    class Records(WorkerPlugin):
+        scope = "process"
 
-    client.run(lambda dask_worker: setattr(dask_worker, "records", path.open("r+b")))
-    client.gather(client.map(put, [1, 3, 4]))
-    assert path.read_bytes() == b".1.34"
-
-
-def test_each_process_has_its_own_position_in_a_bare_descriptor(fleet):
-    client, path = fleet.start(1), fleet.folder / "records"
-
-    def open_records(dask_worker):
-        dask_worker.records = os.open(path, os.O_RDWR | os.O_CREAT)
-        os.write(dask_worker.records, b"0123")
-
-    client.run(open_records)
-    client.submit(lambda: os.lseek(get_worker().records, 1, os.SEEK_SET)).result(60)
-    found = client.run(lambda dask_worker: os.lseek(dask_worker.records, 0, os.SEEK_CUR))
-    assert list(found.values()) == [4]
-
-
-RECORDS = [b"%9d\n" % number for number in range(3000)]
-
-
-def test_slots_read_and_add_through_a_bare_descriptor_at_once(fleet):
-    client, path = fleet.start(1, slots=3), fleet.folder / "records"
-
-    def open_records(dask_worker):
-        dask_worker.records = os.open(path, os.O_RDWR | os.O_CREAT)
-        os.write(dask_worker.records, b"".join(RECORDS))
-
-    def copy(first):
-        file = get_worker().records
-        for number in range(first, len(RECORDS), 10):
-            os.lseek(file, 10 * number, os.SEEK_SET)
-            record = os.read(file, 10)
-            os.lseek(file, 0, os.SEEK_END)
-            os.write(file, record)
-
-    client.run(open_records)
-    client.gather(client.map(copy, range(10)))
-    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(2 * RECORDS)
-
-
-def test_slots_read_and_add_through_a_c_librarys_stream_at_once(fleet):
-    client, path = fleet.start(1, slots=3), fleet.folder / "records"
-    path.write_bytes(b"".join(RECORDS))
-
-    def open_records(dask_worker):
-        dask_worker.libc = libc = ctypes.CDLL(None)
-        libc.fopen.restype = ctypes.c_void_p
-        dask_worker.records = ctypes.c_void_p(libc.fopen(bytes(path), b"r+"))
-
-    def copy(first):
-        libc, file, record = get_worker().libc, get_worker().records, ctypes.c_buffer(10)
-        for number in range(first, len(RECORDS), 10):
-            libc.fseek(file, ctypes.c_long(10 * number), os.SEEK_SET)
-            libc.fread(record, 1, 10, file)
-            libc.fseek(file, ctypes.c_long(0), os.SEEK_END)
-            libc.fwrite(record, 1, 10, file)
-            libc.fflush(file)
-
-    client.run(open_records)
-    client.gather(client.map(copy, range(10)))
-    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(2 * RECORDS)
-
-
-@pytest.mark.parametrize("way", ["write", "tofile"])
-def test_rows_follow_each_other_from_the_middle_of_a_bare_descriptor(fleet, way):
-    client, path = fleet.start(1), fleet.folder / "records"
-    path.write_bytes(b".....")
-
-    def put(row):
-        if way == "write":
-            return os.write(get_worker().records, row)
-        with open(get_worker().records, "r+b", closefd=False) as file:
-            return np.frombuffer(row, "u1").tofile(file)
-
-    client.run(lambda dask_worker: setattr(dask_worker, "records", os.open(path, os.O_RDWR)))
-    for row in b"a", b"b", b"c":
-        client.submit(put, row).result(60)
-        client.run(int)  # which replaces the task process
-    assert path.read_bytes() == b"abc.."
-
-
-def test_slots_that_place_their_records_in_a_growing_file_keep_their_places(fleet):
-    client, path = fleet.start(1, slots=3), fleet.folder / "records"
+        def setup(self, worker):
+            worker.file = path.open("r+")
 
     def put(first):
-        for number in range(first, len(RECORDS), 3):
-            (file := get_worker().records).seek(10 * number)
-            file.write(RECORDS[number][:4])
-            file.write(RECORDS[number][4:])
+        for number in range(first, len(ROWS), 3):
+            get_worker().file.seek(100 * number)
+            get_worker().file.write(ROWS[number])
 
-    client.run(lambda dask_worker: setattr(dask_worker, "records", path.open("w+b", buffering=0)))
+    client.register_plugin(Records())
     client.gather(client.map(put, range(3)))
-    assert path.read_bytes() == b"".join(RECORDS)
+    assert path.read_text() == "".join(ROWS)
 
 
-@pytest.mark.parametrize("lock", ["lockf", "flock"])
-def test_a_lock_on_the_file_lasts_until_it_is_released(fleet, lock):
+def test_tasks_write_to_a_database_that_set_up_opened(fleet):
+    client, path = fleet.start(1, slots=2), fleet.folder / "rows.db"
+
+    def connect():
+        database = sqlite3.connect(path, isolation_level=None, timeout=60)
+        return database.execute("create table rows(row)").connection
+
+    def insert(row):
+        get_worker().file.execute("insert into rows values(?)", [row])
+
+    leave_open(client, connect)
+    client.gather(client.map(insert, range(20)))
+    assert sqlite3.connect(path).execute("select sum(row) from rows").fetchone() == (190,)
+
+
+@pytest.mark.parametrize(("lock", "mode"), [("lockf", "a+"), ("flock", "r+")])
+def test_a_lock_on_the_file_lasts_until_it_is_released(fleet, lock, mode):
     client, path = fleet.start(1), fleet.folder / "count"
     path.write_text("7")
     probe = f"import fcntl; fcntl.{lock}(open({str(path)!r}, 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
@@ -193,126 +171,11 @@ def test_a_lock_on_the_file_lasts_until_it_is_released(fleet, lock):
         return bool(subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode)
 
     def count():
-        getattr(fcntl, lock)(file := get_worker().count, fcntl.LOCK_EX)
+        getattr(fcntl, lock)(file := get_worker().file, fcntl.LOCK_EX)
         file.seek(0)
         found = file.read(), is_locked()
         getattr(fcntl, lock)(file, fcntl.LOCK_UN)
         return *found, is_locked()
 
-    client.run(lambda dask_worker: setattr(dask_worker, "count", path.open("r+")))
+    leave_open(client, lambda: path.open(mode))
     assert client.submit(count).result(60) == ("7", True, False)
-
-
-@pytest.mark.parametrize("mode", ["wb", "w+b"])
-@pytest.mark.parametrize("looks_back", [False, True])
-def test_rows_that_tasks_add_after_a_seek_are_kept(fleet, mode, looks_back):
-    """Rows that tasks add to a file of set-up must all be there, however they reached its end."""
-    client, path = fleet.start(1), fleet.folder / "rows"
-
-    def open_rows(dask_worker):
-        dask_worker.rows = path.open(mode)
-
-    def add(number):
-        file, row = get_worker().rows, np.array([number])
-        if not looks_back:
-            return row.tofile(file)
-        end = file.tell()
-        file.seek(0)
-        file.seek(end)
-        file.write(row.tobytes())
-        return file.flush()
-
-    client.run(open_rows)
-    for number in range(6):
-        client.submit(add, number).result(60)
-        if number % 2:
-            client.run(int)  # which replaces the task process
-    assert np.fromfile(path, int).tolist() == list(range(6))
-
-
-# Two slots write to a file that set-up left open, and each finds its data where it put them.
-
-
-def interleave(fleet, open_file, begin, end):
-    """One task begins, another begins and ends, and then the first ends."""
-    client, folder = fleet.start(1, cap="1GiB", slots=2), fleet.folder
-    client.run(lambda dask_worker: setattr(dask_worker, "file", open_file()))
-
-    def await_mark(name):
-        deadline = time.monotonic() + 50
-        while not (folder / name).exists():
-            assert time.monotonic() < deadline
-            time.sleep(0.01)
-
-    def first():
-        begin(get_worker().file, 0)
-        (folder / "begun").touch()
-        await_mark("passed")
-        end(get_worker().file, 0)
-
-    def second():
-        await_mark("begun")
-        begin(get_worker().file, 1)
-        end(get_worker().file, 1)
-        (folder / "passed").touch()
-
-    for each in [client.submit(first), client.submit(second)]:
-        each.result(60)
-
-
-@pytest.mark.parametrize("way", ["write", "tofile"])
-def test_two_arrays_stay_in_the_region_that_their_task_sought(fleet, way):
-    path = fleet.folder / "regions"
-
-    def add(file, number):
-        array = np.full(2, number + 1, "u1")
-        array.tofile(file) if way == "tofile" else file.write(array.tobytes())
-        file.flush()
-
-    def begin(file, number):
-        file.seek(1 + 4 * number)
-        add(file, number)
-
-    interleave(fleet, lambda: path.open("w+b"), begin, add)
-    assert list(path.read_bytes()) == [0, 1, 1, 1, 1, 2, 2, 2, 2]
-
-
-@pytest.mark.parametrize("way", ["write", "program"])
-def test_rows_added_at_the_end_of_a_bare_descriptor_follow_each_other(fleet, way):
-    path = fleet.folder / "rows"
-
-    def add(file, number):
-        if way == "write":
-            os.write(file, b"%d\n" % number)
-        else:
-            subprocess.run(["echo", str(number)], stdout=file, check=True)
-
-    def go_to_end(file, _):
-        os.lseek(file, 0, os.SEEK_END)
-
-    interleave(fleet, lambda: os.open(path, os.O_RDWR | os.O_CREAT), go_to_end, add)
-    assert path.read_text().split() == ["1", "0"]
-
-
-@pytest.mark.parametrize("seeks", [False, True])
-def test_records_that_are_padded_by_a_seek_keep_their_slots(fleet, seeks):
-    """A task's seek past the end of a file that set-up opened holds for the next task."""
-    path = fleet.folder / "records"
-
-    class Records(WorkerPlugin):
-        name = "records"
-
-        def setup(self, worker):
-            self.file = path.open("w+b")
-
-    def add(record):
-        file = get_worker().plugins["records"].file
-        file.write(record)
-        file.seek(6, os.SEEK_CUR) if seeks else file.write(bytes(6))
-        file.flush()
-
-    client = fleet.start(1)
-    client.register_plugin(Records())
-    for record in b"aa", b"bb", b"cc":
-        client.submit(add, record).result(60)
-    assert path.read_bytes().rstrip(b"\0") == bytes(6).join([b"aa", b"bb", b"cc"])

@@ -8,7 +8,7 @@ from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients, questions, workers
 from slackwater.protocol.base import TASK_TICKET, Rejected
 from slackwater.protocol.clients import Literal
-from slackwater.protocol.slots import PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from tests.core.desk import Desk, FollowedDesk
 
 ANN, BOB = 11, 12
@@ -57,7 +57,6 @@ QUESTIONS = {
 CHANGES = {
     "publish over": (clients.Publish, "table", [], b"other", True),
     "unpublish": (clients.Unpublish, "table"),
-    "replace a plugin": (clients.UploadFile, f"setup{PLUGIN_SUFFIX}", b"other"),
     "withdraw a plugin": (clients.UploadFile, f"setup{PLUGIN_SUFFIX}", b""),
 }
 

@@ -64,6 +64,20 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
             if user.kept or user.running_jobs
         ),
     )
+    _table(
+        ["PLUGIN", "OWNER", "FOR", "SET UP BY", ">HOLDS", ">LOST TEARDOWNS"],
+        (
+            [
+                each.name + ("" if each.is_registered else " (unregistered)"),
+                each.owner,
+                "everyone" if each.is_for_everyone else "its owner",
+                each.scope and f"each {each.scope}",
+                size_text(each.size),
+                f"{len(each.lost_teardowns):,}",
+            ]
+            for each in status.plugins
+        ),
+    )
     _show_jobs(status.jobs)
     _show_results("LARGEST", status.largest)
     _show_results("HOTTEST", status.hottest)

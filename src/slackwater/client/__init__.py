@@ -26,6 +26,7 @@ from slackwater.client.errors import (
     ResultDiverged,
     SessionLost,
     TaskMemoryError,
+    TeardownError,
 )
 from slackwater.client.futures import Future, futures_of
 from slackwater.client.inside import worker_client
@@ -53,6 +54,7 @@ __all__ = [
     "Semaphore",
     "SessionLost",
     "TaskMemoryError",
+    "TeardownError",
     "Variable",
     "as_completed",
     "default_client",

@@ -203,7 +203,13 @@ class Connection(MaybeAsynchronous):
         if self._for_coroutines and self._connecting.exception():
             return
         defaults.remove(self)
-        self._close()
+        try:
+            self._before_closing()
+        finally:
+            self._close()
+
+    def _before_closing(self) -> None:
+        """Raises what the user must hear before they go."""
 
     def shutdown(self) -> None:
         """Closes this client and the cluster object that it was given or made."""

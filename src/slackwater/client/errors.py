@@ -35,6 +35,10 @@ class DataLost(ClusterError):
     """Data that can't be recomputed is gone."""
 
 
+class TeardownError(ClusterError):
+    """A plugin's teardown has failed, or a process was killed before it could run."""
+
+
 class LimitExceeded(ClusterError, ValueError):
     """The work is past one of the stated limits."""
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import atexit
+import contextlib
 import itertools
 import os
 import signal
@@ -201,10 +202,14 @@ class LocalCluster:
         self._wait_for(lambda names: len(names) >= n_workers, timeout)
 
     def close(self, timeout: float | None = None) -> None:
-        """Stops everything at once, which takes a few seconds at most whatever `timeout` is."""
+        """Stops everything at once, whatever `timeout` is. It waits only for plugins' teardowns."""
         self._stop_adapting()
-        for client in [each for each in defaults.everyone if each.cluster is self]:
-            Connection.close(client)  # or it would wait for the scheduler to return
+        with contextlib.ExitStack() as closing:
+            closing.callback(self._end_processes)
+            for client in [each for each in defaults.everyone if each.cluster is self]:
+                closing.callback(Connection.close, client)  # or it would wait for the scheduler
+
+    def _end_processes(self) -> None:
         self._supervisor.close()
         self.status = "closed"
         atexit.unregister(self.close)

@@ -4,14 +4,18 @@ from __future__ import annotations
 
 import contextlib
 import inspect
+import os
+import warnings
 from collections.abc import Callable
 from typing import Any
 
 from dask.utils import funcname
+from msgspec import convert
 
 from slackwater.client import work
 from slackwater.client.arguments import Workers, refuse
-from slackwater.client.errors import ClusterError, LimitExceeded
+from slackwater.client.asynchronous import start_thread
+from slackwater.client.errors import ClusterError, LimitExceeded, TeardownError
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
@@ -19,17 +23,21 @@ from slackwater.client.session import UNNUMBERED
 from slackwater.client.waiting import fire_and_forget
 from slackwater.config.limits import MAX_FILE_BYTES
 from slackwater.protocol.clients import Options, UploadFile
+from slackwater.protocol.plugins import plugin_file
 from slackwater.protocol.slots import NO_SUCH_PLUGIN
+from slackwater.protocol.views import PluginView
 from slackwater.serialization import serialize
 from slackwater.task import setup
-from slackwater.task.plugins import plugin_file
 from slackwater.task.setup import Callback
 
 ROLL_CALL_SECONDS = 2.0  # how often `run` checks that the workers it waits for are still there
+CLOSING_SECONDS = 3.0  # for which `close` waits to hear of lost teardowns
 ON_ERROR = ("raise", "return", "ignore")
 
 
 class SettingUp(Operations):
+    _with_teardown: frozenset[str] = frozenset()  # the plugins that this client has registered
+
     def run(
         self,
         function: Callable[..., Any],
@@ -73,6 +81,8 @@ class SettingUp(Operations):
     ) -> dict[str, Any]:
         """Sets a WorkerPlugin up on every worker, present and future.
 
+        It reaches every user's tasks, or only your own if you have a token of your own.
+
         If its set-up raises, it is withdrawn, and this raises too.
         """
         _check(plugin)
@@ -96,6 +106,8 @@ class SettingUp(Operations):
             with contextlib.suppress(ClusterError, ValueError):
                 self._withdraw(name)
             raise
+        if _has_teardown(plugin):
+            self._with_teardown |= {name}
         if errors:  # a worker has left, which is no fault of the plugin's
             raise errors[0]
         return outcomes
@@ -107,14 +119,43 @@ class SettingUp(Operations):
         """Has every worker, present and future, call a function."""
         return self.register_plugin(Callback(setup, _takes_worker(setup)))
 
-    def unregister_worker_plugin(self, name: str) -> dict[str, Any]:
-        self._withdraw(name)
-        return self.run(setup.check_plugin, name)
+    def unregister_worker_plugin(self, name: str, owner: str = "") -> dict[str, Any]:
+        """Waits for its teardowns, but for those of processes that are running a task.
 
-    def _withdraw(self, name: str) -> None:
+        Raises TeardownError, once it is gone, if one has failed or its process was killed.
+        An operator names the `owner` if several users have a plugin of that name.
+        """
+        self._withdraw(name, owner)
+        outcomes = self.run(setup.wait_for_plugins)
+        self._with_teardown -= {name}
+        for plugin in self._with_losses(owner):
+            if plugin.name == name and not plugin.is_registered:
+                raise TeardownError(_describe_loss(plugin))
+        return outcomes
+
+    def _before_closing(self) -> None:
+        """Most teardowns only let go of something, which a process's end does too."""
+        names, self._with_teardown = self._with_teardown, frozenset()
+        if not (names and self.status == "running" and os.getpid() == self.link.pid):
+            return
+        try:
+            plugins = start_thread(self._with_losses).result(CLOSING_SECONDS)
+        except Exception:  # the scheduler is away
+            return
+        for plugin in sorted(plugins, key=lambda each: each.has_rows):
+            if plugin.name in names and plugin.has_rows:
+                raise TeardownError(_describe_loss(plugin))
+            if plugin.name in names:
+                warnings.warn(_describe_loss(plugin), RuntimeWarning, stacklevel=1)
+
+    def _with_losses(self, owner: str = "") -> list[PluginView]:
+        plugins = convert(self.ask("status")["plugins"], list[PluginView])
+        return [it for it in plugins if it.lost_teardowns and it.owner == (owner or self.name)]
+
+    def _withdraw(self, name: str, owner: str = "") -> None:
         """Asks no worker, as its set-up may be hanging."""
         try:
-            self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), b""))
+            self.session.commit(UploadFile(UNNUMBERED, plugin_file(name, owner), b""))
         except LimitExceeded as error:
             if NO_SUCH_PLUGIN in str(error):
                 raise ValueError(f"there is no worker plugin called {name!r}") from None
@@ -134,6 +175,19 @@ def _takes_worker(function: Callable[..., Any]) -> bool:
         return "dask_worker" in inspect.signature(function).parameters
     except (TypeError, ValueError):  # some builtins have no signature
         return False
+
+
+def _describe_loss(plugin: PluginView) -> str:
+    where = "; ".join(f"{worker}: {why}" for worker, why in plugin.lost_teardowns.items())
+    return (
+        f"a teardown of the plugin {plugin.name} did not run to its end, so any rows that tasks "
+        f"had gathered for it are lost ({where}). Tasks should write rows that must last"
+    )
+
+
+def _has_teardown(plugin: Any) -> bool:
+    kinds = (kind for kind in type(plugin).__mro__ if kind.__name__ != "WorkerPlugin")
+    return any("teardown" in vars(kind) for kind in kinds)
 
 
 def _check(plugin: Any) -> None:

@@ -17,6 +17,8 @@ import time
 from collections.abc import Callable, Collection, Iterator
 
 PATIENCE_SECONDS = 3.0
+TEARING_DOWN = "tearing-down"  # the name that a worker takes while its plugins' teardowns run
+TEARDOWN_SECONDS = 130.0  # after which even that is killed; it has its own limits
 
 
 def signal_group(group: int, number: int) -> bool:
@@ -34,11 +36,18 @@ def end_groups(groups: Collection[int], has_exited: Callable[[int], bool]) -> No
         with contextlib.suppress(ProcessLookupError, PermissionError):
             os.kill(group, signal.SIGINT)
         signal_group(group, signal.SIGCONT)
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    began = time.monotonic()
     for group in groups:
-        while not has_exited(group) and time.monotonic() < deadline:
+        while not has_exited(group) and time.monotonic() < began + _patience(group):
             time.sleep(0.005)
         signal_group(group, signal.SIGKILL)
+
+
+def _patience(pid: int) -> float:
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/comm") as name:
+        if name.read().strip() == TEARING_DOWN:
+            return TEARDOWN_SECONDS
+    return PATIENCE_SECONDS
 
 
 def remove(path: str, content: str | None) -> None:

@@ -26,7 +26,7 @@ from slackwater.former.batches import Batch, decode_batch
 from slackwater.former.effects import Effects
 from slackwater.former.tiles import Tiles
 from slackwater.protocol.clients import TaskSpec
-from slackwater.protocol.slots import PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
 
 Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
 

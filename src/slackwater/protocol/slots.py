@@ -9,6 +9,7 @@ from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
+from slackwater.protocol.plugins import Applied
 
 
 class Placed(Record):
@@ -42,7 +43,11 @@ class Context(Record):
     plugins: tuple[str, ...] = ()  # preloads, and uploaded files that end in PLUGIN_SUFFIX
     repeats: tuple[bytes, ...] = ()  # see Prepared
     needs: tuple[str, ...] = ()  # the plugins without which the task must not run
-    broken: tuple[str, ...] = ()  # those whose set-up or teardown ends the process that runs it
+    repeated: tuple[str, ...] = ()  # those that each task process sets up for itself
+    once: tuple[str, ...] = ()  # those that only a base may
+    shareable: tuple[str, ...] = ()  # those that a base has set up for its forks to inherit
+    owes: list[str] = []  # those that a base is to tear down
+    broken: dict[str, str] = {}  # those that must not be tried again, and why
     environment: dict[bytes, bytes | None] = {}  # what set-up has changed since the process began
     refusal: str = ""  # why the task must fail
 
@@ -103,20 +108,22 @@ class Fork(Message):
 
 
 class Close(Message):
-    """Between tasks: tear plugins down, and exit."""
+    """Between tasks: tear plugins down, answer with Applied, and wait to be ended."""
 
-    is_final: bool  # the worker itself is ending
+    owes: list[str]  # as in Context
 
 
 class Prepared(Message):
     """Comes just before the end of any set-up in a parent."""
 
     environment: dict[bytes, bytes | None]  # the variables that it has set or removed
-    tears_down: bool  # a plugin has a teardown
     has_called: bool = False  # a user's function, which nothing would call again
     failed_preload: str = ""  # what went wrong
     is_forkable: bool = True  # or else a fork of this process could hang
     repeat: bytes = b""  # if not: the call that was made, for task processes to make for themselves
+    sizes: dict[str, int] = {}  # the memory that each new plugin holds
+    repeated: list[str] = []  # as in Context, of those plugins
+    once: list[str] = []
 
 
 class Idle(Message):
@@ -178,10 +185,10 @@ ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | 
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
 _Ends = Result | Raising | Raised
 _Watched = Sampled | Timed
-FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | Prepared | Importing | Secede
+_SetUp = Prepared | Applied
+FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
-PLUGIN_SUFFIX = ".slackwater-plugin"  # an uploaded file that is a pickled plugin, or empty
 OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of
 NO_SUCH_PLUGIN = "there is no such plugin"  # why an empty one is refused
 TEARDOWN_SECONDS = 30.0  # at most

@@ -45,6 +45,7 @@ class Run(Message):
     repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
     fenced: bool = False  # a second run that must not remove what later tasks may have written
     number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
+    is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
 
 
 class Recall(Message):

@@ -183,6 +183,17 @@ class Standbys(Struct):
     dashboards: list[str] = []  # where each standby would serve its dashboard
 
 
+class PluginView(Struct):
+    name: str
+    owner: str
+    is_for_everyone: bool  # or else only for its owner's tasks
+    scope: str  # "worker" or "process", once a worker has set it up
+    size: int  # the most memory that one set-up holds, without its imports
+    lost_teardowns: dict[str, str]  # why, by worker
+    has_rows: bool  # tasks have been seen to add to what its teardown names
+    is_registered: bool
+
+
 class Status(Struct):
     time: float
     started: float
@@ -204,6 +215,7 @@ class Status(Struct):
     lost: list[LostWorker] = []
     wanted_workers: int = 0  # for its backlog, and the results that it keeps
     awaited: list[AwaitedWorker] = []
+    plugins: list[PluginView] = []
 
 
 class Holder(Struct):

@@ -10,6 +10,7 @@ from slackwater.protocol.base import Message, Ping, Record, Rejected
 from slackwater.protocol.coordination import HeldLocks, Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
+from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
@@ -235,7 +236,7 @@ class Stop(Message):
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
-FromWatchers = Spent | Seen | Timed | Probed | Awaited
+FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
 OfHoldings = Inventory | Bequest | Inherited
 OfItself = Register | Health | Heeded | Fenced
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence

@@ -22,6 +22,7 @@ from msgspec.msgpack import Decoder
 from slackwater.net.channel import Channel, wrap
 from slackwater.protocol.live import Hold, Stale
 from slackwater.protocol.memory import NeedMemory
+from slackwater.protocol.plugins import Applied
 from slackwater.protocol.slots import (
     TEARDOWN_SECONDS,
     Close,
@@ -65,7 +66,7 @@ class _Started:
 
 
 class TaskProcess:
-    """Reports nothing after `kill`.
+    """Reports nothing after `kill`, but for its teardowns.
 
     Orders are carried out in the order given, and may be given before the process is up.
     """
@@ -82,7 +83,7 @@ class TaskProcess:
         self.gate = gate
         self.pid = 0
         self.has_spoken = False
-        self._killed = False
+        self._killed = self._is_closing = False
         self._in_task = False
         self._task_began = 0.0
         self._channel: Channel | None = None
@@ -126,10 +127,11 @@ class TaskProcess:
         while self._in_task and not self.life.done() and time.monotonic() < deadline:
             await asyncio.wait([self.life], timeout=0.01)
 
-    async def close(self, is_final: bool) -> None:
+    async def close(self, owes: list[str]) -> None:
         """Ends it once it has torn its plugins down, or at once if it is in a task."""
         self.silence()
-        self.tell(Close(is_final))
+        self._is_closing = True
+        self.tell(Close(owes))
         if not self._in_task:
             await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
         self._end_tree()
@@ -161,8 +163,10 @@ class TaskProcess:
             self._in_task = False
             if self._held:
                 self._send_held()
-        if not self._killed:
+        if not self._killed or isinstance(message, Applied):
             self._said(self.index, message)
+        if self._is_closing and isinstance(message, Applied) and not message.owes:
+            self._end_tree()
 
     def _hear_gate(self) -> None:
         need = self.gate.need()

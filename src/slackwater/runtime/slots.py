@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import os
 import shutil
@@ -10,6 +11,7 @@ import signal
 import time
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 from slackwater.config.limits import HOLD_SECONDS, MIB
@@ -17,6 +19,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
@@ -24,6 +27,7 @@ from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.observing import Timed
+from slackwater.protocol.plugins import Applied, plugin_name
 from slackwater.protocol.slots import (
     Access,
     Execute,
@@ -52,6 +56,7 @@ from slackwater.task.environment import task_environment
 log = logging.getLogger(__name__)
 
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
+TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
@@ -101,8 +106,10 @@ class SlotDriver:
 
     async def close(self) -> None:
         self._closed = True
+        if tears_down := self._machine.slots.setup.tears_down:
+            with contextlib.suppress(OSError):
+                Path("/proc/self/comm").write_text(TEARING_DOWN)
         processes = list(self._processes.values())
-        tears_down = self._machine.slots.setup.tears_down
         for process in processes:
             process.silence()
             if not (tears_down or process.is_writing):
@@ -116,20 +123,19 @@ class SlotDriver:
         shutil.rmtree(self._files, ignore_errors=True)
 
     async def _tear_down(self) -> None:
-        """Task processes go first, as the base may take away what they use."""
+        """Task processes go first, as a base may take away what they use."""
         slots, processes = self._machine.slots, dict(self._processes)
         for process in processes.values():
             process.silence()
-        used = [each for each in slots.all if each.is_used or each.task]
-        base = [each for each in [slots.setup.base] if each and (each.is_idle or each.task)]
-        for turn in used, base:
+        for turn in slots.setup.teardown_order():
             closing = [(each, processes[each.index]) for each in turn if each.index in processes]
-            closing = [(each, process) for each, process in closing if process.pid]
             for each, process in closing:
                 spare = max(self._machine.ledger.available, 0) // len(closing)
                 process.gate.allow(each.allowance + spare, denied=False)
-            await asyncio.gather(*(process.close(is_final=True) for _, process in closing))
+            await asyncio.gather(*(process.close(each.owes) for each, process in closing))
             await self._errands.wait()
+            for each in turn:
+                _note_lost_teardowns(each)
 
     @property
     def must_watch(self) -> bool:
@@ -252,6 +258,8 @@ class SlotDriver:
             return
         slot, process = self._machine.slots.at(index), self._processes[index]
         self._has_worked = True
+        if isinstance(message, Applied):  # even from one that is ending
+            return self._report(events.SlotSaid(index, message))
         if isinstance(message, Prepared) and message.failed_preload:
             process.silence()
             self._errands.start(_refuse(message.failed_preload))
@@ -331,6 +339,7 @@ class SlotDriver:
         def gone(_: object) -> None:
             del self._processes[index]
             shutil.rmtree(links, ignore_errors=True)
+            _note_lost_teardowns(slot)
             if not self._closed:
                 self._report(events.Ended(index))
                 self._step()
@@ -339,13 +348,18 @@ class SlotDriver:
             return
         slots, links = self._machine.slots, self._files / str(process.pid)
         slot = slots.at(index)
-        if slot.tears_down and process.is_between_tasks:
+        if slot.owes and process.is_between_tasks:
             process.silence()
             process.gate.allow(slot.allowance, denied=False)
-            self._errands.start(process.close(is_final=False))
+            self._errands.start(process.close(slot.owes))
         else:
             process.kill()
         process.life.add_done_callback(gone)
+
+
+def _note_lost_teardowns(slot: Process) -> None:
+    for source in slot.owes if slot.is_used or slot.task else ():
+        log.error("a process was killed before the teardown of the plugin %s", plugin_name(source))
 
 
 async def _refuse(reason: str) -> None:

@@ -162,6 +162,8 @@ class Worker:
         self._act_on(how)
 
     def _stop(self) -> None:
+        self._machine.slots.setup.stopping()
+        self._step()
         end(self._stopped, self._ending)
 
     async def _serve(self) -> None:

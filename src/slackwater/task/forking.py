@@ -22,6 +22,7 @@ from slackwater.task.inherited_files import part_offsets
 
 LOCK_SECONDS = 5.0  # for which a fork waits for other threads to let go of their locks
 _OMP_PAUSE_HARD = 2
+_HARMLESS = "jemalloc_bg_thd", "AwsEventLoop"  # Arrow's S3 client starts the second, unused
 _LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 
 _own_files: set[tuple[int, int]] = set()
@@ -110,14 +111,14 @@ def foreign_pool() -> str:
     """The name of a native thread that a fork would wait for in vain, or "".
 
     The pools that don't survive a fork (Rust's, gRPC's, XLA's) all name their threads. Those
-    that do (OpenBLAS's, Arrow's) leave them unnamed, but for jemalloc's.
+    that do (OpenBLAS's, Arrow's) leave them unnamed, but for a few.
     """
     python = {thread.native_id for thread in threading.enumerate()}
-    harmless = (Path("/proc/self/comm").read_text().strip(), "jemalloc_bg_thd")
+    own = Path("/proc/self/comm").read_text().strip()
     for thread in Path("/proc/self/task").iterdir():
         with contextlib.suppress(OSError):
             name = (thread / "comm").read_text().strip()
-            if int(thread.name) not in python and name not in harmless:
+            if int(thread.name) not in python and name != own and not name.startswith(_HARMLESS):
                 return name
     return ""
 

@@ -2,7 +2,7 @@
 
 | It is open          | A fork                                                          |
 | To read, or append  | Has its own position                                            |
-| Only to write       | Shares one position, so that what processes write follows on    |
+| Only to write       | Shares one position, so that rows follow on, and can't seek     |
 | To read and write   | Has its own position and can't write: no position would do both |
 """
 
@@ -10,12 +10,15 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
+import errno
+import functools
 import gc
 import io
 import os
 import stat
 import time
 import weakref
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -25,11 +28,15 @@ _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_NONBLOCK | os.O_SY
 _PLAIN = io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper
 _COMPRESSED = "GzipFile", "BZ2File", "LZMAFile"
 _CLOCK_REALTIME_COARSE = 5  # by which the kernel dates files
+_WAY_OUT = (
+    "Set-up left it open for all of them, and they would overwrite each other. Open it with mode "
+    "'a' or 'w' and only add to it, or open it in each task, or in a plugin with scope = 'process'"
+)
 
 _gate = ctypes.PyDLL(None)
 
 _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the outermost first
-_single: set[int] = set()  # descriptors under streams that only one process can add to
+_compressed: list[weakref.ref[Any]] = []  # those that only one process can add to
 _barred: set[str] = set()  # the paths that this process has lost the right to write
 
 
@@ -37,7 +44,7 @@ def note_streams() -> None:
     """After set-up. What it has written is flushed, or else every fork would write that again."""
     written = _written()
     _streams.clear()
-    _single.clear()
+    _compressed.clear()
     if not written:
         return
     gc.unfreeze()
@@ -46,10 +53,7 @@ def note_streams() -> None:
     for stream in sorted(found, key=lambda each: type(each) is not io.TextIOWrapper):
         with contextlib.suppress(OSError, ValueError):  # it is closed, or has no descriptor
             if stream.fileno() in written and stream.writable():
-                if type(stream) in _PLAIN:
-                    _streams.append(weakref.ref(stream))
-                else:
-                    _single.add(stream.fileno())
+                (_streams if type(stream) in _PLAIN else _compressed).append(weakref.ref(stream))
                 stream.flush()
 
 
@@ -62,28 +66,33 @@ def flush() -> None:
 
 
 def part_offsets() -> None:
-    """In a new fork."""
+    """In a new fork. A stream refuses at once what its descriptor would when it is flushed."""
+    streams = _by_descriptor(_streams + _compressed)
+    compressed = _by_descriptor(_compressed)
     for descriptor, (status, flags) in survey(with_logs=True).items():
         is_seekable = stat.S_ISREG(status.st_mode) or stat.S_ISBLK(status.st_mode)
         if descriptor <= 2 or not is_seekable:
             continue
-        is_two_way = flags & os.O_RDWR and not flags & os.O_APPEND
-        if descriptor in _single or (is_two_way and not _is_database(descriptor)):
+        is_two_way, refused = flags & os.O_RDWR and not flags & os.O_APPEND, ""
+        if descriptor in compressed or (is_two_way and not _is_database(descriptor)):
             _barred.add(_path(descriptor))
             _reopen(descriptor, flags & ~os.O_ACCMODE)
+            refused = "write"
         elif not flags & os.O_WRONLY:
             _reopen(descriptor, flags)
+        elif not flags & os.O_APPEND:
+            refused = "seek"
+        for stream in streams[descriptor] if refused else ():
+            setattr(stream, refused, functools.partial(_refuse, refused, _path(descriptor)))
+        for stream in compressed.get(descriptor, ()):
+            stream.flush = lambda *_: None  # it would write a marker, though it has no rows
 
 
-def advice() -> str:
-    """For a task that has failed with a bad descriptor."""
-    if not _barred:
+def advice(failure: str) -> str:
+    """For a task that has failed with these words."""
+    if not (_barred and os.strerror(errno.EBADF) in failure):
         return ""
-    return (
-        f"Task processes can't write to {', '.join(sorted(_barred))}, which set-up left open to "
-        "read and write, or compressed: they would overwrite each other. Open it with mode 'a' or "
-        "'w', or in each task, or in a plugin with scope = 'process'"
-    )
+    return f"Task processes can't write to {', '.join(sorted(_barred))}. {_WAY_OUT}"
 
 
 @contextlib.contextmanager
@@ -99,6 +108,19 @@ def sparing_others() -> Iterator[None]:
         yield
     finally:
         _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
+
+
+def _refuse(action: str, path: str, *_: object) -> int:
+    raise OSError(f"task processes can't {action} in {path}. {_WAY_OUT}")
+
+
+def _by_descriptor(streams: list[weakref.ref[Any]]) -> defaultdict[int, list[Any]]:
+    found = defaultdict(list)
+    for stream in [each() for each in streams]:
+        with contextlib.suppress(ValueError):  # it is closed or detached
+            if stream is not None:
+                found[stream.fileno()].append(stream)
+    return found
 
 
 def _written() -> dict[int, os.stat_result]:

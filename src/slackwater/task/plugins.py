@@ -1,227 +1,264 @@
-"""Sets plugins and preloads up in one process, and tears them down."""
+"""Sets plugins and preloads up in one process, and tears them down.
+
+Each teardown follows one set-up, in the same process. A base runs both, and its forks either
+inherit what it did or each run both again: docs/tasks.md, "Set-up", has the rule.
+"""
 
 from __future__ import annotations
 
 import contextlib
+import errno
 import functools
 import importlib.util
-import io
 import os
 import signal
 import sys
-import threading
 import traceback
-from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from slackwater.protocol.slots import OUTDATED_PLUGIN, PLUGIN_SUFFIX, TEARDOWN_SECONDS, Context
+from slackwater.config.limits import MIB
+from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
+from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
-from slackwater.task import descriptors
-from slackwater.task.bequests import Attribute, Bequest, Bequests, load
-from slackwater.task.rehearsal import in_fork
-from slackwater.task.repeats import FailedRepeats
+from slackwater.task import inherited_files, scopes
 from slackwater.task.worker import Worker
 
-_DEEPEST, _WIDEST = 3, 64  # of the search for what tasks have added to a plugin
+_SCOPES = "worker", "process"
+_ADVICE = "Each task process repeats its set-up: scope = 'worker' runs it once for a worker"
 
-errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by name
+errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by source
+current: dict[str, str] = {}  # the source of the plugin that has each name
 
 
 @dataclass(slots=True)
 class _Applied:
-    name: str
+    source: str
     plugin: Any = None
-    teardown: str = ""  # the name of that hook, once set-up has succeeded
-    inheritable: bool = True  # it left no thread or connection, which a fork would lack
-    is_own: bool = True  # it was set up in this process
-    contents: dict[Attribute, Any] = field(default_factory=dict)  # before any task ran
-    bequests: Bequests | None = None  # if it has a teardown
+    teardown: Any = None  # that hook, once set-up has succeeded
+    scope: str = ""  # as declared
+    is_repeated: bool = False  # by each task process
+    is_own: bool = True  # this process is to tear it down
+    size: int = 0
+    # What its set-up changed, so that a repeat undoes no later set-up's change.
+    variables: dict[bytes, bytes] = field(default_factory=dict)
+    attributes: dict[str, int] = field(default_factory=dict)  # the worker's, with their ids
+    outline: dict[str, Any] = field(default_factory=dict)  # before the next task
 
 
 class Plugins:
-    """Each is set up before the first task that comes with it, unless it was inherited."""
-
     def __init__(self, folder: str, worker: Worker) -> None:
         self.opened: set[int] = set()  # connections
-        self.serves_tasks = False  # or else this is the base, or may come to be
+        self.shares_connections = False  # some are of a set-up that is not repeated
+        self.serves_tasks = False  # or else this is a base, or may come to be
         self._folder, self._worker = folder, worker
-        self._failed_repeats = FailedRepeats(folder)
-        self._unrepeated: set[str] = set()  # as their repeats have failed, here or before
-        self._is_half_set = False  # by one that has failed here
-        self._latest: list[_Applied] = []  # those that the last `use` set up for the first time
         self._applied: dict[str, _Applied] = {}
-        self._repeated: dict[str, _Applied] = {}  # a parent set these up well, for itself alone
-
-    @property
-    def have_teardown(self) -> bool:
-        return any(hasattr(each.plugin, each.teardown) for each in self._applied.values())
+        self._latest: list[_Applied] = []  # that the last `use` set up
+        self._inherited: list[Any] = []  # kept, as its finalisers and its pages are the parent's
+        self._told = Applied([])
+        self._watched: list[_Applied] = []  # for what tasks add
+        self._gathering: list[str] = []
+        self._failed: dict[str, str] = {}
+        self._taken: list[str] = []
+        self._has_served = False
 
     def use(self, context: Context) -> None:
-        for source in self._repeated.keys() - context.plugins:
-            self._worker.plugins.pop(self._repeated.pop(source).name, None)
-        for source in [each for each in self._applied if each not in context.plugins]:
-            applied = self._applied.pop(source)
-            self._worker.plugins.pop(applied.name, None)
-            errors.pop(applied.name, None)
-            if source not in context.broken:
-                self._tear_down(applied)
-        missing = [each for each in context.plugins if each not in self._applied]
-        if self.serves_tasks and not self._repeated.keys().isdisjoint(missing):
-            self._unrepeated = self._failed_repeats.take()
-        for source in missing:
-            if source in self._unrepeated and source in self._repeated:
-                self._applied[source] = self._repeated[source]
-            else:
+        self._adopt(context.owes)
+        for source in [each for each in reversed(self._applied) if each not in context.plugins]:
+            self._remove(source, tears_down=source not in context.broken)
+        self._latest = []
+        for source in context.plugins:
+            applied = self._applied.get(source)
+            is_due = self.serves_tasks and applied and applied.is_repeated and not applied.is_own
+            if (is_due or not applied) and source not in context.once:
                 self._apply(source, context)
-        self._latest = [self._applied[each] for each in missing if each not in self._repeated]
+        self._watch()
 
-    def must_give_way(self) -> bool:
-        """Whether a repeat has just failed. If so the next new process goes without it."""
-        is_half_set, self._is_half_set = self._is_half_set, False
-        return is_half_set and self._failed_repeats.leave(self._unrepeated)
+    def news(self) -> Applied | None:
+        """What the worker has yet to be told."""
+        owes = [source for source, each in self._applied.items() if each.is_own and each.teardown]
+        news = Applied(owes, self._failed, self._taken, self._gathering)
+        is_new = news != self._told
+        self._told, self._failed, self._taken, self._gathering = Applied(owes), {}, [], []
+        return news if is_new else None
+
+    def describe(self, report: Prepared) -> None:
+        """Tears down at once what a base can't keep, as it is about to be replaced."""
+        report.sizes = {each.source: each.size for each in self._latest}
+        report.repeated = [each.source for each in self._latest if each.is_repeated]
+        report.once = [each.source for each in self._latest if each.scope == "worker"]
+        # Every task process holds a copy of its own, so one more would be wasted.
+        is_wasted = any(each.is_repeated and each.size > LARGE_SET_UP for each in self._latest)
+        if is_wasted or not report.is_forkable:
+            report.is_forkable, report.repeated, report.once = False, list(report.sizes), []
+            for each in self._latest:
+                self._remove(each.source)
+        self._latest = []
 
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
         for source in sources:
-            if (name := _name(source)) in errors:
+            if source in errors:
                 kind = "plugin" if source.endswith(PLUGIN_SUFFIX) else "preload"
-                return f"the {kind} {name} failed: {describe_exception(errors[name])}"
+                text = describe_exception(errors[source])
+                is_repeat = self._applied[source].is_repeated
+                return (
+                    f"the {kind} {plugin_name(source)} failed: {text}" + f". {_ADVICE}" * is_repeat
+                )
         return ""
 
     def require(self, context: Context) -> str:
         """Tries once more what a task needs, as its fault may have passed. Returns `failure`."""
-        for source in context.needs if errors else ():
-            if self.failure((source,)):
-                self._apply(source, context)
-        return self.failure(context.needs) if errors else ""
+        self._has_served = self.serves_tasks
+        if not errors:
+            return ""
+        for source in filter(errors.__contains__, context.needs):
+            self._apply(source, context)
+        self._watch()
+        return self.failure(context.needs)
 
-    def note_contents(self) -> None:
-        for applied in self._applied.values():
-            applied.contents = self._contents(applied)
+    @property
+    def is_watching(self) -> bool:
+        return bool(self._watched)
+
+    def look_for_rows(self) -> str:
+        """After a task. Says why it must fail, if no teardown will see what it has added."""
+        for applied in list(self._watched):
+            before, applied.outline = applied.outline, self._outline(applied)
+            changed = [name for name, now in applied.outline.items() if now != before.get(name)]
+            if changed and applied.is_own:
+                self._watched.remove(applied)
+                self._gathering.append(applied.source)
+            elif changed:
+                return (
+                    f"this task changed `{min(changed)}`, but the teardown of the plugin "
+                    f"{plugin_name(applied.source)} would not see that. The plugin is set up once "
+                    "for its worker, as it holds much, or has a file, folder or port. Give it "
+                    "scope = 'process', or gather rows in a plugin of their own. If teardown does "
+                    "not need the change, give it scope = 'worker'"
+                )
+        return ""
 
     def hold_tasks_data(self) -> bool:
-        """Whether tasks have added to a plugin that may write that out in its teardown."""
-        return any(map(self._changes, self._applied.values()))
+        """Whether tasks may have gathered rows here, which each fork would write out again."""
+        return self._told.owes != [] and self._has_served
 
-    def close(self, is_final: bool) -> None:
-        """Unless the worker is ending, other processes go on using what this one inherited."""
-        for applied in reversed(self._applied.values()):
-            if is_final or applied.is_own or not self._bequeath(applied):
-                self._tear_down(applied, is_early=not is_final and self.serves_tasks)
-            self._flush(applied)
+    def close(self, owes: list[str]) -> Applied:
+        self._adopt(owes)
+        for source in reversed(list(self._applied)):
+            self._remove(source)
+        return Applied([], self._failed)
 
     def after_fork(self) -> None:
-        self._unrepeated, self._is_half_set, self._latest = set(), False, []
-        for source, applied in list(self._applied.items()):
+        self._told, self._latest, self._has_served = Applied([]), [], False
+        for applied in self._applied.values():
             applied.is_own = False
-            if not applied.inheritable:
-                del self._applied[source]
-                if applied.teardown:
-                    self._repeated[source] = applied
+
+    def _adopt(self, sources: list[str]) -> None:
+        """A fork that takes a base's place takes its teardowns too."""
+        for applied in filter(None, map(self._applied.get, sources)):
+            applied.is_own = True
+
+    def _watch(self) -> None:
+        found = [each for each in self._applied.values() if each.teardown and self.serves_tasks]
+        self._watched = [each for each in found if each.is_own or each.scope != "worker"]
+        for applied in self._watched:
+            applied.outline = self._outline(applied)
+
+    def _outline(self, applied: _Applied) -> dict[str, Any]:
+        return scopes.outline(applied.plugin, applied.teardown, self._worker)
 
     def _apply(self, source: str, context: Context) -> None:
-        name = _name(source)
-        applied = self._applied[source] = _Applied(name)
-        threads, connections = set(threading.enumerate()), descriptors.connections()
-        attributes = dict(vars(self._worker))
+        earlier, worker = self._applied.get(source), vars(self._worker)
+        applied = self._applied[source] = _Applied(source)
+        variables, attributes = dict(os.environb), dict(worker)
+        errors.pop(source, None)
+        current[plugin_name(source)] = source
+        guard = inherited_files.sparing_others if self.serves_tasks else contextlib.nullcontext
+        with guard(), scopes.watching() as remains:
+            error = attempt(plugin_name(source), lambda: self._set_up(applied, context))
+        self.opened |= remains.connections
+        applied.size = remains.size
+        if self.serves_tasks:
+            self._inherited += earlier, attributes
+            applied.is_repeated = source in context.repeated
+            inherited_files.note_streams()
+        elif not error:
+            by_default = not applied.scope and remains.needs_repeats(bool(applied.teardown))
+            applied.is_repeated = by_default or applied.scope == "process"
+            self.shares_connections |= bool(remains.connections) and not applied.is_repeated
+            self._latest.append(applied)
+        if earlier:
+            for variable in earlier.variables.keys() & variables.keys():
+                if variables[variable] != earlier.variables[variable]:
+                    os.environb[variable] = variables[variable]
+            for name in earlier.attributes.keys() & attributes.keys():
+                if id(attributes[name]) != earlier.attributes[name]:
+                    worker[name] = attributes[name]
+        applied.variables = dict(os.environb.items() - variables.items())
+        applied.attributes = {n: id(v) for n, v in worker.items() if v is not attributes.get(n)}
+        if error is None:
+            return
+        if isinstance(error, MemoryError):
+            error = RuntimeError(
+                f"the set-up of the plugin {plugin_name(source)} does not fit a worker's cap of "
+                f"{context.identity.memory_limit / MIB:g} MiB ({describe_exception(error)})"
+            )
+        is_taken = getattr(error, "errno", 0) in (errno.EEXIST, errno.EADDRINUSE)
+        if is_taken and source in context.shareable and applied.scope != "process":
+            self._taken.append(source)
+        else:
+            errors[source] = error
 
-        def set_up() -> None:
-            if source in context.broken:
-                raise RuntimeError("its set-up ended the process that ran it, twice")
-            if source.endswith(PLUGIN_SUFFIX):
-                with open(os.path.join(self._folder, source), "rb") as file:
-                    content = file.read()
-                if content == OUTDATED_PLUGIN:
-                    raise RuntimeError(
-                        "it has changed since the copy of the state folder that the scheduler was "
-                        "started from: register it again, or unregister it"
-                    )
-                applied.plugin = deserialize(memoryview(bytearray(content)))
-                self._worker.plugins[name], prefix = applied.plugin, ""
-            else:
-                applied.plugin, prefix = _preload(source), "dask_"
-            self._hook(applied.plugin, prefix + "setup")
-            applied.teardown = prefix + "teardown"
+    def _set_up(self, applied: _Applied, context: Context) -> None:
+        source = applied.source
+        if source in context.broken:
+            raise RuntimeError(context.broken[source])
+        if source.endswith(PLUGIN_SUFFIX):
+            with open(os.path.join(self._folder, source), "rb") as file:
+                content = file.read()
+            if content == OUTDATED_PLUGIN:
+                raise RuntimeError(
+                    "it has changed since the copy of the state folder that the scheduler was "
+                    "started from: register it again, or unregister it"
+                )
+            plugin, prefix = deserialize(memoryview(bytearray(content))), ""
+            applied.plugin = plugin
+            self._show(plugin_name(source))
+        else:
+            applied.plugin = plugin = _preload(source)
+            prefix = "dask_"
+        scope = getattr(plugin, prefix + "scope", "")
+        applied.scope = scope if isinstance(scope, str) and scope in _SCOPES else ""
+        if set_up := getattr(plugin, prefix + "setup", None):
+            awaited(set_up(self._worker))
+        teardown = getattr(plugin, prefix + "teardown", None)
+        is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
+        applied.teardown = None if is_empty else teardown
 
-        errors.pop(name, None)
-        error = attempt(name, set_up)
-        self.opened |= (opened := descriptors.connections() - connections)
-        applied.inheritable = not (opened or set(threading.enumerate()) - threads)
-        if error and (whole := self._repeated.get(source)):  # it can run only once, as to bind
-            self._applied[source], self._is_half_set = whole, True
-            self._unrepeated.add(source)
-            vars(self._worker).update(attributes)
-            if source.endswith(PLUGIN_SUFFIX):
-                self._worker.plugins[name] = whole.plugin
-        elif error:
-            errors[name] = error
-        elif hasattr(applied.plugin, applied.teardown):
-            applied.bequests = Bequests(self._folder)
-        self.note_contents()
-
-    def _bequeath(self, applied: _Applied) -> bool:
-        """False if what tasks have added would be lost without a teardown now."""
-        if not (changed := self._changes(applied)):
-            return True
-        return bool(applied.bequests and applied.bequests.leave(self._attributes(applied), changed))
-
-    def _tear_down(self, applied: _Applied, is_early: bool = False) -> None:
-        """For the processes that have gone too, unless this one's tasks have added to it."""
-
-        def tear_down(is_last: bool = False) -> None:
+    def _remove(self, source: str, tears_down: bool = True) -> None:
+        def tear_down() -> None:
             with _time_limit(TEARDOWN_SECONDS):
-                self._hook(applied.plugin, applied.teardown)
+                awaited(applied.teardown(self._worker))
+            inherited_files.flush()
 
-        def restore(attribute: Attribute, content: bytes) -> None:
-            vars(self._worker if attribute[0] else applied.plugin)[attribute[1]] = load(content)
+        applied = self._applied[source]
+        if not applied.is_own:
+            self._inherited.append(applied)
+        elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
+            self._failed[source] = f"its teardown raised {describe_exception(error)}"
+        del self._applied[source]
+        errors.pop(source, None)
+        self._show(plugin_name(source))
 
-        def stand_in(bequest: Bequest) -> None:
-            for each in bequest.items():
-                attempt(applied.name, functools.partial(restore, *each))
-            attempt(applied.name, tear_down)
-            self._flush(applied)
-
-        def settle(bequests: Bequests) -> None:
-            originals = self._attributes(applied)  # whose finalisers must not run in the forks
-            for bequest in bequests.take():
-                in_fork(functools.partial(stand_in, bequest))
-            bequests.discard()
-            del originals
-
-        if applied.bequests and (applied.is_own or not self._changes(applied)):
-            attempt(applied.name, functools.partial(settle, applied.bequests))
-        if hasattr(applied.plugin, applied.teardown):
-            attempt(applied.name, functools.partial(tear_down, not self.serves_tasks))
-
-    def _flush(self, applied: _Applied) -> None:
-        for owner in applied.plugin, self._worker:
-            for each in getattr(owner, "__dict__", {}).values():
-                if isinstance(each, io.IOBase):
-                    with contextlib.suppress(Exception):
-                        each.flush()
-
-    def _hook(self, plugin: Any, name: str) -> None:
-        if hasattr(plugin, name):
-            awaited(getattr(plugin, name)(self._worker))
-
-    def _attributes(self, applied: _Applied) -> dict[Attribute, Any]:
-        """Those that its teardown may write out."""
-        if not hasattr(applied.plugin, applied.teardown):
-            return {}
-        own, usual = getattr(applied.plugin, "__dict__", {}), vars(Worker())
-        found = {(False, name): each for name, each in own.items() if not name.startswith("__")}
-        found |= {(True, n): each for n, each in vars(self._worker).items() if n not in usual}
-        owners = {id(self._worker), id(applied.plugin)}
-        return {at: each for at, each in found.items() if id(each) not in owners}
-
-    def _contents(self, applied: _Applied) -> dict[Attribute, Any]:
-        return {at: _outline(each, _DEEPEST - 1) for at, each in self._attributes(applied).items()}
-
-    def _changes(self, applied: _Applied) -> set[Attribute]:
-        before = applied.contents
-        return {at for at, now in self._contents(applied).items() if now != before.get(at, ...)}
+    def _show(self, name: str) -> None:
+        """A user's plugin hides an operator's of the same name."""
+        self._worker.plugins.pop(name, None)
+        current.pop(name, None)
+        for source, applied in self._applied.items():
+            if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
+                self._worker.plugins[name], current[name] = applied.plugin, source
 
 
 def attempt(name: str, action: Callable[[], object]) -> Exception | None:
@@ -246,18 +283,6 @@ def awaited(result: Any) -> Any:
     return asyncio.run(result)
 
 
-def plugin_file(name: str) -> str:
-    """The name under which a plugin is uploaded."""
-    return name.replace("%", "%25").replace("/", "%2F") + PLUGIN_SUFFIX
-
-
-def _name(source: str) -> str:
-    if not source.endswith(PLUGIN_SUFFIX):
-        return source
-    stem = os.path.basename(source).removesuffix(PLUGIN_SUFFIX)
-    return stem.replace("%2F", "/").replace("%25", "%")
-
-
 @functools.cache
 def _preload(source: str) -> Any:
     """Imports a module by its name, or a script by its path, whatever else has that name."""
@@ -276,24 +301,6 @@ def _preload(source: str) -> Any:
     module = sys.modules[name] = importlib.util.module_from_spec(spec)
     loader.exec_module(module)
     return module
-
-
-def _outline(value: Any, depth: int) -> Any:
-    """Differs once rows or counts have been added. It runs none of the value's own code."""
-    kind = type(value)
-    if kind in (int, float):
-        return repr(value) if kind is float else value
-    base: Any = next((b for b in (dict, list, set, deque, bytearray) if issubclass(kind, b)), None)
-    if base is None:
-        is_instance = kind.__dictoffset__ and not issubclass(kind, type | type(os))
-        with contextlib.suppress(AttributeError):
-            if is_instance and depth:
-                return _outline(object.__getattribute__(value, "__dict__"), depth)
-        return None
-    if base.__len__(value) > _WIDEST or not depth:
-        return base.__len__(value)
-    members = list(dict.values(value) if base is dict else base.__iter__(value))
-    return [_outline(each, depth - 1) for each in members]
 
 
 @contextlib.contextmanager

@@ -5,20 +5,30 @@ from __future__ import annotations
 import contextlib
 import os
 import pickle
+import re
 import warnings
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 from slackwater import program
-from slackwater.protocol.slots import PLUGIN_SUFFIX, Context, Identity, Prepared
-from slackwater.serialization import deserialize
-from slackwater.task import descriptors, forking
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.plugins import PLUGIN_SUFFIX, Applied
+from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
+from slackwater.serialization import deserialize, pack_exception, unpack_exception
+from slackwater.system.imports import after_import
+from slackwater.task import descriptors, file_systems, forking, inherited_files
 from slackwater.task import worker as current_worker
 from slackwater.task.code import Code
-from slackwater.task.plugins import Plugins, attempt, awaited, errors
+from slackwater.task.plugins import Plugins, attempt, awaited, current, errors
 from slackwater.task.seeds import Seeds
 from slackwater.task.worker import Worker, get_worker
+
+_CLOSED = re.compile("(?i)connection|broken pipe|closed|EOF")
+_RECONNECT = (
+    "Set-up that ran once for this worker left a connection open, which task processes find "
+    "closed. If this task used that, open it in a small plugin of its own"
+)
 
 _has_called = False  # since set-up began, it has run a function given to `client.run`
 
@@ -34,19 +44,23 @@ class Callback:
 
 
 class SetUp:
-    def __init__(self, folder: str) -> None:
+    def __init__(self, folder: str, tell: Callable[[Applied], None]) -> None:
+        self._tell = tell
+        after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
-        self._worker.local_directory = self.code.local_directory
+        current_worker.folder.path = self.code.local_directory
         self.plugins = Plugins(os.path.abspath(folder), self._worker)
         self._context = Context(Identity())
         self._repeated = 0
         self._connections: set[int] = set()  # that set-up opened
+        self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
         self._environment_before: dict[bytes, bytes] = {}
 
-    def use(self, context: Context) -> None:
+    def use(self, context: Context) -> bool:
+        """False if a repeat has left this process half set up, and a new fork would be whole."""
         self._worker.describe(context.identity)
         self.code.use(context.code)
         self.plugins.use(context)
@@ -58,15 +72,50 @@ class SetUp:
                 continue
             if value is None:
                 os.environb.pop(name, None)
+                self._environment_before.pop(name, None)
             else:
-                os.environb[name] = value
+                os.environb[name] = self._environment_before[name] = value
         self._context = context
         program.keep_class_attributes()
+        return self._report()
+
+    def _report(self) -> bool:
+        if news := self.plugins.news():
+            self._tell(news)
+        return not (news and news.taken)
 
     def obstacle(self) -> str:
         """Why the next task would lack set-up that it needs, or ""."""
         context = self._context
-        return context.refusal or self.code.obstacle() or self.plugins.require(context)
+        is_retry = bool(errors)
+        obstacle = context.refusal or self.code.obstacle() or self.plugins.require(context)
+        if is_retry:
+            self._report()
+        return obstacle
+
+    def after_task(self, outcome: Result | Raised | None) -> Result | Raised | None:
+        """Fails a task whose rows would be lost, and explains one that set-up has made fail."""
+        objection = ""
+        if self.plugins.is_watching:
+            objection = self.plugins.look_for_rows()
+            self._report()
+        try:
+            inherited_files.flush()
+        except OSError as error:
+            outcome = _raised(error) if isinstance(outcome, Result) else outcome
+            if outcome:
+                outcome.tainted = True  # or the next task would fail with what is left to flush
+        if not isinstance(outcome, Raised):
+            return _raised(RuntimeError(objection)) if objection and outcome else outcome
+        failure = outcome.failure
+        advice = inherited_files.advice(failure.text)
+        if self._shares_connections and self.plugins.serves_tasks and _CLOSED.search(failure.text):
+            advice = _RECONNECT
+        if advice and failure.cause is Cause.RAISED and failure.exception:
+            cause = unpack_exception(failure.exception, failure.text)
+            vars(cause).setdefault("__notes__", []).append(advice)
+            failure.exception = pack_exception(cause)
+        return outcome
 
     def begin(self) -> None:
         """Comes before set-up in a parent."""
@@ -80,11 +129,13 @@ class SetUp:
         """Comes after it. `call` gives the call that it made, for processes to repeat."""
         program.keep_class_attributes()
         self.seeds.after_set_up()
-        self.plugins.note_contents()
-        now, of_plugins = descriptors.connections(), self.plugins.opened
+        inherited_files.note_streams()
+        now = descriptors.connections() - file_systems.connections()
+        of_plugins = self.plugins.opened
         opened = now - self._connected_before - of_plugins if self._worker.nthreads > 1 else set()
         self._connections = (self._connections | of_plugins) & now | opened
         of_plugins.clear()
+        self._shares_connections |= bool(opened) or self.plugins.shares_connections
         if call and opened:
             _warn(
                 "left a connection or a pipe open, which task processes can't share: "
@@ -94,7 +145,6 @@ class SetUp:
         preloads = tuple(p for p in self._context.plugins if not p.endswith(PLUGIN_SUFFIX))
         report = Prepared(
             {name: os.environb.get(name) for name in changed},
-            self.plugins.have_teardown,
             bool(call and _has_called),
             self.plugins.failure(preloads),
         )
@@ -106,6 +156,8 @@ class SetUp:
             )
             if call:
                 _warn(f"started threads ({pool}) that can't be forked, so {what}")
+        self.plugins.describe(report)
+        self._report()
         return report
 
     def after_fork(self, in_child: bool) -> None:
@@ -125,8 +177,13 @@ def has_plugin(name: str) -> bool:
 
 def check_plugin(name: str) -> dict[str, str]:
     """Run by `register_plugin` on each worker."""
-    if name in errors:
-        raise errors[name]
+    if error := errors.get(current.get(name, "")):
+        raise error
+    return {"status": "OK"}
+
+
+def wait_for_plugins() -> dict[str, str]:
+    """Run by `unregister_worker_plugin`. A worker starts it once it has carried that out."""
     return {"status": "OK"}
 
 
@@ -136,13 +193,19 @@ def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwarg
     if with_worker:
         kwargs["dask_worker"] = get_worker()
     task = current_worker.task
-    _has_called = function is not has_plugin and function is not check_plugin
+    _has_called = not any(function is each for each in (has_plugin, check_plugin, wait_for_plugins))
     if task and task.has_elders and _has_called:
         _warn(
             "is not seen, but for its environment variables, by tasks that take a result that "
-            "can't be pickled, or by other users' tasks on a large value that is loaded already"
+            "can't be pickled, by other users' tasks on a large value that is loaded already, or "
+            "by users whose own set-up is in use or came from client.run"
         )
     return awaited(function(*args, **kwargs))
+
+
+def _raised(error: Exception) -> Raised:
+    text = f"{type(error).__name__}: {error}"
+    return Raised(Failure(Cause.RAISED, text, pack_exception(error)))
 
 
 def _repeat(pickled: bytes) -> None:

@@ -57,7 +57,7 @@ class Slot:
     def __init__(
         self, link: int, gate: str, arena: int, arena_bytes: int, spill_path: str, files: str
     ) -> None:
-        self._setup = SetUp(files)
+        self._setup = SetUp(files, lambda news: self._link.send(news))
         self._descriptors = link, arena
         self._link = Link(link)
         self._console = Console(self._link)
@@ -135,8 +135,9 @@ class Slot:
                 self._close(order)
 
     def _close(self, order: Close) -> NoReturn:
-        self._setup.plugins.close(order.is_final)
-        os._exit(0)
+        self._link.send(self._setup.plugins.close(order.owes))
+        while True:
+            self._link.receive()
 
     def _leave_task(self) -> None:
         if self._kept.must_end:
@@ -173,9 +174,9 @@ class Slot:
         if order.sets_up:
             self._setup.begin()
         if order.context is not None:
-            self._setup.use(order.context)
+            is_whole = self._setup.use(order.context)
             self._kept.code = order.context.code
-            if may_end and self._setup.plugins.must_give_way():
+            if may_end and not is_whole:
                 link.task = None
                 allowance.rest(task_has_ended=True)
                 self._give_up()
@@ -194,6 +195,7 @@ class Slot:
             outcome = Execution(order, link, allowance, self._kept).run()
         had_effect = self._effects.end_task()
         cancel_timers()
+        outcome = self._setup.after_task(outcome)
         if staying.is_touched:
             self._kept.surrender(began)
         self._witness.end_task()
@@ -217,7 +219,7 @@ class Slot:
             link.task = None
         if outcome is None:
             return self._leave_task()
-        outcome.tainted = tainted
+        outcome.tainted |= tainted
         if isinstance(outcome, Result):
             outcome.had_effect = had_effect
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept

@@ -22,8 +22,13 @@ class Worker:
 
     def __init__(self) -> None:
         self.plugins: dict[str, Any] = {}
-        self.local_directory = ""
         self.describe(Identity())
+
+    @property
+    def local_directory(self) -> str:
+        """All of a worker's processes share it."""
+        folder.uses += 1
+        return str(folder.path)
 
     def describe(self, identity: Identity) -> None:
         self.name = self.id = identity.name
@@ -56,12 +61,13 @@ class WorkerPlugin:
 
     name: str | None = None
     idempotent = False  # registering it again under its name then does nothing
+    scope: str | None = None  # "worker" runs both methods once a worker, "process" in each process
 
     def setup(self, worker: Any) -> Any:
-        """Runs before the worker's next task. Every task process inherits what it does."""
+        """Runs before the worker's next task. Every task process inherits or repeats it."""
 
     def teardown(self, worker: Any) -> Any:
-        """Runs when the plugin is unregistered or replaced, and when its worker ends."""
+        """Runs once for each `setup`, in the same process, when that or the plugin ends."""
 
 
 class Task:
@@ -136,6 +142,7 @@ def blocked() -> Iterator[None]:
 
 
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
+folder = SimpleNamespace(path="", uses=0)  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
 

@@ -49,6 +49,7 @@ from slackwater.protocol import workers
 from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
+from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.tasks import Renew
 from slackwater.protocol.truces import Fenced, Heeded
 
@@ -165,6 +166,7 @@ class Engine:
             Timed: lambda worker, timed: note_timed(cluster, worker, timed),
             Probed: self.probes.answered,
             Output: outcomes.printed,
+            PluginState: lambda it, state: cluster.plugins.heard(it.name, it.process, state),
         }
 
     @property

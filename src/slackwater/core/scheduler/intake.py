@@ -5,6 +5,7 @@ from __future__ import annotations
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS
+from slackwater.core.scheduler import plugins
 from slackwater.core.scheduler.accounts import note_failure
 from slackwater.core.scheduler.durable import Durable, uploaded_literals
 from slackwater.core.scheduler.engine import Engine
@@ -12,10 +13,10 @@ from slackwater.core.scheduler.names import Names
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
 from slackwater.core.state.records import Result, Session
-from slackwater.core.state.stored import Shelf
+from slackwater.core.state.stored import Shelf, StoredFile
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.slots import NO_SUCH_PLUGIN, PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
 
 
 class NoRoom(Exception):
@@ -126,9 +127,11 @@ class Intake:
                 self._names.unpublish(change.name)
             case link.UploadFile():
                 _check_file(change)
-                self._check_plugin(session, change)
+                name = self._stored_name(session, change)
                 self._check_room(session, len(change.content))
-                self._names.upload(session, change)
+                self._names.upload(
+                    StoredFile(0, name, change.content, session.number, session.user)
+                )
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
@@ -198,18 +201,13 @@ class Intake:
         if found and not session.operator and (owner := found[1].user) not in ("", session.user):
             raise _Refusal(f"the dataset {name!r} is {owner}'s, and you are {session.user}")
 
-    def _check_plugin(self, session: Session, change: link.UploadFile) -> None:
-        """Other files are each user's own, but a plugin's newest version is everyone's."""
-        if not (name := change.name).endswith(PLUGIN_SUFFIX):
-            return
-        versions = self._durable.files.versions
-        found = versions.get(max((at for at in versions if versions[at].name == name), default=0))
-        if not (found and found.content):
-            if not change.content:
-                raise _Refusal(NO_SUCH_PLUGIN)
-        elif not session.operator and found.user not in ("", session.user):
-            plugin = name.removesuffix(PLUGIN_SUFFIX)
-            raise _Refusal(f"the plugin {plugin!r} is {found.user}'s, and you are {session.user}")
+    def _stored_name(self, session: Session, change: link.UploadFile) -> str:
+        if not change.name.endswith(PLUGIN_SUFFIX):
+            return change.name
+        try:
+            return plugins.stored_name(self._durable.files, session, change)
+        except ValueError as error:
+            raise _Refusal(str(error)) from None
 
     def _check_room(self, session: Session, size: int) -> None:
         if objection := self._quota.objection(session.principal, size):
@@ -225,7 +223,7 @@ class Intake:
 
 
 def _check_file(upload: link.UploadFile) -> None:
-    name = upload.name
+    name = upload.name.rpartition("/")[2] if upload.name.endswith(PLUGIN_SUFFIX) else upload.name
     if name in ("", ".", "..") or "/" in name or "\0" in name:
         raise _Refusal(f"{name!r} is not a file's name")
     if len(upload.content) > MAX_FILE_BYTES:

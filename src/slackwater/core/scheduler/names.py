@@ -13,12 +13,14 @@ from math import inf
 from msgspec.structs import replace
 
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.plugins import ending_set_up
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
 from slackwater.core.state.users import User, number_of
-from slackwater.protocol.clients import FORMAT_1_FILES, Publish, UploadFile
-from slackwater.protocol.slots import OUTDATED_PLUGIN, PLUGIN_SUFFIX
+from slackwater.protocol.clients import FORMAT_1_FILES, Publish
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
+from slackwater.protocol.slots import OUTDATED_PLUGIN
 from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
 
 REMEMBERED_INSTANCES = 64
@@ -102,12 +104,14 @@ class Names:
             self._stamp(Shelf.DATASET, name)
             self._durable.commit(Shelf.DATASET, self._durable.datasets[name][0], None)
 
-    def upload(self, session: Session, change: UploadFile) -> None:
-        file = StoredFile(0, change.name, change.content, session.number, session.user)
-        self._durable.commit(Shelf.FILE, stamp := self._stamp(Shelf.FILE, change.name), file)
-        self._set_version(Shelf.FILE, change.name, stamp)
+    def upload(self, file: StoredFile) -> None:
+        self._durable.commit(Shelf.FILE, stamp := self._stamp(Shelf.FILE, file.name), file)
+        self._set_version(Shelf.FILE, file.name, stamp)
 
     def set_user(self, user: User, stored: StoredUser) -> None:
+        if user.ticket and not stored.ticket:
+            for file in ending_set_up(self._durable.files, user.name):
+                self.upload(file)
         if stored.ticket != user.ticket:
             self._stamp(Shelf.USER, user.name)
             self._set_version(Shelf.USER, user.name, stored.ticket)

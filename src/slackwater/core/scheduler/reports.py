@@ -14,6 +14,7 @@ from msgspec.structs import asdict
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.replicas.orders import Order, OrderFailed
+from slackwater.core.scheduler import plugins
 from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.accounts.outlook import Outlook
 from slackwater.core.scheduler.chores import consume
@@ -75,6 +76,7 @@ class Reports:
             list(cluster.lost.values()),
             self.demand.wanted_workers(),
             self._awaited(),
+            plugins.views(self._durable.files, cluster),
         )
 
     def _awaited(self) -> list[views.AwaitedWorker]:

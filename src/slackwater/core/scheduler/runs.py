@@ -55,6 +55,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
     )
     if (options := task.options) is not None:
         run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
+        run.is_personal = options.sets_up and group.session.by_token
         run.once, run.logs = options.once or options.gang is not None, options.logs
         run.repeatable = options.repeatable
     if task.made and not run.repeatable:

@@ -12,6 +12,7 @@ from slackwater.core.state.attempts import ON_STOP
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.past_jobs import PastJobs
+from slackwater.core.state.plugins import PluginRecords
 from slackwater.core.state.records import (
     NO_RESULT,
     Group,
@@ -59,6 +60,7 @@ class Cluster:
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
         self.speeds = Speeds(self)
+        self.plugins = PluginRecords()
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.given_up: dict[str, None] = {}  # the names of those that were lost with tasks

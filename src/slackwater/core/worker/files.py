@@ -6,15 +6,19 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
+from msgspec.structs import replace
 from xxhash import xxh3_128
 
 from slackwater.core.worker.effects import Effect, Install, Uninstall
 from slackwater.core.worker.events import Installed
 from slackwater.protocol.base import session_of
-from slackwater.protocol.slots import INSTALLED, PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of, plugin_name
+from slackwater.protocol.slots import INSTALLED
 from slackwater.protocol.tasks import File, Run
 
 STORING_SECONDS = 30.0  # for which tasks wait for a file that the disk refuses
+
+EVERYONE = 0  # in place of the user who owns a plugin
 
 Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
 
@@ -27,21 +31,29 @@ class _Version:
     folder: str  # a digest, so that uploading the same file again changes no task's code
 
 
+@dataclass(slots=True)
+class _Plugin:
+    file: File  # without its content
+    path: str  # empty if it has been withdrawn
+
+    @property
+    def owner(self) -> int:
+        return self.file.user if owner_of(self.file.name) else EVERYONE
+
+
 class Files:
     """A task sees the files that were there when it was submitted.
 
     Of each name it sees the newest that its own client uploaded, or else its user, or else anyone.
     Only its own client's and user's take the place of an installed module.
-    Plugins come as files too, and the newest of each name applies to every task.
+    Plugins come as files too. The newest of each name applies to its owner's tasks, or to all.
     """
 
     def __init__(self, emit: Callable[[Effect], None]) -> None:
-        self.plugins: tuple[str, ...] = ()  # in the order that they were registered
-        self._plugins: dict[str, tuple[int, str]] = {}  # the version and path for each name
-        self._registrar = -1, -1  # the session and user of the latest plugin
-        self._owners: dict[str, int] = {}  # of each plugin's path
-        self._sources: dict[str, tuple[str, str]] = {}  # as in Register.plugins, for each name
-        self._is_new: dict[str, bool] = {}  # as in File, for each plugin's name
+        self.plugins: dict[int, tuple[str, ...]] = {}  # by owner, in the order of registering
+        self.ended: dict[int, int] = {}  # for each user, the version at which all set-up last ended
+        self._plugins: dict[str, _Plugin] = {}  # the newest, by stored name
+        self._uploads: dict[str, File] = {}  # of each path that is in use
         self._unstored: set[str] = set()  # folders for which tasks wait
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
         self._emit = emit
@@ -56,12 +68,12 @@ class Files:
         if not name.endswith(PLUGIN_SUFFIX):
             self._versions[file.version, name] = _Version(name, file.session, file.user, folder)
             self.code.cache_clear()
-        elif file.version >= self._plugins.get(name, (0,))[0]:
-            self._is_new[name] = file.is_new
-            self._plugins[name] = file.version, f"{folder}/{name}" if file.content else ""
-            self._owners[f"{folder}/{name}"] = file.user
-            self._registrar = file.session, file.user
-            self._sources[name] = file.name, file.user_name
+        elif not plugin_name(name):
+            self.ended[file.user] = max(file.version, self.ended.get(file.user, 0))
+        elif not (old := self._plugins.get(file.name)) or file.version >= old.file.version:
+            path = f"{folder}/{name}" if file.content else ""
+            self._plugins[file.name] = plugin = _Plugin(replace(file, content=b""), path)
+            self._uploads[path] = plugin.file
             self._order_plugins()
         if folder not in self._installed:
             self._installed.add(folder)
@@ -69,19 +81,27 @@ class Files:
             self._emit(Install(folder, name, file.content))
 
     def registered(self) -> list[tuple[str, str]]:
-        return [self._sources[path.partition("/")[2]] for path in self.plugins]
+        return [(each.file.name, each.file.user_name) for each in self._in_order()]
 
     def keep_plugins(self, newest: dict[str, int]) -> None:
         """These are all that the scheduler has. Its state folder may be another, or older."""
-        for name, (version, path) in list(self._plugins.items()):
-            if (known := newest.get(self._sources[name][0])) is None:
-                del self._plugins[name], self._sources[name], self._is_new[name]
-            else:
-                self._plugins[name] = min(version, known), path
+        self._plugins = {name: each for name, each in self._plugins.items() if name in newest}
+        for name, plugin in self._plugins.items():
+            plugin.file.version = min(plugin.file.version, newest[name])
         self._order_plugins()
 
+    def _in_order(self) -> list[_Plugin]:
+        present = [each for each in self._plugins.values() if each.path]
+        return sorted(present, key=lambda each: each.file.version)
+
     def _order_plugins(self) -> None:
-        self.plugins = tuple(path for _, path in sorted(self._plugins.values()) if path)
+        self.plugins = {}
+        for each in self._in_order():
+            self.plugins[each.owner] = (*self.plugins.get(each.owner, ()), each.path)
+
+    def upload_of(self, plugin: str) -> File | None:
+        """A preload has none."""
+        return self._uploads.get(plugin)
 
     def installed(self, event: Installed, now: float) -> None:
         """The driver goes on trying after an error."""
@@ -93,7 +113,7 @@ class Files:
 
     def is_for(self, plugin: str, user: int) -> bool:
         """Whether this user's tasks must not run without it. Preloads are for everyone."""
-        return self._owners.get(plugin, user) == user
+        return plugin not in self._uploads or self._uploads[plugin].user == user
 
     def is_awaited(self, plugin: str) -> bool:
         """Whether tasks must wait while it is set up or torn down.
@@ -101,7 +121,8 @@ class Files:
         The call that made a new change returns only once this worker has carried it out, so no
         task can count on it yet. Any may count on one that was made before this worker joined.
         """
-        return not self._is_new.get(plugin.rpartition("/")[2])
+        newest = (upload := self.upload_of(plugin)) and self._plugins.get(upload.name)
+        return not (newest and newest.file.is_new)
 
     def holds_up(self, run: Run) -> bool:
         return bool(self._unstored) and self._lacks(self._of(run))
@@ -118,10 +139,12 @@ class Files:
                 refusal = f"the uploaded {name} can't be stored: {self._refused[folder][1]}"
         return tuple(p for p in code if p.partition("/")[0] not in self._refused), refusal
 
-    def for_plugins(self) -> Code | None:
+    def for_plugins(self, owner: int) -> Code | None:
         """The code with which plugins are set up, or None while a file is still to be stored."""
-        code = self.code(max(self._versions, default=(0,))[0], *self._registrar)
-        return None if self._lacks(code + self.plugins) else code
+        files = [each.file for each in self._plugins.values() if each.owner == owner]
+        latest = max(files, key=lambda each: each.version, default=File("", b"", 0, -1, -1))
+        code = self.code(max(self._versions, default=(0,))[0], latest.session, latest.user)
+        return None if self._lacks(code + self.plugins.get(owner, ())) else code
 
     def forget_all(self) -> None:
         """For a new connection, on which the scheduler sends every version again."""
@@ -133,7 +156,9 @@ class Files:
         self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
         self.code.cache_clear()
         kept = {each.folder for each in self._versions.values()}
-        kept.update(path.partition("/")[0] for paths in (*running, self.plugins) for path in paths)
+        in_use = {path for paths in (*running, *self.plugins.values()) for path in paths}
+        kept.update(path.partition("/")[0] for path in in_use)
+        self._uploads = {path: file for path, file in self._uploads.items() if path in in_use}
         for folder in sorted(self._installed - kept):
             self._refused.pop(folder, None)
             self._emit(Uninstall(folder))

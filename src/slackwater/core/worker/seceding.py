@@ -105,7 +105,8 @@ class Seceding:
     def _would_be_smaller(self, slot: Process) -> bool:
         """Whether a task should start again in a new process, which has only shared imports."""
         assert slot.task is not None
-        is_older = self._slots.setup.template not in (None, *slot.lineage())
+        line = self._slots.setup.lines.get(slot.line)
+        is_older = (line and line.template) not in (None, *slot.lineage())
         return not slot.task.ousted and (is_older or slot.left_behind > LEFT_BEHIND)
 
 

@@ -26,7 +26,6 @@ class Slots(Pool):
 
     def __init__(self, count: int, store: Store) -> None:
         super().__init__(count, store)
-        self.queue: list[Task] = []  # that wait for one
         self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
 
     @property
@@ -72,7 +71,8 @@ class Slots(Pool):
     def least_beside(self, slot: Process) -> int:
         """What other processes would hold if this one alone had a task."""
         fresh = sorted(each.fresh_size for each in self.all if each is not slot)
-        parents = {*slot.lineage(), self.setup.template, self.setup.base} - {slot}
+        lines = filter(None, map(self.setup.lines.get, (0, slot.line)))
+        parents = {*slot.lineage(), *(p for e in lines for p in (e.template, e.base))} - {slot}
         return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
 
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
@@ -80,9 +80,9 @@ class Slots(Pool):
         order.repeatable = task.run.repeatable
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
-        if slot is self.setup.base:
-            order.sets_up, order.has_elders = True, self.has_elders(task.run.user)
-            self.setup.began(context)
+        if task.run.sets_up and (line := self.setup.line_at(slot)):
+            order.sets_up, order.has_elders = True, self.has_elders(task.run.user, line)
+            line.began(context)
         else:
             self.sharing.place(slot, task, order.inputs or [])
         self.tell(slot, order)
@@ -92,14 +92,15 @@ class Slots(Pool):
         slot.expected += LIBRARIES[module]
         may_hold = slot.offered and not self.holders.have_ended
         needs_room = slot.task and Reason.LIBRARIES in slot.task.reasons
-        if slot in self.all and not (may_hold or needs_room):
+        line = self.setup.lines.get(slot.line)
+        if line and slot in self.all and not (may_hold or needs_room):
             slot.has_imported = True
-            self.setup.note_import(module)
+            line.note_import(module)
 
     def secede(self, slot: Process, message: process.Secede) -> None:
         task, had_seceded = slot.task, slot.has_seceded
         if message.waits and not had_seceded and self.seceded:
-            self.setup.share(message.modules)
+            self.setup.lines.get(slot.line, self.setup.everyones).share(message.modules)
         slot.has_seceded, slot.is_blocked = message.waits, message.blocked
         if task is None or had_seceded or not message.waits:
             return
@@ -112,19 +113,22 @@ class Slots(Pool):
     def ended(self, slot: Process) -> None:
         self.unpin(slot)
         self.drop_output(slot)
+        self.setup.ended(slot)
         self.tree.ended(slot)
         self._start_ahead()
         self.holders.end_retired()
 
     def forget_file(self, version: int) -> None:
         contexts = (slot.context for slot in self.everyone if slot.task)
-        self.files.forget(version, [self.setup.settled, *(each.code for each in contexts if each)])
+        self.files.forget(version, self.setup.in_use() + [each.code for each in contexts if each])
 
     def connected(self, settings: WorkerSettings, address: str) -> None:
         self.files.forget_all()
         name = settings.name or address
-        self.setup.identity = process.Identity(name, address, self.count, settings.memory_limit)
-        self.setup.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
+        common = self.setup.common
+        common.identity = process.Identity(name, address, self.count, settings.memory_limit)
+        common.preloads = tuple(filter(None, map(str.strip, settings.preload.split(","))))
+        self.setup.connected()
 
     def tick(self, blocked: bool, paused: bool) -> None:
         """`blocked` says that a task is waiting for memory."""
@@ -221,10 +225,9 @@ class Slots(Pool):
             self._caching.append(session_of(task.run.key))
         if slot.is_used:
             slot.note_gain()
-        if slot is self.setup.base:
+        if (task is None or task.run.sets_up) and (line := self.setup.line_at(slot)):
             user = task.run.user if task else None
-            self.setup.finished(slot, user)
-            self.setup.catch_up()
+            self.setup.finished(line, slot, user)
             return self._after_set_up(user)
         if task and slot.kept and slot.kept[0].key == task.run.key:
             slot.keeps_for = task.run.user

@@ -21,6 +21,7 @@ from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_o
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
+from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
 RECENT_RESULTS = 1_024
@@ -85,8 +86,8 @@ class Tasks:
                 self._stop(slot, Reason.MOVED)
             case process.InputsCopied():
                 self._slots.unpin(slot)
-            case process.Prepared():
-                self._slots.setup.prepared(message)
+            case process.Prepared() | Applied():
+                self._slots.setup.heard(slot, message)
             case process.Secede():
                 self._slots.secede(slot, message)
 

@@ -9,7 +9,7 @@ from slackwater.core.state.records import Job
 from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import Submit
-from slackwater.protocol.slots import PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File, ForgetFile
 
 # The newest version that some tasks may see, and their session and user.
@@ -36,6 +36,9 @@ class Files:
         else:
             self.versions[version] = file
             self.newest = max(self.newest, version)
+            if file.name.endswith(PLUGIN_SUFFIX):
+                cluster = self._cluster
+                cluster.plugins.uploaded(file.name, version, not file.content, cluster.now)
             message = self.message(version)
             message.is_new = True
         for worker in self._cluster.workers.values():

@@ -4,18 +4,19 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Files
+from slackwater.core.worker.processes.line import Line
 from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.sharing import Sharing
 from slackwater.core.worker.processes.tree import Tree, size_at_start
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
-from slackwater.protocol.live import Loaded
+from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.slots import Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
-FOR_TEARDOWN = 64 * MIB  # lent to a process that is ending, if that much is free
+FOR_TEARDOWN = 64 * MIB  # at least, lent to a process that is ending, if that much is free
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -29,13 +30,14 @@ class Pool:
 
     def __init__(self, count: int, store: Store) -> None:
         self.count = count  # of slots
+        self.queue: list[Task] = []  # that wait for one
         self.least_depth = 0  # of the tasks that may start
         self.short = 0  # of memory, to start a process for the latest task that was asked about
         self.files = Files(store.effects.append)
         self.tree = tree = Tree(store.ledger)
         self.all, self.parents = tree.leaves, tree.parents
         self.tell, self.at = tree.tell, tree.by_index.__getitem__
-        self.setup = SetUp(tree, self.files, store.ledger)
+        self.setup = SetUp(tree, self.files, store)
         self.sharing = Sharing(tree, self.setup, self.files, store, count)
         self.holders = self.sharing.holders
         self._store, self._ledger = store, store.ledger
@@ -44,7 +46,10 @@ class Pool:
     @property
     def least(self) -> int:
         """The processes that it keeps in any case, since a new Python is slow to start."""
-        return 0 if self.setup.template or self.setup.is_importing else min(self.count, MOST_FRESH)
+        line = self.setup.everyones
+        return (
+            0 if line.template or line.is_importing or line.epoch else min(self.count, MOST_FRESH)
+        )
 
     @property
     def free_slots(self) -> int:
@@ -63,12 +68,11 @@ class Pool:
         """For a task that has a slot. If none can start it now, one may be started for it."""
         self.short = 0
         setup, user = self.setup, task.run.user
-        is_behind = setup.catch_up()
-        if self.files.holds_up(task.run):
+        if (line := setup.line_of(task.run)) is None or self._awaits(task, line):
             return None
         if task.run.sets_up:
-            return None if is_behind else setup.idle_base()
-        if (is_behind and setup.holds_up_tasks()) or task.run.depth < self.least_depth:
+            return line.idle_base()
+        if task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
@@ -86,25 +90,45 @@ class Pool:
             # Only a new process shows whether it is the value that can't be forked.
             must_be_new = any(each.refusals and not each.is_apart for each in values)
             must_be_new &= not (holder and holder.values.issuperset(values))
+        is_full = bool(setup.common.repeated) and setup.is_full(line)
         for each in self.all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
-            if is_ready and self._is_of(each, holder) and each.is_open_to(user):
+            is_ready = is_ready and not (is_full and not each.repeated_size)
+            if is_ready and self._is_of(each, holder, line) and each.is_open_to(user):
                 return each
-        self._provide(task, holder)
+        if not is_full:
+            self._provide(task, holder, line)
+        elif unsuited := [e for e in self._idle() if e.repeated_size and e.line == line.number]:
+            self.end(unsuited[0])
         return None
+
+    def _awaits(self, task: Task, line: Line) -> bool:
+        """Whether a task must wait for files, or for plugins to be set up or torn down."""
+        for each in (line.parent, line) if line.parent else (line,):
+            if each.catch_up():
+                if each.is_parting:
+                    self._sweep()
+                if each.holds_up_tasks() or (task.run.sets_up and each is line):
+                    return True
+        return self.files.holds_up(task.run)
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
         values = self.sharing.loaded(process, task, said)
         if process.is_sound and not process.kept and self.sharing.are_worth_sharing(values):
             if said.forkable:
-                self._start(self.holders.promote(process, values, task.run.user)).claim = task
+                holder = self.holders.promote(process, values, task.run.user)
+                self._start(holder, self.setup.everyones).claim = task
                 return False
             for value in values:
                 value.refusals += 1
                 value.is_apart = value.refusals > 1
             if not all(value.is_apart for value in values):  # earlier tasks may be the cause
-                self.end(process)
+                if process.owes:  # it leaves its task first, so that it can tear plugins down
+                    process.task, process.is_spent = None, True
+                    self.tree.order(process, Hold())
+                else:
+                    self.end(process)
                 return False
         self.tree.tell(process, Granted())
         return True
@@ -114,20 +138,23 @@ class Pool:
         if process in self.all:
             for stub in filter(self._store.has, process.kept):
                 self._store.damaged(stub)  # its value is lost
-            if self.setup.tears_down and (process.is_used or process.task):
-                process.tears_down = True
-                process.grow(max(min(self._ledger.available, FOR_TEARDOWN), 0))
+            if process.owes:
+                process.is_used |= process.task is not None
+                available = self._ledger.available
+                process.grow(max(min(available, FOR_TEARDOWN), available // 4, 0))
             self.tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
         else:
-            self.setup.end(process)
+            self.setup.lines[process.line].end(process)
 
-    def has_elders(self, user: int) -> bool:
+    def has_elders(self, user: int, line: Line) -> bool:
         """Whether some tasks will stay in processes that this user's set-up does not reach."""
+        if line.parent:
+            return any(c.stays for each in self.all if each.keeps_for == user for c in each.kept)
         loaded = [each.process for each in self.holders.sound()] + [p for p in self.all if p.values]
         keeps = any(copy.stays for each in self.all for copy in each.kept)
-        return keeps or any(each.users - {user} for each in loaded)
+        return keeps or self.setup.misses_calls() or any(each.users - {user} for each in loaded)
 
     def _after_set_up(self, user: int | None) -> None:
         """The base has taken a step. What only this user had loaded must be loaded again."""
@@ -143,12 +170,16 @@ class Pool:
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             others = (other for other in self.all if other is not each and not other.kept)
-            is_last = not any(self._is_of(other, each.holder) for other in others)
+            line = self.setup.lines.get(each.line)
+            is_last = not any(line and self._is_of(other, each.holder, line) for other in others)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
 
     def _sweep(self) -> None:
+        for holder in self.holders.sound():
+            if holder.process.is_spent or holder.process.line not in self.setup.lines:
+                self.holders.retire(holder)
         for each in [each for each in self.all if not each.task and self._is_useless(each)]:
             self.end(each)
         self.holders.end_retired()
@@ -157,17 +188,21 @@ class Pool:
         return process in self.all and not process.kept
 
     def _is_bloated(self, process: Process) -> bool:
-        has_grown = process.allowance - process.fresh_size > self._bloat
+        has_grown = process.allowance - process.fresh_size - process.repeated_size > self._bloat
         return has_grown and self._is_replaceable(process)
 
     def evict(self, own: Process | None, is_last_resort: bool) -> bool:
-        """Ends an idle process that has grown or is spare, or else a holder. False if none is."""
+        """Ends an idle process that has grown or is spare, or else an image. False if none is."""
         idle = [each for each in self._idle() if self._is_bloated(each)]
         if len(self.all) > (self.least if is_last_resort else self.count):
             idle += [each for each in self._idle() if each is not own]
         if idle:
             self.end(max(idle, key=lambda each: each.allowance))
-        elif self.holders.evict():
+        elif (
+            self.setup.evict_line(own, self.queue, False)
+            or self.holders.evict()
+            or (is_last_resort and self.setup.evict_line(own, self.queue, True))
+        ):
             self._sweep()
         else:
             return False
@@ -183,7 +218,7 @@ class Pool:
 
     def evict_libraries(self) -> bool:
         """For a task that needs what they take. False if they can't be given up."""
-        if not self.setup.evict():
+        if len(self.setup.lines) > 1 or not self.setup.everyones.evict():
             return False
         for holder in self.holders.sound():
             self.holders.retire(holder)
@@ -201,35 +236,38 @@ class Pool:
         idle = [each for each in self.all if each.is_idle and not each.kept]
         return sorted(idle, key=lambda each: (bool(each.values), each.started))
 
-    def _is_of(self, process: Process, holder: Holder | None) -> bool:
-        """Whether it is a fork of this holder, or else is as good as a fork of the template."""
-        is_current = holder is not None or process.epoch == self.setup.epoch
+    def _is_of(self, process: Process, holder: Holder | None, line: Line) -> bool:
+        """Whether it is a fork of this holder, or else as good as a fork of the line's template."""
+        is_current = holder is not None or process.epoch == line.epoch
         return process.holder is holder and is_current and not process.is_spent
 
     def _is_useless(self, process: Process) -> bool:
         if process.holder is not None:
             is_useless = process.holder.is_retired
+        elif (line := self.setup.lines.get(process.line)) is None:
+            is_useless = True
         elif process.values and process.users:
             is_useless = False
         else:
-            is_old = process.epoch != self.setup.epoch
-            is_useless = is_old or self.setup.has_only_copies(process)
+            is_useless = process.epoch != line.epoch or line.has_only_copies(process)
         return (is_useless or process.is_spent) and not process.kept
 
-    def _provide(self, task: Task, holder: Holder | None) -> None:
+    def _provide(self, task: Task, holder: Holder | None, line: Line) -> None:
         """Has a process of this image on its way, beside the idle ones if there is room."""
         coming = [each for each in self.all if not (each.task or each.is_idle)]
         claims = [each.claim for each in coming if each.claim]
         if task in claims or len(claims) >= min(self.free_slots, MOST_FRESH):
             return
-        if unclaimed := [each for each in coming if not each.claim and self._is_of(each, holder)]:
+        if unclaimed := [
+            each for each in coming if not each.claim and self._is_of(each, holder, line)
+        ]:
             unclaimed[0].claim = task
             return
         if not holder and sum(each.origin is None for each in self.all) >= MOST_FRESH:
-            self.setup.share(["cloudpickle"])  # so that there is a template
-        if self.setup.is_importing and not holder:  # it would import for itself
+            line.share(["cloudpickle"])  # so that there is a template
+        if line.is_importing and not holder:  # it would import for itself
             return
-        origin = holder.process if holder else self.setup.template
+        origin = holder.process if holder else line.origin
         short, idle = size_at_start(origin) - self._ledger.available, self._idle()
         is_many = len(self.all) >= 2 * self.count + len(self.seceded)
         if short > 0 and self.tree.ending:
@@ -239,14 +277,15 @@ class Pool:
         elif short > 0:
             self.short = short
         if short <= 0:
-            self._start(holder).claim = task
+            self._start(holder, line).claim = task
 
     def _start_ahead(self) -> None:
         while len(self.all) + len(self.tree.ending) < self.least:
-            self._start(None)
+            self._start(None, self.setup.everyones)
 
-    def _start(self, holder: Holder | None) -> Process:
-        new = self.tree.start(holder.process if holder else self.setup.template, self.all)
-        new.holder, new.epoch = holder, holder.process.epoch if holder else self.setup.epoch
-        new.started = self._store.now
+    def _start(self, holder: Holder | None, line: Line) -> Process:
+        new = self.tree.start(holder.process if holder else line.origin, self.all)
+        new.holder, new.started = holder, self._store.now
+        new.line = holder.process.line if holder else line.number
+        new.epoch = holder.process.epoch if holder else line.epoch
         return new

@@ -44,7 +44,8 @@ class Process(Account):
     shrunk: bool = True  # it has run nothing since it started or last shrank
     context: Context | None = None  # the latest that it was given
     # What decides which tasks it suits.
-    epoch: int = 0  # how many of the worker's set-ups it has inherited
+    line: int = 0  # the number of the line that it descends from, or has come to serve
+    epoch: int = 0  # the latest of the worker's set-ups that it has inherited
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
@@ -54,7 +55,8 @@ class Process(Account):
     has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
-    tears_down: bool = False  # it is ending, and is to tear its plugins down first if it can
+    owes: list[str] = field(default_factory=list)  # the plugins that it has yet to tear down
+    repeated_size: int = 0  # of the set-up that it has repeated for itself
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
     task: Task | None = None
@@ -74,7 +76,7 @@ class Process(Account):
 
     @property
     def growth(self) -> int:
-        return self.held - self.fresh_size
+        return self.held - self.fresh_size - self.repeated_size
 
     @property
     def is_sound(self) -> bool:

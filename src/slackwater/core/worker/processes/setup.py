@@ -1,220 +1,266 @@
-"""Runs set-up once a worker, in a process from which the task processes then descend.
+"""Whose set-up a task sees, and for how long each user's is kept.
 
-The base runs `client.run`, plugins and preloads, and keeps any threads that they start. It also
-imports the large libraries that tasks do: with pandas, each task process would hold 100 MiB of its
-own. After each step it is forked into a new template, which has no threads and is never busy, so
-it can fork at any moment. If either dies, a fork of the other takes its place. A worker that has
-needed no such step has neither.
-
-Plugins are given to the base one at a time, and to task processes only once the base has lived
-through them. So one that hangs or crashes does so in the base alone.
+Everyone's set-up is one line of processes. A user who has set-up of their own has another, which
+begins when one of their tasks comes, and is evicted like a result.
 """
 
 from __future__ import annotations
 
-from collections import Counter
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from slackwater.core.worker.files import Code, Files
-from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.files import EVERYONE, Code, Files
+from slackwater.core.worker.processes.line import TURN_SECONDS, Common, Line
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.processes.tree import Tree
+from slackwater.core.worker.records import Task
+from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.libraries import LIBRARIES, Import
-from slackwater.protocol.slots import Context, Identity, Prepare, Prepared
+from slackwater.protocol.plugins import LARGE_SET_UP, Applied, PluginState
+from slackwater.protocol.slots import Context, Prepared
 from slackwater.protocol.tasks import Run
 
-WORTH_SHARING = 32  # copies of libraries that take less than this fraction of memory are left alone
-MOST_KEPT = 1.25  # a process that holds more times the template's size may have cached something
-MOST_DEATHS = 2  # of the base while it sets one plugin up, or tears it down
-WITHDRAWN_SECONDS = 2.0  # for which the set-up of a plugin that is no longer wanted may go on
+MOST_LINES = 8  # of users, beside those that are in use or have calls, which can't be made again
+MOST_WITH_CALLS = 64
+WANTED_SECONDS = 1.0  # after one of its tasks was last looked at
+UNUSED_SECONDS = 600.0  # after which a line without calls ends
 LOST = (
     "what client.run had set up on this worker was lost, when the processes that kept it were "
     "ended. Call client.run again"
 )
+FOREIGN = (
+    "it takes a result that can't be pickled, and one user's own set-up would reach another's "
+    "tasks in the process that keeps it. Make that result as the user who takes it"
+)
 
 
 class SetUp:
-    def __init__(self, tree: Tree, files: Files, ledger: Ledger) -> None:
-        self.identity = Identity()
-        self.preloads: tuple[str, ...] = ()
-        self.template: Process | None = None
-        self.base: Process | None = None
-        self.epoch = 0  # the set-ups so far
-        self.tears_down = False  # a plugin has had a teardown
-        self.settled: tuple[str, ...] = ()  # the plugins that the base has been through
+    def __init__(self, tree: Tree, files: Files, store: Store) -> None:
+        self.common = Common(tree, files, store)
+        self.everyones = Line(self.common)
+        self.lines = {0: self.everyones}  # by number
+        self._of_users: dict[int, Line] = {}
         self._own_epoch: dict[int, int] = {}  # that of each user's latest
-        self._tree = tree
-        self._files = files
-        self._ledger = ledger
-        self._step: Import | Context | None = None  # that the base is taking
-        self._spoilt = False  # a fork of it would not work afterwards
-        self._held_before = 0  # by the base, when that began
-        self._giving: tuple[str, ...] = ()  # the plugins that are settled after that step
-        self._withdrawn_at: float | None = None  # one of them
-        self._deaths: Counter[str] = Counter()
-        self._given_up: set[str] = set()  # those that were settled after too many
-        self._apart: set[str] = set()  # plugins that each task process sets up for itself
-        self._repeats: tuple[bytes, ...] = ()  # and calls that each makes for itself
-        self._environment: dict[bytes, bytes | None] = {}  # all that set-up has changed
-        self._callers: set[int] = set()  # the sessions whose calls the base has made
-        self._calling: int | None = None  # the one whose call it is finishing
-        self._bereft: set[int] = set()  # and those whose calls were lost with it
-        self._wanted: dict[str, None] = {}  # libraries that tasks have imported, in order
-        self._shared: set[str] = set()  # those that the base has been given
-        self._lacks: list[str] = []  # and is to be given
+        self._asking = 0  # the user of the latest task that was looked at
+        self._states: dict[str, PluginState] = {}  # as the scheduler knows them
+        self._tree, self._files, self._store = tree, files, store
 
     @property
-    def is_importing(self) -> bool:
-        return isinstance(self._step, Import) or bool(self._lacks and not self._step)
+    def template(self) -> Process | None:
+        return self.everyones.template
 
     @property
-    def _plugins(self) -> tuple[str, ...]:
-        return self.preloads + self._files.plugins
+    def tears_down(self) -> bool:
+        return any(each.owes for each in self._tree.by_index.values())
+
+    def line_of(self, run: Run) -> Line | None:
+        """None while the task must wait for its user's line to begin."""
+        user, everyones = run.user, self.everyones
+        self._asking = user
+        if run.sets_up and not run.is_personal:
+            return everyones
+        if line := self._of_users.get(user):
+            line.used_at = self._store.now
+            if not line.is_stale:
+                return line
+            if self._is_free(line) and (not line.callers or self._lacks(line)):
+                self._drop(line)
+            else:
+                return None if self._lacks(line) and not run.depth else line
+        if not (run.sets_up or (user != EVERYONE and user in self._files.plugins)):
+            return everyones
+        everyones.share([] if everyones.template else ["cloudpickle"])  # so that there is one
+        if everyones.is_importing or (everyones.catch_up() and everyones.holds_up_tasks()):
+            return None
+        own = set(self._files.plugins.get(user, ()))
+        if any(not own.isdisjoint(each.owes) for each in self._tree.ending):
+            return None  # its last line is being torn down
+        line = self._of_users[user] = Line(self.common, user, everyones)
+        self.lines[line.number] = line
+        return line
+
+    def present_line(self, user: int) -> Line:
+        return self._of_users.get(user, self.everyones)
+
+    def line_at(self, base: Process) -> Line | None:
+        """The line whose base this is."""
+        line = self.lines.get(base.line)
+        return line if line and line.base is base else None
 
     def context(self, process: Process, run: Run) -> Context:
-        code, refusal = self._files.usable(run)
-        if process is self.base:
-            return replace(self._base_context(code, self.settled), refusal=refusal)
-        needs = tuple(each for each in self.settled if self._files.is_for(each, run.user))
-        environment = self._environment if process.epoch != self.epoch else {}
-        refusal = LOST if session_of(run.key) in self._bereft else refusal
-        plugins, broken = self.settled, self._broken()
+        """A process that keeps a user's results comes to serve that user's line."""
+        common, (code, refusal) = self.common, self._files.usable(run)
+        if line := self.line_at(process) if run.sets_up else None:
+            return line.base_context(code, line.settled, refusal)
+        line, everyones = self.present_line(run.user), self.everyones
+        if process.line != line.number and process.keeps_for not in (None, run.user):
+            return replace(process.context or Context(common.identity), refusal=FOREIGN)
+        if process.line != line.number:
+            process.line, process.epoch, process.is_spent = line.number, -1, True
+        plugins = everyones.settled + line.settled if line.parent else line.settled
+        environment = line.missed
+        if process.epoch != line.epoch:
+            environment = everyones.environment | line.environment
+        refusal = LOST if session_of(run.key) in common.bereft else refusal
+        if not plugins:
+            return Context(
+                common.identity, code, (), line.repeats, environment=environment, refusal=refusal
+            )
+        process.repeated_size = self._repeated_size(line)
+        broken = line.broken
         return Context(
-            self.identity, code, plugins, self._repeats, needs, broken, environment, refusal
+            common.identity,
+            code,
+            plugins,
+            line.repeats,
+            tuple(each for each in plugins if self._files.is_for(each, run.user)),
+            tuple(filter(common.repeated.__contains__, plugins)),
+            tuple(filter(common.once.__contains__, plugins)),
+            tuple(each for each in plugins if each in common.sizes and each not in common.apart),
+            broken=broken,
+            environment=environment,
+            refusal=refusal,
         )
 
     def has_own(self, process: Process, user: int) -> bool:
-        """Whether it has inherited all of this user's set-up."""
-        return process.epoch >= self._own_epoch.get(user, 0)
+        """Whether it has inherited all of this user's set-up, and no other user's."""
+        is_of_line = process.line == self.present_line(user).number
+        return is_of_line and process.epoch >= self._own_epoch.get(user, 0)
 
-    def idle_base(self) -> Process | None:
-        self.base = self.base or self._fork(self.template)
-        return self.base if self.base.is_idle else None
+    def is_current(self, process: Process) -> bool:
+        line = self.lines.get(process.line)
+        return line is not None and process.epoch == line.epoch
 
-    def holds_up_tasks(self) -> bool:
-        return any(map(self._files.is_awaited, set(self._plugins) ^ set(self.settled)))
+    def misses_calls(self) -> bool:
+        """Whether some user's line will not begin again, to inherit a call of everyone's."""
+        return any(each.callers or not self._is_free(each) for each in self._of_users.values())
 
-    def catch_up(self) -> bool:
-        """Gives the base its next step. True while it is behind with the plugins."""
-        plugins = self._plugins
-        is_behind = plugins != self.settled
-        if (is_behind or self._lacks) and (base := self.idle_base()):
-            if not is_behind:
-                self._step, self._held_before = Import(self._lacks), base.held
-                self._lacks = []
-                self._tree.order(base, self._step)
-            elif (code := self._files.for_plugins()) is not None:
-                missing = [each for each in plugins if each not in self.settled]
-                self._given_up.difference_update(missing[:1])  # it has been registered anew
-                giving = tuple(each for each in plugins if each not in missing[1:])
-                base.context = self._base_context(code, giving)
-                self._tree.order(base, Prepare(base.context))
-                self.began(base.context)
-                self._giving = giving
-        return is_behind
+    def is_full(self, line: Line) -> bool:
+        """Whether one more process that repeated this line's set-up would leave tasks no room."""
+        own = (each for each in self._tree.leaves if each.line == line.number)
+        copies = [each.repeated_size for each in own if not (each.has_seceded or each.kept)]
+        parents = sum(each.held for each in self._tree.parents if each.line in (0, line.number))
+        size, room = self._repeated_size(line), self._store.ledger.usable * 7 // 8
+        return bool(size) and any(copies) and parents + sum(copies) + size > room
+
+    def heard(self, process: Process, message: Prepared | Applied) -> None:
+        if isinstance(message, Prepared):
+            if line := self.line_at(process):
+                line.prepared(message)
+            for source in message.sizes:
+                self._tell(source)
+            return
+        process.owes = message.owes
+        self.common.once.update(message.taken)
+        self.common.repeated.difference_update(message.taken)
+        for source in message.taken + message.owes:
+            self._tell(source, is_owed=source in message.owes and not self.line_at(process))
+        for source in message.gathering:
+            self._tell(source, has_rows=True)
+        for source, why in message.failed.items():
+            self._tell(source, loss=why)
+
+    def finished(self, line: Line, base: Process, user: int | None) -> None:
+        """Its base is idle. `user` is the one whose call it has just made."""
+        line.finished(base)
+        if user is not None and line is self.present_line(user):
+            self._own_epoch[user] = line.epoch
+        line.catch_up()
+
+    def ended(self, process: Process) -> None:
+        for source in process.owes if process.is_used else ():
+            self._tell(source, loss="a process was killed before its teardown")
+        process.owes = []
+
+    def teardown_order(self) -> list[list[Process]]:
+        """For a worker that ends: in turns, the processes that have plugins to tear down."""
+        users = [each.base for each in self._of_users.values()]
+        others = [each for each in self._tree.leaves + self._tree.parents if not self.line_at(each)]
+        turns: list[Sequence[Process | None]] = [others, users, [self.everyones.base]]
+        return [[each for each in turn if each and each.owes] for turn in turns]
+
+    def in_use(self) -> list[Code]:
+        """The plugins whose files must be kept."""
+        owed = (tuple(each.owes) for each in self._tree.by_index.values())
+        return [*(each.settled for each in self.lines.values()), *owed]
+
+    def connected(self) -> None:
+        names = {name for name, _ in self._files.registered()}
+        self._states = {name: each for name, each in self._states.items() if name in names}
+        self._store.outbox.extend(self._states.values())
+
+    def stopping(self) -> None:
+        """The worker will tear down after its link has closed, and logs what fails."""
+        if not any(each.task and each.owes for each in self._tree.leaves):
+            self._store.outbox.extend(replace(it, is_owed=False) for it in self._states.values())
 
     def tick(self, now: float) -> None:
-        """Ends a base that is stuck in the set-up of a plugin that has been withdrawn."""
-        if not (self._step and set(self._giving).difference(self.settled, self._plugins)):
-            self._withdrawn_at = None
-        elif self._withdrawn_at is None:
-            self._withdrawn_at = now
-        elif self.base and now > self._withdrawn_at + WITHDRAWN_SECONDS:
-            self._giving = self.settled  # so that none is blamed
-            self.end(self.base)
-        self.catch_up()
+        for line in list(self.lines.values()):
+            line.tick(now)
+        free = sorted(filter(self._is_free, self._of_users.values()), key=lambda each: each.used_at)
+        for has_calls, most in (False, MOST_LINES), (True, MOST_WITH_CALLS):
+            alike = [each for each in free if bool(each.callers) == has_calls]
+            for at, line in enumerate(alike):
+                is_needed = has_calls or (line.plugins and now < line.used_at + UNUSED_SECONDS)
+                is_spare = len(alike) - at > most or not is_needed
+                if is_spare and now > line.used_at + WANTED_SECONDS:
+                    self._drop(line)
+        self.end_revoked()
 
-    def began(self, context: Context) -> None:
-        self._step, self._held_before = context, self.base.held if self.base else 0
-        self._giving = self.settled
+    def end_revoked(self) -> None:
+        for line in list(self._of_users.values()):
+            if line.began_after != self._files.ended.get(line.owner, 0):
+                self._drop(line)
 
-    def prepared(self, report: Prepared) -> None:
-        self._spoilt = not report.is_forkable
-        if report.has_called and self.base and self.base.task:
-            self._bereft.discard(session := session_of(self.base.task.run.key))
-            self._calling = None if self._spoilt else session
-        self._repeats += (report.repeat,) if report.repeat else ()
-        self._environment = self._environment | report.environment
-        self.tears_down |= report.tears_down
+    def evict_line(self, own: Process | None, queue: list[Task], is_last_resort: bool) -> bool:
+        """Ends the line that has been used least lately, for `own` or else for the latest task
+        that was looked at. False if none can go."""
+        spared = own.line if own else self.present_line(self._asking).number
+        lines = [e for e in self._of_users.values() if e.number != spared and self._is_free(e)]
+        wanted = {task.run.user for task in queue} if lines else set()
+        if not is_last_resort:
+            lines = [each for each in lines if not (each.callers or each.owner in wanted)]
+        elif own and not own.task:  # another line's set-up
+            since = self._store.now - TURN_SECONDS
+            lines = [each for each in lines if each.owner not in wanted or each.ready_at < since]
+        if lines:
+            self._drop(min(lines, key=lambda each: (bool(each.callers), each.used_at)))
+        return bool(lines)
 
-    def finished(self, base: Process, user: int | None) -> None:
-        """The base is idle. `user` is the one whose call it has just made."""
-        if isinstance(self._step, Context):
-            self.epoch += 1
-            if self._spoilt:
-                self._apart.update(set(self._giving).difference(self.settled))
-            for each in set(self._giving) ^ set(self.settled):
-                self._given_up.update([each] if self._deaths.pop(each, 0) >= MOST_DEATHS else [])
-            self.settled = self._giving
-        if user is not None:
-            self._own_epoch[user] = self.epoch
-        if self._calling is not None:
-            self._callers.add(self._calling)
-        if self._spoilt:
-            self.end(base)
-        elif self._step:
-            if self.template is not None:
-                freed = min(max(base.peak, self._held_before) - base.held, self._held_before)
-                self._tree.charge_for_freed(self.template, max(freed, 0))
-                self._tree.end(self.template)
-            self.template = self._fork(base)
-        self._step = self._calling = None
+    def _drop(self, line: Line) -> None:
+        del self.lines[line.number], self._of_users[line.owner]
+        self._own_epoch.pop(line.owner, None)
+        self.common.bereft |= line.callers
+        line.close()
 
-    def end(self, process: Process) -> None:
-        """Gives up the base or the template."""
-        self._tree.end(process)
-        if process is self.template:
-            self.template = self._fork(self.base) if self.base else None
-        else:
-            # If it never came up, another would fail to start in the same way.
-            self.base = self._fork(self.template) if self.template and process.was_up else None
-            if isinstance(self._step, Context):
-                self._deaths.update(set(self._giving) ^ set(self.settled))
-            self._step, self._spoilt, self._lacks, self._calling = None, False, [], None
-        if self._callers and not (self.base or self.template):
-            self._bereft, self._callers = self._bereft | self._callers, set()
+    def _is_free(self, line: Line) -> bool:
+        own = (each for each in self._tree.leaves if each.line == line.number)
+        return not (line.is_busy or any(each.task or each.kept for each in own))
 
-    def note_import(self, module: str) -> None:
-        """By a task. The libraries are shared once the slots' copies would be large."""
-        self._wanted[module] = None
-        size, usable = sum(map(LIBRARIES.__getitem__, self._wanted)), self._ledger.usable
-        spared = self.identity.slots - 1  # copies; but for a moment there is one more
-        if size < usable * min(spared / 8, 1 / 3) and size * spared > usable // WORTH_SHARING:
-            self.share(list(self._wanted))
+    def _lacks(self, line: Line) -> bool:
+        """Whether it has missed one of everyone's plugins that task processes should not repeat."""
+        common, missed = self.common, set(self.everyones.settled).difference(line.inherited)
+        large = {each for each in missed - common.apart if common.sizes.get(each, 0) > LARGE_SET_UP}
+        return bool(large or missed & common.once)
 
-    def share(self, modules: list[str]) -> None:
-        """Each is tried once, whether or not it can be imported."""
-        self._lacks += [each for each in modules if each not in self._shared]
-        self._shared.update(modules)
-        self.catch_up()
+    def _repeated_size(self, line: Line) -> int:
+        plugins = self.common.repeated.intersection(self.everyones.settled + line.settled)
+        return sum(self.common.sizes.get(each, 0) for each in plugins)
 
-    def has_only_copies(self, process: Process) -> bool:
-        """Whether it holds little but libraries that a new fork would share."""
-        if not (process.has_imported and self.template) or process.origin is self.template:
-            return False
-        shared = sum(each.held for each in self.template.lineage())
-        return not self.is_importing and process.held < MOST_KEPT * shared
-
-    def evict(self) -> bool:
-        """Ends the base and the template. False if they are not there only for libraries."""
-        parents = list(filter(None, (self.template, self.base)))
-        if self.epoch or isinstance(self._step, Context) or not parents:
-            return False
-        for each in parents:
-            self._tree.end(each)
-        self.template = self.base = self._step = None
-        self._wanted, self._shared, self._lacks = {}, set(), []
-        return True
-
-    def _base_context(self, code: Code, plugins: tuple[str, ...]) -> Context:
-        plugins = tuple(each for each in plugins if each not in self._apart)
-        return Context(self.identity, code, plugins, broken=self._broken())
-
-    def _broken(self) -> tuple[str, ...]:
-        fatal = {each for each, deaths in self._deaths.items() if deaths >= MOST_DEATHS}
-        return tuple(sorted(fatal | self._given_up))
-
-    def _fork(self, origin: Process | None) -> Process:
-        return self._tree.start(origin, self._tree.parents)
+    def _tell(
+        self, source: str, is_owed: bool = False, has_rows: bool = False, loss: str = ""
+    ) -> None:
+        if (file := self._files.upload_of(source)) is None:
+            return
+        name, common, old = file.name, self.common, self._states.get(file.name)
+        if old is None or old.version != file.version:
+            old = PluginState(name, file.version)
+        size, is_repeated = common.sizes.get(source, 0), source in common.repeated
+        is_owed, has_rows = is_owed or old.is_owed, has_rows or old.has_rows
+        new = PluginState(
+            name, file.version, size, is_repeated, is_owed, has_rows, loss or old.loss
+        )
+        if new != self._states.get(name):
+            self._states[name] = new
+            self._store.outbox.append(new)

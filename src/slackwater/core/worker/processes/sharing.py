@@ -73,7 +73,7 @@ class Sharing:
             return None
         room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         for each in holders:
-            is_own = each.process.users == {user} and each.process.epoch == setup.epoch
+            is_own = each.process.users == {user} and setup.is_current(each.process)
             fits = each.size < room and len(each.values) < MOST_STACKED
             if is_own and fits and self.holders.is_light(each, values):
                 return each
