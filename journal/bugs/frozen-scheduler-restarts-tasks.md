@@ -11,6 +11,7 @@ Status: fixed
   and `may_hold_locks` counts any second socket, even one of a pair within the process.
 - **Fix:** Only a file lock ends a held run. A connection told nothing: every event loop has one,
   and ending the run frees no server's transaction if the machine is cut off from that server too.
+  [Truces](../truces.md) have since replaced this.
 - **Cost:** A worker can't tell a frozen scheduler from a cut, so a task with a file lock still
   starts again after 13.5 s of either.
 - **Test:** `tests/cluster/test_held_tasks.py`

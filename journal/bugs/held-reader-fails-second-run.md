@@ -1,6 +1,6 @@
 # A held run's shared lock fails its second run
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to held runs' locks
 - **Showed as:** A task begins a SQLite transaction, reads, and means to write. Its worker is cut off
@@ -9,6 +9,8 @@ Status: open
 - **Cause:** `is_locked` in gate/locks.c passes over shared locks, so as to spare idle connections in
   WAL mode. In SQLite's default mode an open read has one too, and it keeps every writer out.
 - **Fix:** Counting shared locks too was built, and undone: it [restarted tasks that had taken no lock](idle-lock-restarts-other-tasks.md)
-  whenever the scheduler stalled. Nothing shows whether a shared lock is in use.
-- **Cost:** none
+  whenever the scheduler stalled. Now [a stall lapses no lease](../truces.md), so every run whose lease
+  does lapse is killed, before the second starts.
+- **Cost:** A worker that is frozen or wholly cut off for 4 s starts its tasks again, even if no
+  second run had begun.
 - **Test:** `tests/cluster/test_held_tasks.py::test_a_transaction_that_has_only_read_does_not_fail_the_next_run`

@@ -9,6 +9,7 @@ Status: fixed
   That time starts again whenever the worker hears a scheduler, or all of them refuse its calls, so
   a restart repeats nothing. The scheduler does not blame the next run if it raises, and tries once
   more when the locks must be free.
+  [Truces](../truces.md) have since replaced this.
 - **Cost:** A worker can't tell a cut from a scheduler that is frozen or has lost power, so after
   13.5 s of those such a task starts again. A task that was on a lost machine, and raises by itself,
   runs once more and fails up to 13 s later. Locks stay if the whole node is frozen, or if a

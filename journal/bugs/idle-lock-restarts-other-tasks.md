@@ -9,5 +9,6 @@ Status: fixed
 - **Cause:** `may_hold_locks` counts any lock of the process: also a shared one, and one that was
   there before the task began.
 - **Fix:** Only an exclusive lock ends a held run.
+  [Truces](../truces.md) have since replaced this.
 - **Cost:** A cut-off run's shared lock stays, and can keep a writer out.
 - **Test:** `tests/cluster/test_held_tasks.py::test_a_connection_that_an_earlier_task_left_open_restarts_nothing`

@@ -9,8 +9,9 @@ Status: fixed
   as its `drain_timeout` and at most 10 minutes, and then sends it (`core/scheduler/parting.py`).
   The next scheduler starts those tasks nowhere else until the worker is back or seen to have ended,
   or that time has passed.
+  [Truces](../truces.md) have since replaced this.
 - **Cost:** A new kind of row. A scheduler with tasks out takes 0.2 s longer to stop. If a worker
   vanishes unseen across the restart, its tasks wait for 73 s by default. A scheduler that is killed
   grants nothing.
 - **Test:** `tests/cluster/test_held_tasks.py::test_a_stopped_worker_finishes_its_task_although_the_scheduler_stops_too`,
-  `::test_a_task_under_a_last_lease_starts_nowhere_else`
+  `::test_a_task_that_may_be_running_out_of_reach_starts_nowhere_else`

@@ -18,9 +18,8 @@ from tests.deploy.processes import eventually, free_port
 OUTAGE_SECONDS = 8  # the length of the fault: over twice a lease
 
 
-@pytest.mark.xfail(strict=True, reason="nothing on a frozen node can end the run that has the lock")
-def test_a_second_run_is_not_failed_by_the_lock_of_a_frozen_one(fleet):
-    """A run on a node that is frozen whole must not make the second run fail."""
+def test_a_frozen_nodes_lock_fails_the_second_run_and_is_freed_by_the_thaw(fleet):
+    """Nothing outside a node that is frozen whole can end the run that has the lock."""
     path, gate = fleet.folder / "lock", fleet.folder / "gate"
 
     def work():
@@ -35,7 +34,14 @@ def test_a_second_run_is_not_failed_by_the_lock_of_a_frozen_one(fleet):
     fleet.freeze("w0")
     gate.touch()
     fleet.worker("w1", machine=1)
+    with pytest.raises(BlockingIOError):
+        result.result(60)
+    fleet.thaw("w0")
+    with path.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    result.retry()
     result.result(60)
+    assert path.read_text() == "locked\n" * 2
 
 
 # A scheduler that stalls costs time, and starts no task a second time.
@@ -118,7 +124,7 @@ def test_a_transaction_that_has_only_read_does_not_fail_the_next_run(fleet):
     future.result(120)
 
 
-# What holding a task still, while its worker's lease has lapsed, does to a healthy task.
+# A healthy task notices nothing of the scheduler's absence.
 
 
 def test_a_scheduler_restart_does_not_run_out_a_tasks_timeout(fleet):
@@ -202,13 +208,11 @@ def test_a_stopped_worker_finishes_its_task_although_the_scheduler_stops_too(fle
 
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 def test_a_long_absence_of_the_scheduler_repeats_no_task(fleet, fault):
-    """A worker can't tell a frozen scheduler from a cut, so there the task has no lock."""
     log, gate = fleet.folder / "log", fleet.folder / "gate"
 
     def work():
         with open(log, "a") as file:
-            if fault == "kill":
-                fcntl.flock(file, fcntl.LOCK_EX)
+            fcntl.flock(file, fcntl.LOCK_EX)
             print("begun", file=file, flush=True)
             while not gate.exists():
                 time.sleep(0.05)

@@ -4,8 +4,10 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.msgpack import encode
 
 from slackwater.core.scheduler.events import Closed, Stopping, Tick, WorkerSpoke
+from slackwater.core.state.stored import Shelf
 from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import Leasing
 from slackwater.protocol.tasks import Lease, Returned, Run
@@ -270,6 +272,13 @@ def test_a_scheduler_that_stops_with_no_task_out_leaves_no_one_to_wait_for():
     court.add()
     court.wait(3)
     assert court.has_moved(node)
+
+
+def test_a_folder_with_the_last_leases_of_format_4_opens():
+    desk = Desk()
+    key = desk.client(1).submit()
+    desk.journal.commit([(Shelf.LAST_LEASES, 0, encode([["a", "a:1", 1, None, [key], 73.0]]))])
+    assert key in desk.restarted().cluster.tasks
 
 
 @pytest.mark.parametrize("seed", range(20))
