@@ -89,6 +89,8 @@ Both failures above are gone: 2,700,000 twice, and 200 rows in 29 s, as in versi
   after the last worker is back, and fencing a jury that has promised nothing is instant, so the old
   scheduler's own lease was still running. It is now waited for, and 2,980 seeds are clean. With
   fencing switched off, 8 of 20 fail.
+- A new scheduler that found no task had no one to fence, we thought. With real processes, a task had
+  begun before its batch was on disk, and ran twice at once when its client sent it again.
 - A task that found the tail of an idle worker's lease called the jury at once, and a short delay
   could have killed it. An idle worker now drops a short lease.
 

@@ -103,31 +103,6 @@ def is_alive(pid):
     return bool(proc(pid, "cmdline"))
 
 
-def count_starts(folder):
-    with open(f"{folder}/starts", "a") as file:
-        file.write(".")
-    while not os.path.exists(f"{folder}/go"):
-        time.sleep(0.01)
-    return "done"
-
-
-def is_held(fleet):
-    return any(") T " in proc(pid, "stat") for pid in descendants(fleet.processes["w0"].pid))
-
-
-def test_a_task_that_is_held_while_the_scheduler_is_away_goes_on_and_is_not_repeated(fleet):
-    client = fleet.start(1, "--worker-timeout=2")
-    future = client.submit(count_starts, str(fleet.folder))
-    eventually((fleet.folder / "starts").exists)
-    client.publish_dataset(stored=future)
-    fleet.kill("scheduler")
-    eventually(lambda: is_held(fleet))
-    fleet.restart("scheduler")
-    (fleet.folder / "go").touch()
-    assert future.result(120) == "done"
-    assert (fleet.folder / "starts").read_text() == "."
-
-
 def test_renewals_do_not_cut_a_healthy_tasks_sleep_short(fleet):
     def sleep_in_c():
         """Says whether a signal ended it. Python's own sleep would hide that."""

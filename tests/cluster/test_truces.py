@@ -3,6 +3,7 @@
 import os
 import time
 
+import dask
 import pytest
 
 from slackwater import KilledWorker
@@ -20,7 +21,7 @@ class Beats:
         self.path, self.gate = folder / "beats", folder / "gate"
         self.path.touch()
 
-    def start(self, client, on="w0", **options):
+    def start(self, client):
         path, gate = self.path, self.gate
 
         def beat():
@@ -32,7 +33,8 @@ class Beats:
                 finally:
                     print(os.getpid(), file=file)
 
-        self.future = client.submit(beat, workers=[on], allow_other_workers=True, **options)
+        self.future = client.submit(beat, workers=["w0"], allow_other_workers=True)
+        client.publish_dataset(beats=self.future)  # returns once the journal has the task
         eventually(self.read)
         return self
 
@@ -100,7 +102,8 @@ def test_a_stopping_worker_stays_for_the_lease_of_one_that_has_a_task(fleet):
 def test_runs_do_not_overlap_if_a_worker_and_then_the_scheduler_fail(fleet, machines, fault):
     beats = Beats(fleet.folder).start(start(fleet, machines))
     getattr(fleet, fault)("w0")
-    fleet.restart("scheduler") if fault == "cut" else None
+    if fault == "cut":
+        fleet.restart("scheduler")
     fleet.worker("spare", machine=2)
     eventually(lambda: len(set(beats.read())) == 2)
     fleet.freeze("scheduler")
@@ -122,7 +125,8 @@ def test_a_run_that_was_frozen_with_its_scheduler_is_killed_without_unwinding(fl
 
 def test_a_task_that_runs_once_fails_if_its_lease_lapses(fleet):
     client = start(fleet, [0], "--longest-outage=5")
-    beats = Beats(fleet.folder).start(client, once=True)
+    with dask.annotate(once=True):
+        beats = Beats(fleet.folder).start(client)
     fleet.freeze("scheduler")
     eventually(lambda: not os.path.exists(f"/proc/{beats.read()[0]}"))
     fleet.thaw("scheduler")

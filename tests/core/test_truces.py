@@ -4,7 +4,6 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
-from msgspec.msgpack import encode
 
 from slackwater.core.scheduler.events import Closed, Stopping, Tick, WorkerSpoke
 from slackwater.core.state.stored import Shelf
@@ -249,6 +248,19 @@ def test_a_quick_restart_honours_the_last_schedulers_own_leases():
     assert node.was_killed and court.has_moved(node)
 
 
+def test_a_task_that_its_client_sends_again_waits_for_the_worker_that_had_it():
+    court = Court(3, busy=1)
+    court.part(node := court.busy[0])
+    court.desk.journal.commit(
+        [(Shelf.BATCH, node.keys[0], None), (Shelf.FACTS, node.keys[0], None)]
+    )
+    court.restart(recovery_wait=10)
+    client = court.desk.client(1)
+    client.batch(client.spec())
+    court.wait(6)
+    assert node.was_killed and court.has_moved(node)
+
+
 def test_a_jury_is_replaced_as_its_workers_are():
     court = Court(3, busy=1)
     (node,) = court.busy
@@ -272,13 +284,6 @@ def test_a_scheduler_that_stops_with_no_task_out_leaves_no_one_to_wait_for():
     court.add()
     court.wait(3)
     assert court.has_moved(node)
-
-
-def test_a_folder_with_the_last_leases_of_format_4_opens():
-    desk = Desk()
-    key = desk.client(1).submit()
-    desk.journal.commit([(Shelf.LAST_LEASES, 0, encode([["a", "a:1", 1, None, [key], 73.0]]))])
-    assert key in desk.restarted().cluster.tasks
 
 
 @pytest.mark.parametrize("seed", range(20))

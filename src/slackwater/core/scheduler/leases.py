@@ -62,7 +62,7 @@ class Leases:
 
     def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
         """The roster is written less promptly than juries are, and has only names."""
-        if not (self._cluster.tasks and (juries := self.juries.inherited)):
+        if not (juries := self.juries.inherited):
             return
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
         away = {at: Missing(at, at, None, fences) for each in juries for at in each.addresses}
@@ -168,6 +168,8 @@ class Leases:
     def tick(self) -> None:
         cluster, juries = self._cluster, self.juries
         self._lost = {each: worker for each, worker in self._lost.items() if worker.strays}
+        if not (cluster.recovering or cluster.tasks):  # not even any that clients have resent
+            self._away = {}
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
             may_ask = not juries.is_changing or bool(cluster.history.error)
