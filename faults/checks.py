@@ -9,6 +9,7 @@ from itertools import pairwise
 
 from faults.copies import check_copies, check_exchanges
 from faults.excuses import UNREPEATABLE, excuses
+from faults.generations import check_undone
 from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import FORGETTING, MISTAKES, RESTARTING
@@ -17,15 +18,16 @@ from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
 
-ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover")  # profiles that lose no result
+ONCE_ONLY = ("calm", "restart", "drain", "handover", "takeover", "no-scheduler")  # lose no result
 PROBE_HEARTBEATS = 3  # that a paused worker may send before it has refused an offer
-# Jobs that are handed part of an unseeded result, and may rightly learn that it can't be remade.
-MAY_DIVERGE = ("seen_fit", "written", "use_original", "original")
+UNINTERRUPTED = ("calm", "restart", "no-scheduler")  # profiles that stop no healthy task
+# Jobs that hold a finished, unseeded result, and may rightly learn that it can't be remade.
+MAY_DIVERGE = ("fit", "seen_fit", "written", "snapshot", "use_original", "original")
 
 
 def check(record: Record) -> None:
     of_copies = list(check_copies(record))  # first, since it finds what may be made again
-    for each in (_answers, _names, _memory, _executions, _logs, check_exchanges):
+    for each in (_answers, _names, _memory, _executions, _logs, check_exchanges, check_undone):
         record.violations += each(record)
     record.violations += of_copies
     for link in record.links:
@@ -94,14 +96,17 @@ def _executions(record: Record) -> Iterator[Violation]:
         allowed = 1 + _announced(record, task)
         record.exercised["tasks started again for memory"] += allowed > 1
         allowed += record.remade[record.keys.get(task, 0)]
-        if len(finished) > allowed and profile in ONCE_ONLY:
+        is_once = "/rank-" in task or "/_append-" in task
+        if any(event == "unwound" for event, _ in events):
+            yield Violation("unwound", f"{task}: {events}")
+        elif len(finished) > allowed and profile in ONCE_ONLY:
             yield Violation("redone", f"{task} ran on {' and '.join(finished)}")
-        elif len(started) > allowed and (profile == "calm" or "/rank-" in task):
+        elif len(started) > allowed and (profile in UNINTERRUPTED or is_once):
             yield Violation("restarted", f"{task} started on {' and '.join(started)}")
         elif not finished and profile == "calm":
             # Only sleepers and marked jobs are cancelled, and only `_fail` raises.
-            stoppable = any(mark in task for mark in ("/sleep-", f"{CANCELLED}/", "/_fail-"))
-            if not stoppable or len(events) < 2:
+            is_cancelled = "/sleep-" in task or f"{CANCELLED}/" in task
+            if not (is_cancelled or ("/_fail-" in task and events[-1][0] == "raised")):
                 yield Violation("cut-short", f"{task}: {events}")
 
 

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 import math
+import re
 
-from faults.plan import FORGETTING, SICKNESSES, Fault, Plan
-from faults.record import Outcome, Record
+from faults.generations import DESTROYING, could_return
+from faults.plan import FORGETTING, SICKNESSES, Fault
+from faults.record import Injected, Outcome, Record
+from slackwater.protocol.clients import Submit
 
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
 UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
+_LOSING_NO_RUN = ("stall", "cut-client", "cut-peers", "corrupt-wire", "twin", "garbage", "retire")
 _LOCKING = ("locked", "serialised")
 
 
@@ -20,7 +24,7 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
     faults = [each.fault for each in before]
     met = [each.fault for each in before if each.ended > outcome.began]
     forgot = any(fault.kind in FORGETTING for fault in faults)
-    if (outcome.copies or 1) <= _copies_destroyed(record.plan, faults):
+    if _may_have_no_original(record, outcome, before):
         allowed |= UNREPEATABLE
     if forgot and not outcome.copies:  # the folder may lack the first result's checksum
         allowed |= UNREPEATABLE
@@ -38,6 +42,9 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
         allowed.add("ClusterFull")
     if outcome.kind == "ranks" and faults:
         allowed |= {"ClusterError", "DataLost", "KilledWorker"}  # they are never started again
+    is_once = outcome.kind == "appended" and "marked once" in outcome.text
+    if is_once and any(fault.kind not in _LOSING_NO_RUN for fault in met):
+        allowed.add("KilledWorker")
     if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
@@ -47,10 +54,18 @@ def _empties(fault: Fault) -> bool:
     return fault.kind in FORGETTING and fault.manner == "empty"
 
 
-def _copies_destroyed(plan: Plan, faults: list[Fault]) -> int:
-    """The most copies of one result that these faults can have taken."""
-    kinds = [fault.kind for fault in faults]
-    damaged = {fault.victim for fault in faults if fault.kind == "damage-spill"}
-    # A worker that drains while the others are away may have nobody to hand over to.
-    stranded = kinds.count("terminate") if plan.profile == "mixed" else 0
-    return kinds.count("kill") + kinds.count("abandon") + len(damaged) + stranded
+def _may_have_no_original(record: Record, outcome: Outcome, before: list[Injected]) -> bool:
+    """Only if every copy can have been destroyed since it was made. The wire says who had them."""
+    made = -math.inf if outcome.copies else outcome.began
+    losses = [
+        each.fault
+        for each in before
+        if each.fault.kind in DESTROYING and (each.ended > made or each.fault.kind == "abandon")
+    ]
+    damaged = {fault.victim for fault in losses if fault.kind == "damage-spill"}
+    if (outcome.copies or 1) > len(damaged) + sum(f.kind != "damage-spill" for f in losses):
+        return False
+    words = set(re.findall(r"[\w-]+", outcome.text.strip().rpartition("\n")[2]))
+    submits = (said.message for said in record.said if isinstance(said.message, Submit))
+    named = {task.key for each in submits for task in each.tasks if task.name in words}
+    return not any(could_return(record, key, outcome.ended or math.inf) for key in named)

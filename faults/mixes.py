@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from faults import behaviour, jobs, saved, tables, together, webs
+from faults import behaviour, jobs, outside, saved, tables, together, webs
 from faults.jobs import Kind
 
 HEAVY: list[Kind] = [jobs.nightly, jobs.nightly, jobs.nightly, jobs.storm]
@@ -22,8 +22,9 @@ TOGETHER: list[Kind] = [
 ]
 _WEBS: list[Kind] = [webs.web, webs.failing_web, webs.dropped_web, webs.many_fits]
 _MOVES: list[Kind] = [tables.join, tables.shuffle, tables.group_by, tables.rechunk]
+_OUTSIDE: list[Kind] = [outside.exported, outside.appended, outside.snapshot]
 # These need a folder that clients and workers share.
-NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised)
+NEED_FOLDER = (behaviour.written, behaviour.fired, together.locked, together.serialised, *_OUTSIDE)
 
 MIXES: dict[str, list[list[Kind]]] = {
     "graphs": [HEAVY, LIGHT * 3 + HABITS, HABITS],
@@ -40,6 +41,7 @@ MIXES: dict[str, list[list[Kind]]] = {
         [*_WEBS, *[webs.half_seeded] * 3],
         [*_WEBS, jobs.chain, jobs.objects, jobs.collection, saved.persisted],
     ],
+    "outside": [[outside.steady, jobs.chain], _OUTSIDE, [*_OUTSIDE, behaviour.written, jobs.fit]],
     "crowded": [
         [tables.spilling_exchange],
         [behaviour.large_hot_object, behaviour.hot_object, tables.join],

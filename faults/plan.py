@@ -15,7 +15,7 @@ CLIENTS = ("c0", "c1", "c2")
 FAULT_SECONDS = {
     **dict.fromkeys(("graphs", "oversized", "large"), 6),
     **dict.fromkeys(("tables", "crowded"), 15),
-    "together": 10,
+    **dict.fromkeys(("together", "outside"), 10),
     "kept": 6,
     "webs": 8,
     "wide": 30,
@@ -29,6 +29,7 @@ FIRST_CROWDED_SEED = 5_000_000  # from here on, exchanges spill, on workers of a
 FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
 FIRST_WEB_SEED = 7_000_000  # from here on, most jobs are random graphs with many outputs
 FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
+FIRST_OUTSIDE_SEED = 9_000_000  # from here on, jobs clear folders, write files and append rows
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -54,6 +55,7 @@ TOGETHER_PROFILES = (
     *("calm", "remembering", "restart", "remembering", "takeover"),
     *("harmless", "remembering", "split", "routed", "succession"),
 )
+OUTSIDE_PROFILES = ("no-scheduler", "kills", "remembering", "harmless", "kills", "succession")
 DISK_PROFILES = ("literals", "etcd-backup", "full-disks")  # these have standbys too
 KEEPING_PROFILES = ("absence", *DISK_PROFILES)
 # A network namespace a machine, and no proxies.
@@ -184,6 +186,8 @@ def make_plan(seed: int) -> Plan:
     if profile == "absence":  # for less than its results are waited for; a restart comes meanwhile
         faults[0] = away = replace(faults[0], seconds=random.uniform(12, 24))
         faults[1:] = [replace(each, at=away.at + random.uniform(0, 7)) for each in faults[1:]]
+    if profile == "no-scheduler":  # for longer than a lease
+        faults = [replace(each, seconds=random.uniform(5, 20)) for each in faults]
     standbys = random.randint(1, 2) if profile in (*STANDBY_PROFILES, *DISK_PROFILES) else 0
     faults += _sicknesses(Random(f"sick-machine-{seed}"), profile, nodes, work)
     return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
@@ -201,6 +205,8 @@ def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) 
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_OUTSIDE_SEED:
+        return OUTSIDE_PROFILES[seed % len(OUTSIDE_PROFILES)]
     if seed >= FIRST_SICK_SEED:
         return "sick"
     if seed >= FIRST_WEB_SEED:
@@ -217,6 +223,8 @@ def _profile(seed: int) -> str:
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
+    if seed >= FIRST_OUTSIDE_SEED:
+        return "outside"
     if seed >= FIRST_SICK_SEED:
         return "tables" if seed % 3 == 2 else "graphs"
     if seed >= FIRST_WEB_SEED:
@@ -236,6 +244,8 @@ def _kinds(random: Random, profile: str) -> list[str]:
     kinds = {
         "mixed": random.choices(list(MIXED), list(MIXED.values()), k=random.randint(4, 8)),
         "restart": ["restart", "restart", "stall"],
+        "no-scheduler": ["restart", "stall"],
+        "kills": ["kill", "kill", "kill", "restart"],
         "drain": [random.choice(("terminate", "retire"))],
         "dead-client": ["kill-client", "kill", "abandon"],
         "lasting-cut": ["part-peers"],
