@@ -12,9 +12,9 @@ from pathlib import Path
 from typing import Any
 
 import cloudpickle
-import dask
+from dask.base import annotate
 
-from faults.jobs import SIZES, Answer, Job, digest_of
+from faults.jobs import SIZES, Answer, Job
 from slackwater import Future, wait
 from slackwater.bench.kernels import Words, noise
 from slackwater.config.limits import KIB
@@ -79,7 +79,7 @@ def appended(job: Job) -> Answer:
     """Tasks that are marked `once` add a row each. Even if some fail, no row is there twice."""
     path, indices = Path(job.folder, job.name), range(3 * job.nodes)
     path.touch()
-    with dask.annotate(once=True):
+    with annotate(once=True):
         appends = [job.submit(_append, path, index) for index in indices]
     wait(appends)
     time.sleep(LOSS_SECONDS)
@@ -114,6 +114,5 @@ def snapshot(job: Job) -> Answer:
 
 
 def steady(job: Job) -> Answer:
-    """Tasks that outlast a lease, and so show whether a scheduler's absence stops them."""
-    tasks = [job.submit(abs, index, pace=STEADY_SECONDS) for index in range(2)]
-    return digest_of(job.client.gather(tasks)), lambda: digest_of([0, 1])
+    """A task that outlasts a lease, and so shows whether a scheduler's absence stops it."""
+    return str(job.submit(abs, -1, pace=STEADY_SECONDS).result()), lambda: "1"

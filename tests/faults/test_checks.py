@@ -333,7 +333,7 @@ def test_keeping_a_silent_worker():
         (Outcome("j", "chain", 0, 0, 1, "x", "y"), ["wrong-answer"]),
         (Outcome("j", "chain", 0, 0), ["hang"]),
         (Outcome("j", "chain", 0, 0, 1, error="SessionLost"), ["error"]),
-        (Outcome("j", "fit", 0, 0, 1, error="ResultDiverged", text="unseeded_fit"), ["error"]),
+        (Outcome("j", "many_fits", 0, 0, 1, error="ResultDiverged", text="unseeded_"), ["error"]),
         (Outcome("j", "seen_fit", 0, 0, 1, error="ResultDiverged", text="unseeded_fit"), []),
     ],
 )
@@ -356,10 +356,13 @@ def test_memory_repeats_and_logs_in_a_calm_run():
     ("task", "events", "expected"),
     [
         ("j/mix-1", "started finished", []),
-        ("j/mix-1", "started unwound started finished", ["restarted"]),
-        ("j/mix-1", "started unwound", ["cut-short"]),
-        ("j/sleep-1", "started unwound", []),
-        ("j/sleep-1", "started", ["cut-short"]),
+        ("j/mix-1", "started started finished", ["restarted"]),
+        ("j/mix-1", "started raised", ["cut-short"]),
+        ("j/mix-1", "started", ["cut-short"]),
+        ("j/_fail-1", "started raised", []),
+        ("j/_fail-1", "started", ["cut-short"]),
+        ("j/sleep-1", "started unwound", ["unwound"]),
+        ("j/sleep-1", "started", []),
     ],
 )
 def test_with_no_fault_a_task_starts_once_and_ends(task, events, expected):
@@ -539,4 +542,47 @@ def test_only_the_leader_s_full_disk_may_refuse_a_job(disks, error, began, expec
     story = Story()
     story.record.injected.append(Injected(Fault(0, "fill-disk", "s", disks, 1), 0, 20))
     story.record.outcomes.append(Outcome("j", "scattered", 0, began, 30, error=error))
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("profile", "task", "expected"),
+    [
+        ("restart", "j/mix-1", ["restarted"]),
+        ("no-scheduler", "j/mix-1", ["restarted"]),
+        ("mixed", "j/mix-1", []),
+        ("mixed", "j/_append-1", ["restarted"]),
+    ],
+)
+def test_a_second_start_needs_a_lost_run_and_a_task_that_may_repeat(profile, task, expected):
+    story = Story(profile)
+    story.record.executions[task] = [("started", "a"), ("started", "b"), ("finished", "b")]
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("kind", "victim", "ended", "expected"),
+    [
+        ("kill", "a", 9, []),
+        ("kill", "b", 9, ["error"]),
+        ("kill", "a", 0.05, ["error"]),
+        ("terminate", "a", 9, ["error"]),
+    ],
+)
+def test_a_result_may_diverge_only_if_its_own_holder_was_destroyed(kind, victim, ended, expected):
+    story = Story()
+    story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
+    story.record.injected.append(Injected(Fault(0, kind, victim, "", 1), 0, ended))
+    error = {"error": "ResultDiverged", "text": "ResultDiverged: source, an unseeded_fit, was lost"}
+    story.record.outcomes.append(Outcome("j", "seen_fit", 0, 0.1, 1, **error))
+    assert story.broken() == expected
+
+
+@pytest.mark.parametrize(("meaning", "expected"), [(5, []), (6, ["undone"])])
+def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
+    story = Story()
+    story.say(story.a, workers.Done(ANSWER + 1, 2, 10, 80, 0, 0.1, meaning=5))
+    story.tell(story.client, clients.Finished([ANSWER + 1]))
+    story.say(story.b, workers.Done(ANSWER + 1, 1, 10, 81, 0, 0.1, meaning=meaning))
+    story.tell(story.client, clients.Collected(2, [clients.Value(ANSWER + 1, 10, 81, b"", "")]))
     assert story.broken() == expected
