@@ -126,12 +126,6 @@ class Client(Peer):
             task.excuse(Cause.CANCELLED)
         self.change(link.Cancel(0, _keys(tasks)))
 
-    def abandon(self, tasks: Sequence[Task]) -> None:
-        """As `compute` does with the rest of its graph when one task has raised."""
-        for task in tasks:
-            del self.held[task.key]
-        self.change(link.Release(0, _keys(tasks)))
-
     def retry(self, tasks: Sequence[Task]) -> Wait[None]:
         """Returns once it has heard which failures are taken back."""
         self.world.retried = True

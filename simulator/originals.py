@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
@@ -57,15 +57,15 @@ class Pins:
             self._pinned.pop(key, None)
 
 
-def may_diverge(world: World, tasks: Iterable[Task]) -> bool:
-    """Only if one of their ancestors really came out differently, and nothing on the way to it
+def may_be_lost(world: World, tasks: Iterable[Task], is_unique: Callable[[Task], bool]) -> bool:
+    """Only if one of their ancestors can't be made again the same, and nothing on the way to it
     has an original that could have returned."""
     stack = list(tasks)
     reached = set(stack)
     while stack:
         if _could_return(world, task := stack.pop()):
             continue
-        if task.differed_at is not None:
+        if is_unique(task):
             return True
         stack += [dep for dep in task.deps if dep not in reached]
         reached.update(task.deps)

@@ -1,29 +1,25 @@
 """The world outside the cluster, and the deeds by which tasks change it.
 
 A deed is written as a task would be. It yields the seconds that it takes. A run that is killed is
-never resumed, and one that is unwound gets `Interrupted`.
+never resumed.
 """
 
 from __future__ import annotations
 
 from collections.abc import Generator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, ClassVar
+from typing import TYPE_CHECKING
 
 from simulator.clock import Clock, Violation
 
 if TYPE_CHECKING:
     from simulator.work import Task
 
-PIECE_SECONDS = 0.25  # of a run, between chances to be held or unwound
+PIECE_SECONDS = 0.25  # of a run, between chances to be held or killed
 SERVER_PATIENCE = 15.0  # with a reader that takes nothing
 CUT_SHORT = -1  # the draw of a run whose server hung up
 
 Doing = Generator[float, None, None]
-
-
-class Interrupted(Exception):
-    pass
 
 
 @dataclass(eq=False)
@@ -36,6 +32,7 @@ class Attempt:
     seconds: float
     draw: int  # what its result depends on besides its inputs
     has_acted: bool = False
+    has_open_file: bool = False
     longest_pause: float = 0.0
 
     def work(self, share: float) -> Doing:
@@ -70,7 +67,6 @@ class Source:
 
 
 class Deed:
-    changes_things: ClassVar[bool] = True
     is_seen = True  # by the gate, which misses a static program or a handle opened earlier
 
     def do(self, run: Attempt) -> Doing:
@@ -99,26 +95,23 @@ class Write(Deed):
     is_seen: bool = True
 
     def do(self, run: Attempt) -> Doing:
-        run.has_acted = True
+        run.has_acted = run.has_open_file = True
         entry = self.place.entries[run.task.key] = Entry(run, is_whole=False)
         yield from run.work(0.9)
-        entry.is_whole = True
+        entry.is_whole, run.has_open_file = True, False
         yield from run.work(0.1)
 
 
 @dataclass
 class Upload(Deed):
-    """Writes an object, which appears when it is closed. A `with` block closes it on any error."""
+    """Writes an object, which appears when it is closed."""
 
     place: Place
     is_seen: bool = True
 
     def do(self, run: Attempt) -> Doing:
         run.has_acted = True
-        try:
-            yield from run.work(0.9)
-        except Interrupted:
-            raise Violation(f"rule 4: {run.task} was unwound, and committed a cut object") from None
+        yield from run.work(0.9)
         self.place.entries[run.task.key] = Entry(run)
         yield from run.work(0.1)
 
@@ -141,7 +134,6 @@ class Append(Deed):
 
 @dataclass
 class Read(Deed):
-    changes_things: ClassVar[bool] = False
     source: Source
 
     def do(self, run: Attempt) -> Doing:
@@ -151,8 +143,6 @@ class Read(Deed):
 
 class Download(Deed):
     """Its server hangs up on an idle reader, which takes that for the end of the file."""
-
-    changes_things = False
 
     def do(self, run: Attempt) -> Doing:
         yield from run.work(1.0)

@@ -3,11 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Generator, Iterable
-from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from simulator.clock import Violation
-from simulator.outside import Attempt, Doing, Interrupted
+from simulator.outside import Attempt
 from simulator.space import Content
 from simulator.work import Task, checksum_of, tiny_bytes
 from slackwater.config.limits import HOLD_SECONDS, MIB
@@ -50,7 +49,7 @@ class Slot:
         self._peak = 0
         self._is_waiting = False  # for memory
         self._ended = False
-        self._is_interrupted = False  # only a deed unwinds; other tasks are in native code
+        self._attempt: Attempt | None = None
         self._held: list[link.ToSlot | ToGate | None] = []  # until the lease is renewed
         self._steps = self._serve()
         worker.after(START_SECONDS, self.resume, None)
@@ -86,8 +85,9 @@ class Slot:
         while self._held:
             self._worker.after(MESSAGE_SECONDS, self.resume, self._held.pop(0))
 
-    def interrupt(self) -> None:
-        self._is_interrupted = self.task is not None
+    def cull(self) -> None:
+        if self._attempt is None or not self._attempt.has_open_file:
+            self.die(-9)
 
     def _may_run(self) -> bool:
         worker, task = self._worker, self.task
@@ -133,7 +133,7 @@ class Slot:
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
                 self.task.last_began = self
                 outcome = yield from self._execute(self.task, order)
-                self.task, self._is_interrupted = None, False
+                self.task = self._attempt = None
                 order = yield outcome
             else:
                 raise Violation(f"an idle task process of {self._worker.name} was sent {order}")
@@ -152,7 +152,7 @@ class Slot:
         world.began(task)
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
-        attempt = Attempt(task, world.clock, read, seconds, run * habits.unstable)
+        attempt = self._attempt = Attempt(task, world.clock, read, seconds, run * habits.unstable)
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:
@@ -183,8 +183,8 @@ class Slot:
                 read[position] = each.checksum
             if task.deed is None or run <= habits.raises:
                 yield seconds / habits.steps
-            elif not (yield from self._do(task.deed.do(attempt))):
-                return link.Raised(Failure(Cause.CANCELLED, "Interrupted"), True)
+            else:
+                yield from task.deed.do(attempt)
             self._verify(placed)
             self._hold(self._kept + task.size + habits.leak)
         if run <= habits.crashes:
@@ -194,21 +194,11 @@ class Slot:
         if run <= habits.raises:
             return link.Raised(Failure(Cause.RAISED, "ValueError"), tainted)
         checksum = world.work.compute(task, read, attempt.draw)
-        task.returned(attempt.draw, world.clock.now)
+        task.returned(attempt.draw)
         if (data := tiny_bytes(task, checksum)) is None:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
         return link.Result(task.size, checksum, seconds, data, tainted)
-
-    def _do(self, deed: Doing) -> Generator[float, Any, bool]:
-        """False if it was unwound."""
-        for seconds in deed:
-            yield seconds
-            if self._is_interrupted:
-                with suppress(Interrupted):
-                    deed.throw(Interrupted())
-                return False
-        return True
 
     def _grow(self, size: int, stage: Stage) -> Steps:
         """Half of all tasks ask for it at once. The rest find out as they go."""

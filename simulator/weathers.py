@@ -27,6 +27,7 @@ class OutsideWorld(World):
     def __init__(self, seed: int, pace: Pace, weather: Weather) -> None:
         super().__init__(seed, pace=pace)
         self.weather = weather
+        self.may_lose_runs = weather not in (no_scheduler, reclaimed)
         self.outputs: list[Output] = []
 
     def began(self, task: Task) -> None:

@@ -48,7 +48,7 @@ class Task(Struct, gc=False, eq=False):
     last_began: object = None  # in this task process
     deed: Deed | None = None
     first_draw: int | None = None  # of the runs that have returned
-    differed_at: float | None = None  # when one first had another
+    has_differed: bool = False  # a later one had another
     runs: int = 0
     finishes: int = 0
     sections: Sequence[int] = ()  # if it is an exchange
@@ -57,11 +57,14 @@ class Task(Struct, gc=False, eq=False):
     def excuse(self, cause: Cause) -> None:
         self.excuses |= 1 << cause
 
-    def returned(self, draw: int, now: float) -> None:
+    @property
+    def is_once(self) -> bool:
+        return self.options is not None and self.options.once
+
+    def returned(self, draw: int) -> None:
         if self.first_draw is None:
             self.first_draw = draw
-        elif draw != self.first_draw and self.habits.unstable and self.differed_at is None:
-            self.differed_at = now
+        self.has_differed |= self.habits.unstable and draw != self.first_draw
 
     def positions(self, step: int) -> range:
         return range(step, len(self.deps), self.habits.steps)

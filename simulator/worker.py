@@ -222,6 +222,8 @@ class Worker(Peer):
                 self.slots[index] = Slot(self, index, is_fork=parent is not None)
             case effects.End(index):
                 self.slots[index].kill()
+            case effects.Cull(index):
+                self.after(MESSAGE_SECONDS, self.slots[index].cull)
             case effects.Install(folder):
                 self.after(0, self.report, events.Installed(folder))
             case effects.Leased(until):

@@ -28,11 +28,11 @@ from simulator.clock import Action, Clock, Pipe, Violation
 from simulator.following import Arrival
 from simulator.leaks import leaks
 from simulator.network import Network
-from simulator.originals import may_diverge
+from simulator.originals import may_be_lost
 from simulator.scheduler import Journal, Scheduler
 from simulator.work import Task, Work
 from simulator.worker import Worker
-from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
+from slackwater.config.limits import HEARTBEAT_SECONDS, INLINE_BYTES, MIB
 from slackwater.config.settings import SchedulerSettings, WorkerSettings
 from slackwater.core.replicas.interface import Policy
 from slackwater.core.replicas.policies import BUILT_IN
@@ -69,10 +69,16 @@ def default_policies() -> list[Policy]:
     return [policy() for policy in BUILT_IN.values()]
 
 
+def _is_too_large_to_keep(task: Task) -> bool:
+    """Of one that has finished, and may not run again."""
+    return task.is_once and task.first_draw is not None and task.size > INLINE_BYTES
+
+
 class World:
     worker_class: type[Worker] = Worker
     client_class: type[Client] = Client
     checks_pins = False
+    may_lose_runs = True  # by its faults, so that a task which is marked `once` may be in doubt
 
     def __init__(
         self,
@@ -176,7 +182,9 @@ class World:
 
     def may_fail(self, tasks: Sequence[Task], cause: Cause) -> bool:
         if cause is Cause.DIVERGED:
-            return may_diverge(self, tasks)
+            return may_be_lost(self, tasks, lambda task: task.has_differed)
+        if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
+            return True
         return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)
 
     def began(self, task: Task) -> None:

@@ -1,0 +1,139 @@
+"""Schedulers stop, lose their disks and start in any order, while etcd goes back to backups.
+
+There is no clock and no job: each step runs to its end, so a seed tries many orders cheaply.
+Whoever leads must have the latest acknowledged write, for as long as any folder has it.
+"""
+
+from __future__ import annotations
+
+from copy import deepcopy
+from dataclasses import dataclass, field
+from random import Random
+
+from simulator.clock import Violation
+from slackwater.core.scheduler import roll_call
+from slackwater.core.scheduler.ancestry import Ancestry
+from slackwater.core.scheduler.succession import Seen, Step, Term, next_step
+from slackwater.core.state.stored import Head
+from slackwater.protocol.standby import Peer
+
+CLUSTER = 7
+STEPS = 60
+
+
+@dataclass
+class Disk:
+    folder: Ancestry = field(default_factory=Ancestry)
+    rivals: list[Peer] = field(default_factory=list)
+    leader: Peer | None = None  # that it last followed
+
+
+@dataclass(eq=False)
+class Member:
+    peer: Peer
+    disk: Disk = field(default_factory=Disk)
+    backup: Disk = field(default_factory=Disk)
+    is_running: bool = False
+    has_watched: bool = False  # etcd, since it last followed
+
+
+class Story:
+    def __init__(self, seed: int) -> None:
+        self.told: list[str] = []
+        self._random = random = Random(f"roll calls {seed}")
+        self._members = [Member(Peer(f"s{n}", f"/{n}")) for n in range(random.randint(2, 4))]
+        self._marks: list[Head] = []  # every one that etcd has had
+        self._mark: Head | None = None
+        self._leader: Member | None = None
+        self._term: Term | None = None
+        self._known_to_workers: list[Peer] = []
+
+    def run(self) -> None:
+        random = self._random
+        self._members[0].is_running = True
+        for _ in range(STEPS):
+            self._settle()
+            member = random.choice(self._members)
+            match random.choices(["start", "stop", "back up", "lose", "blackout"], [8, 4, 1, 2, 1]):
+                case ["start"] if not member.is_running:
+                    member.is_running = True
+                    self.told.append(f"{member.peer.address} starts")
+                case ["stop"] if member.is_running:
+                    self._stop(member)
+                case ["back up"]:
+                    member.backup = deepcopy(member.disk)
+                case ["lose"] if not member.is_running:
+                    self._swap_disk(member, random.choice([Disk(), deepcopy(member.backup)]))
+                case ["blackout"]:
+                    self._black_out()
+
+    def _stop(self, member: Member) -> None:
+        member.is_running = member.has_watched = False
+        self.told.append(f"{member.peer.address} stops")
+        if member is self._leader:
+            self._leader = None
+
+    def _swap_disk(self, member: Member, disk: Disk) -> None:
+        """The last one with all that was acknowledged is spared: nothing could survive that."""
+        if any(o.disk.folder.has(self._marks[-1]) for o in self._members if o is not member):
+            member.disk = disk
+            self.told.append(f"{member.peer.address} goes back to {disk.folder.head.position}")
+
+    def _black_out(self) -> None:
+        for member in self._members:
+            if member.is_running:
+                self._stop(member)
+        self._mark = self._random.choice(self._marks[-8:])
+        if self._random.random() < 0.5:
+            self._known_to_workers = []
+        self.told.append(f"etcd has {self._mark.position}; {len(self._known_to_workers)} known")
+
+    def _settle(self) -> None:
+        running = [each for each in self._members if each.is_running]
+        for member in self._random.sample(running, len(running)):
+            if self._leader is None and self._may_lead(member, running):
+                if self._marks and not member.disk.folder.has(self._marks[-1]):
+                    story = ", ".join(self.told[-14:])
+                    raise Violation(f"rule 7: {member.peer.address} leads from the past: {story}")
+                self._leader, chance = member, self._random.getrandbits(63)
+                self._term = Term(member.disk.folder, chance, CLUSTER, 0.0)
+                self.told.append(f"{member.peer.address} leads")
+        if self._leader is not None:
+            self._write(self._leader, running)
+        elif len(running) == len(self._members):
+            raise Violation(f"hang: all have started, and none leads: {', '.join(self.told[-14:])}")
+
+    def _may_lead(self, member: Member, running: list[Member]) -> bool:
+        disk, mark = member.disk, self._mark
+        if next_step(disk.folder, False, True, Seen("", mark), 60.0) is not Step.CAMPAIGN:
+            return False
+        if member.has_watched:
+            return True
+        calls = list(range(len(running)))
+        answers = [
+            roll_call.Answer(each.peer, each.disk.folder, each.disk.rivals, call, calls)
+            for call, each in enumerate(running)
+        ]
+        own = answers.pop(running.index(member))
+        if roll_call.forgetful(own, answers, disk.leader):
+            is_vouched = bool(self._known_to_workers)
+            if not (is_vouched or len(running) == len(self._members)):  # then an operator says so
+                return False
+            own.rivals = [*own.rivals, *self._known_to_workers]
+        return not (roll_call.ahead(own, answers, mark) or roll_call.absent(own, answers))
+
+    def _write(self, leader: Member, running: list[Member]) -> None:
+        """Every running scheduler follows, and then a write is acknowledged."""
+        assert self._term is not None
+        folder = leader.disk.folder
+        self._term.with_head(folder.head.position + 1, [])
+        self._mark = folder.acknowledged = folder.head
+        self._marks.append(folder.head)
+        self._known_to_workers = [each.peer for each in running]
+        for member in running:
+            rivals = [each.peer for each in running if each is not member]
+            if member is leader:
+                member.disk = Disk(folder, rivals)
+            else:
+                member.disk, member.has_watched = Disk(deepcopy(folder), rivals, leader.peer), True
+        self.told.append(f"write {folder.head.position}")
