@@ -24,6 +24,7 @@ from slackwater.net.handshake import GREETING, PREAMBLE, PROOF_BYTES, TICKET, Fl
 from slackwater.net.links import format_address, parse_address
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
+from slackwater.protocol.truces import Jury
 
 CHUNK_BYTES = 256 * KIB
 BULK_BYTES = 32 * KIB  # a chunk this large is a result's bytes
@@ -257,6 +258,8 @@ class Network:
                 message.address = await self.gate(peer, *self._behind[address])
             case workers.Locate(failed=str(address)) if address:
                 message.failed = await self.gate(SCHEDULER, *self._behind[address])
+            case Jury():
+                message.peers = [await self.gate(peer, *self._behind[p]) for p in message.peers]
             case clients.Collected():
                 for value in message.values:
                     if value.source:

@@ -16,6 +16,7 @@ from faults.record import Record
 from faults.router import ETCD_PEER_PORT, Router
 from faults.witness import Witness
 from slackwater.config.limits import MIB
+from slackwater.runtime import vacancy
 
 SMALL_DISK_BYTES = 256 * MIB  # of a state disk that is to be filled
 TAKEOVER_SECONDS = 15.0  # from the loss of a protected leader to the next acknowledgement
@@ -148,7 +149,7 @@ class Takeovers:
     async def lose_all(self, fault: Fault) -> None:
         """Every machine loses power. The first back has an old or empty disk, and must not lead."""
         cluster, leader = self._cluster, await self._protected()
-        state = cluster.state_of(leader)
+        state, began = cluster.state_of(leader), time.monotonic()
         if fault.manner == "old":
             await self._back_up(leader)
         await asyncio.gather(*map(cluster.kill, [*self._record.plan.schedulers, *ETCD]))
@@ -159,6 +160,18 @@ class Takeovers:
         for name in self._record.plan.schedulers:
             if name != leader:
                 await cluster.start_server(name)
+        cluster.spawn(self._operate(began))
+
+    async def _operate(self, since: float) -> None:
+        """An operator says to go on, but only if no worker has kept running that could say so."""
+        cluster, began = self._cluster, time.monotonic()
+        while cluster.acknowledged < began:
+            await asyncio.sleep(1)
+            ends = (i for i in self._record.injected if i.fault.kind in ("kill", "retire"))
+            if {each.fault.victim for each in ends if each.ended > since} >= cluster.nodes.keys():
+                for address in map(cluster.router.address, self._record.plan.schedulers):
+                    with contextlib.suppress(OSError):
+                        await vacancy.ask(address, cluster.launcher.token, True, 1)
 
     async def freeze_etcd(self, fault: Fault) -> None:
         """A minority must not stop the cluster. A majority does, until it is back."""

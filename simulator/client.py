@@ -208,8 +208,7 @@ class Client(Peer):
                 for task, value in zip(tasks, reply.values, strict=True):
                     work.check_answer(task, value.checksum, self.seen)
                     self._delivered[task.key] = value.checksum
-                if self.world.checks_pins:
-                    self.pins.check(self.seen)
+                self.pins.check(self.seen)
                 return None
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:

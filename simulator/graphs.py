@@ -226,6 +226,8 @@ class RandomUser:
             options = link.Options(gang=(random.getrandbits(62), len(inputs)))
         if place is not None:
             options = replace(options or link.Options(), **place._asdict())
+        elif client.world.marks and not (literal or sections or (options and options.gang)):
+            options = self._marked(options, client.world.marks)
         spread, layer = random.choice([1, 1.2, 8]), []
         for deps in inputs:
             task = client.task(
@@ -241,11 +243,18 @@ class RandomUser:
                 task.excuse(Cause.MEMORY)
                 if habits.native:
                     task.excuse(Cause.CRASHED)
-            if options and options.gang:
+            if options and (options.gang or options.once):
                 task.excuse(Cause.CRASHED)
                 task.excuse(Cause.LOST)
             layer.append(task)
         return layer
+
+    def _marked(self, options: link.Options | None, share: float) -> link.Options | None:
+        if self._random.random() >= share:
+            return options
+        mark = self._random.choice(["once", "writes", "writes", "repeatable"])
+        retries = options.retries if options and mark != "once" else 0
+        return replace(options or link.Options(), retries=retries, **{mark: True})
 
     def _size(self) -> int:
         large = (self._largest / 4, self._largest)

@@ -14,7 +14,8 @@ if TYPE_CHECKING:
 
 
 class Pins:
-    """The finished results that one client holds or has published. None may be undone or mixed."""
+    """The finished results that one client holds or has published. None may be undone or mixed,
+    unless its task is marked `repeatable`."""
 
     def __init__(self, work: Work) -> None:
         self.announced: dict[int, int] = {}  # checksums, as the scheduler said Finished
@@ -38,7 +39,7 @@ class Pins:
     def heard(self, message: link.ToClient, held: dict[int, Task]) -> None:
         if isinstance(message, link.Finished):
             for key in message.keys:
-                if key in held and self.announced.get(key, 0) > 0:
+                if key in held and not held[key].is_repeatable and self.announced.get(key, 0) > 0:
                     self._pinned.setdefault(key, self.announced[key])
         elif isinstance(message, link.Failed):
             self._unpin(message.keys)

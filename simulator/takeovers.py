@@ -69,6 +69,7 @@ def build(seed: int) -> World:
     world.rehire_after = between(random, 0.1, 5)
     for node in world.nodes.values():
         node.journal.sync_seconds = between(random, 0.001, 0.5)
+    world.marks = 0.3 * (seed >= chaos.FIRST_MARKED_SEED)
     chaos._add_workers(world, random)
     settings = [worker.settings for worker in world.workers.values()]
     span, backups = between(random, 8, 40), {name: Journal() for name in world.nodes}

@@ -22,8 +22,6 @@ CAP = 512 * MIB  # so that no task starts again for want of memory
 
 
 class OutsideWorld(World):
-    checks_pins = True
-
     def __init__(self, seed: int, pace: Pace, weather: Weather) -> None:
         super().__init__(seed, pace=pace)
         self.weather = weather

@@ -61,6 +61,10 @@ class Task(Struct, gc=False, eq=False):
     def is_once(self) -> bool:
         return self.options is not None and self.options.once
 
+    @property
+    def is_repeatable(self) -> bool:
+        return self.options is not None and self.options.repeatable
+
     def returned(self, draw: int) -> None:
         if self.first_draw is None:
             self.first_draw = draw

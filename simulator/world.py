@@ -77,7 +77,6 @@ def _is_too_large_to_keep(task: Task) -> bool:
 class World:
     worker_class: type[Worker] = Worker
     client_class: type[Client] = Client
-    checks_pins = False
     may_lose_runs = True  # by its faults, so that a task which is marked `once` may be in doubt
 
     def __init__(
@@ -107,6 +106,7 @@ class World:
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
+        self.marks = 0.0  # the share of random layers that are marked once, writes or repeatable
         self.garbled = 0.0  # the chance that a stream of a broadcast has a bad byte
         self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
         self._rates = disk_rate, link_rate
