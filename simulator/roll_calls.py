@@ -104,7 +104,7 @@ class Story:
             if self._leader is None and self._may_lead(member, running):
                 if self._marks and not member.disk.folder.has(self._marks[-1]):
                     if member.disk.is_restored:
-                        raise _Restored  # it and etcd are from one past, and nothing in either says so
+                        raise _Restored  # it and etcd are from one past, and neither says so
                     story = ", ".join(self.told[-14:])
                     raise Violation(f"rule 7: {member.peer.address} leads from the past: {story}")
                 self._leader, chance = member, self._random.getrandbits(63)
