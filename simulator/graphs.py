@@ -228,6 +228,7 @@ class RandomUser:
             options = replace(options or link.Options(), **place._asdict())
         elif client.world.marks and not (literal or sections or (options and options.gang)):
             options = self._marked(options, client.world.marks)
+            habits = replace(habits, marked=random.random() < client.world.marks)
         spread, layer = random.choice([1, 1.2, 8]), []
         for deps in inputs:
             task = client.task(

@@ -22,6 +22,10 @@ CUT_SHORT = -1  # the draw of a run whose server hung up
 Doing = Generator[float, None, None]
 
 
+class Overreached(Exception):
+    """The gate kills a fenced run that is about to remove an older file."""
+
+
 @dataclass(eq=False)
 class Attempt:
     """One run of a task that has a deed."""
@@ -31,6 +35,7 @@ class Attempt:
     inputs: list[int]  # their checksums
     seconds: float
     draw: int  # what its result depends on besides its inputs
+    is_fenced: bool
     has_acted: bool = False
     has_open_file: bool = False
     longest_pause: float = 0.0
@@ -83,6 +88,8 @@ class Clear(Deed):
     def do(self, run: Attempt) -> Doing:
         yield from run.work(0.5)
         run.has_acted = bool(self.place.entries)
+        if run.has_acted and run.is_fenced and self.is_seen:
+            raise Overreached
         self.place.entries.clear()
         yield from run.work(0.5)
 

@@ -6,7 +6,7 @@ from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any
 
 from simulator.clock import Violation
-from simulator.outside import Attempt
+from simulator.outside import Attempt, Overreached
 from simulator.space import Content
 from simulator.work import Task, checksum_of, tiny_bytes
 from slackwater.config.limits import HOLD_SECONDS, MIB
@@ -73,6 +73,11 @@ class Slot:
         except _Exit as end:
             self.die(end.code)
             return
+        except Overreached:
+            assert self.task is not None
+            self.task.has_overreached = True
+            self.die(-9, overreached=True)
+            return
         if isinstance(event, float):
             self._worker.after(event, self.resume, None)
             return
@@ -101,10 +106,11 @@ class Slot:
         if self.task is not None and self._worker.clock.now > self._worker.lease + HOLD_SECONDS:
             self.die(-9, overheld=True)
 
-    def die(self, code: int, overheld: bool = False) -> None:
+    def die(self, code: int, overheld: bool = False, overreached: bool = False) -> None:
         if not self._ended:
             self._ended, self.resident = True, 0
-            self._worker.report(SlotDied(self._index, code, overheld=overheld))
+            died = SlotDied(self._index, code, overheld=overheld, overreached=overreached)
+            self._worker.report(died)
 
     def kill(self) -> None:
         """It holds its memory for a moment longer."""
@@ -152,7 +158,8 @@ class Slot:
         world.began(task)
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
-        attempt = self._attempt = Attempt(task, world.clock, read, seconds, run * habits.unstable)
+        draw = run * habits.unstable
+        attempt = self._attempt = Attempt(task, world.clock, read, seconds, draw, order.fenced)
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:
@@ -198,7 +205,8 @@ class Slot:
         if (data := tiny_bytes(task, checksum)) is None:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
-        return link.Result(task.size, checksum, seconds, data, tainted)
+        is_marked = habits.marked or bool(task.deed and task.deed.is_seen and attempt.has_acted)
+        return link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
 
     def _grow(self, size: int, stage: Stage) -> Steps:
         """Half of all tasks ask for it at once. The rest find out as they go."""

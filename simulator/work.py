@@ -29,6 +29,7 @@ class Habits(Struct, frozen=True, gc=False):
     native: bool = False  # it ends its process when an allocation fails
     unstable: bool = False  # every run gives a different result
     constant: bool = False  # it returns the same whatever its inputs, as most writers do
+    marked: bool = False  # it is seen to have an effect, though it has no deed
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise
     sections: int = 1  # that its result is divided into, as a block of an exchange
@@ -49,6 +50,7 @@ class Task(Struct, gc=False, eq=False):
     deed: Deed | None = None
     first_draw: int | None = None  # of the runs that have returned
     has_differed: bool = False  # a later one had another
+    has_overreached: bool = False  # a second run was killed before it removed a file
     runs: int = 0
     finishes: int = 0
     sections: Sequence[int] = ()  # if it is an exchange

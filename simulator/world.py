@@ -71,7 +71,8 @@ def default_policies() -> list[Policy]:
 
 def _is_too_large_to_keep(task: Task) -> bool:
     """Of one that has finished, and may not run again."""
-    return task.is_once and task.first_draw is not None and task.size > INLINE_BYTES
+    may_not_repeat = task.is_once or task.has_overreached
+    return may_not_repeat and task.first_draw is not None and task.size > INLINE_BYTES
 
 
 class World:
