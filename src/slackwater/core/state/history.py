@@ -105,8 +105,7 @@ class History:
             (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
         ]
         for batch in self._changed:
-            if batch.key not in dead:
-                rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
+            rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
             batch.facts = []
         for (shelf, name), value in self._values.items():
             rows.append((shelf, name, None))
