@@ -15,6 +15,7 @@ from dask._task_spec import convert_legacy_graph
 from dask.base import get_annotations
 from dask.core import flatten, toposort
 
+from slackwater.dask_compat.writing import sql
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.graph import compile_graph
 from tests.libraries.databases import execute, postgres, tables
@@ -106,6 +107,32 @@ def test_a_method_that_commits_and_is_stopped_is_not_started_again(default, uri,
     with pytest.raises(RuntimeError, match="may have some of partition 0's rows"):
         frame().to_sql("t", uri, method=insert, chunksize=10)
     assert rows_in(uri) == ADDED[:10]
+
+
+def test_a_method_may_commit(twice, uri):
+    def insert(table, connection, keys, rows):
+        connection.execute(table.table.insert(), [dict(zip(keys, r, strict=True)) for r in rows])
+        connection.commit()
+
+    frame().to_sql("t", uri, method=insert, chunksize=30)
+    assert rows_in(uri) == ADDED
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_a_run_that_stalls_neither_holds_up_the_next_nor_adds_rows_after_it(uri, has_key):
+    execute(uri, f"create table t (a int {'primary key' * has_key}, b float)")
+    ledger, options = (
+        sql.Ledger(uri, {}, None),
+        {"name": "t", "if_exists": "append", "index": False},
+    )
+
+    def stall(table, connection, keys, rows):
+        assert sql.to_sql(ROWS, ledger, "x", 0, options, None) == len(ROWS)
+        connection.execute(table.table.insert(), [dict(zip(keys, r, strict=True)) for r in rows])
+
+    sql.begin(ledger, "x")
+    assert sql.to_sql(ROWS, ledger, "x", 0, options | {"method": stall}, None) == len(ROWS)
+    assert rows_in(uri) == ADDED
 
 
 def test_without_transactions_a_write_runs_once(default, uri):

@@ -67,7 +67,9 @@ def killed_in(request, fleet):
 COMMITTING = "slackwater.dask_compat.writing.stages.Stage.pieces", 3, True
 
 
-@pytest.mark.parametrize("where", ["pandas.DataFrame.to_sql", "sqlalchemy.Connection.commit"])
+@pytest.mark.parametrize(
+    "where", ["pandas.DataFrame.to_sql", "slackwater.dask_compat.writing.sql._Entry.commit_with"]
+)
 @pytest.mark.parametrize("kind", ["sqlite", "postgresql"])
 def test_a_table(killed_in, tmp_path, kind, where):
     """Just before a partition's commit, and just after."""

@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import inspect
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from functools import partial
 from typing import Any
 
 from slackwater.dask_compat.diverting import divert
@@ -17,7 +18,6 @@ from slackwater.dask_compat.writing.jobs import call
 
 # Others have tables or statements that a transaction does not cover, or are untested.
 _TRANSACTIONAL = ("postgresql", "sqlite")
-_SQLITE_WAIT_SECONDS = 60  # it has one writer at a time, and by default gives up after 5
 _TABLE = -1  # in the ledger: the step that makes or replaces the table
 
 
@@ -44,11 +44,7 @@ class Ledger:
     def connected(self) -> Iterator[Any]:
         import sqlalchemy as sa
 
-        url, options = sql_url(self._uri, self._folder), dict(self._engine)
-        if url.get_backend_name() == "sqlite" and "timeout" not in url.query:
-            patient = {"timeout": _SQLITE_WAIT_SECONDS}
-            options["connect_args"] = patient | options.get("connect_args", {})
-        engine = sa.create_engine(url, **options)
+        engine = sa.create_engine(sql_url(self._uri, self._folder), **self._engine)
         try:
             with engine.connect() as connection:
                 yield connection
@@ -108,7 +104,7 @@ def can_be_kept(ledger: Ledger, token: str) -> bool:
         if is_sqlite:  # whose driver begins no transaction for a new table
             connection.exec_driver_sql("BEGIN IMMEDIATE")
         table.create(connection)
-        connection.execute(table.insert().values(step=_TABLE))
+        _Entry(connection, table, _TABLE).insert("TRUE", "NULL")
         # A logical replica would stop at the first row of a table that it lacks.
         published = f"SELECT 1 FROM pg_publication_tables WHERE tablename = '{table.name}'"
         return is_sqlite or not connection.exec_driver_sql(published).all()
@@ -122,29 +118,69 @@ def begin(ledger: Ledger, token: str) -> str:
 
 
 def to_sql(frame: Any, ledger: Ledger, token: str, step: int, options: Any, _after: Any) -> Any:
-    """The ledger's row comes first, so this waits for any earlier run that may yet commit."""
-    from sqlalchemy.exc import IntegrityError
-
+    """The ledger's row comes last. Sooner, a frozen run's locks would hold up the next run."""
     table = ledger.table(token)
-    own = table.c.step == step
     with ledger.connected() as connection:
+        entry = _Entry(connection, table, step)
+        if (earlier := entry.read()) is None:
+            try:
+                return entry.commit_with(partial(frame.to_sql, con=connection, **options))
+            except Exception:
+                with suppress(Exception):
+                    earlier = None if entry.is_ours else entry.read()
+                if earlier is None:  # or else another run has committed meanwhile
+                    raise
+    if not earlier.is_whole:
+        raise RuntimeError(
+            f"the table {options['name']!r} may have some of partition {step}'s rows: the "
+            "'method' of an earlier run committed before it was stopped. Check the table, "
+            "and leave commits to Slackwater"
+        )
+    return earlier.added
+
+
+class _Entry:
+    """One step's row. Of two runs that insert it, only one can commit."""
+
+    def __init__(self, connection: Any, table: Any, step: int) -> None:
+        self._connection, self._table, self._step = connection, table, step
+        self.is_ours = False
+
+    def read(self) -> Any:
+        self._connection.rollback()
+        self._connection.connection.rollback()  # what SQLAlchemy was not told of
+        row = self._connection.execute(self._table.select().filter_by(step=self._step)).first()
+        self._connection.rollback()
+        return row
+
+    def commit_with(self, write: Callable[[], Any]) -> Any:
+        driver = self._connection.connection
+        driver.commit = partial(self._commit, "FALSE", "NULL")  # a user's `method` may call it
         try:
-            connection.execute(table.insert().values(step=step, is_whole=False))
-        except IntegrityError:
-            connection.rollback()
-            earlier = connection.execute(table.select().where(own)).one()
-            if earlier.is_whole:
-                return earlier.added
-            raise RuntimeError(
-                f"the table {options['name']!r} may have some of partition {step}'s rows: the "
-                "'method' of an earlier run committed before it was stopped. Check the table, "
-                "and leave commits to Slackwater"
-            ) from None
-        added = frame.to_sql(con=connection, **options)
-        count = None if added is None else int(added)
-        connection.execute(table.update().where(own).values(is_whole=True, added=count))
-        connection.commit()
-    return added
+            self._connection.begin()
+            if self._step == _TABLE and self._connection.dialect.name == "sqlite":
+                self._connection.exec_driver_sql("BEGIN IMMEDIATE")
+            added = write()
+        finally:
+            del driver.commit
+        self._commit("TRUE", "NULL" if added is None else str(int(added)))
+        return added
+
+    def _commit(self, is_whole: str, added: str) -> None:
+        self.insert(is_whole, added)
+        self._connection.connection.dbapi_connection.commit()
+        self.is_ours = True
+
+    def insert(self, is_whole: str, added: str) -> None:
+        """Through the driver, since SQLAlchemy may be in the middle of a commit."""
+        driver, dialect = self._connection.connection, self._connection.dialect
+        name = dialect.identifier_preparer.format_table(self._table)
+        with closing(driver.cursor()) as cursor:
+            if dialect.name == "postgresql":  # which would wait hours for a machine that died now
+                cursor.execute("SET LOCAL idle_in_transaction_session_timeout = '60s'")
+            if self.is_ours:
+                cursor.execute(f"DELETE FROM {name} WHERE step = {self._step}")
+            cursor.execute(f"INSERT INTO {name} VALUES ({self._step}, {is_whole}, {added})")
 
 
 def end(ledger: Ledger, token: str, counts: list[Any]) -> list[Any]:
