@@ -21,6 +21,7 @@ from slackwater import (
     ClusterError,
     Event,
     KilledWorker,
+    LimitExceeded,
     Lock,
     Queue,
     get_client,
@@ -227,13 +228,19 @@ def test_futures_in_a_subclass_of_a_container_become_results(client):
     assert client.submit(repr, futures).result() == "[{'a': -1}]"
 
 
-@pytest.mark.xfail(strict=True, reason="results that can't be pickled can't meet")
-def test_a_task_takes_the_generators_of_two_processes(client):
+def test_a_task_can_not_take_the_generators_of_two_processes(client):
+    """Nor can it on `distributed`, which would have to pickle one of them."""
+
     def count(start):
         return (start + step for step in range(3))
 
     workers = list(client.nthreads())
-    left = client.submit(count, 0, workers=workers[0], allow_other_workers=True)
-    right = client.submit(count, 10, workers=workers[1], allow_other_workers=True)
+    left = client.submit(count, 0, workers=workers[0])
+    right = client.submit(count, 10, workers=workers[1])
     pairs = client.submit(lambda left, right: list(zip(left, right, strict=True)), left, right)
-    assert pairs.result() == [(0, 10), (1, 11), (2, 12)]
+    with pytest.raises(LimitExceeded, match="can't be pickled"):
+        pairs.result(60)
+    both = client.submit(lambda: (count(0), count(10)))
+    assert client.submit(lambda it: list(zip(*it, strict=True)), both).result(60)[2] == (2, 12)
+    with pytest.raises(TypeError, match="generator"):
+        pytest.importorskip("distributed.protocol").serialize(count(0), on_error="raise")

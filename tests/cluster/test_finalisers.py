@@ -422,3 +422,32 @@ def test_tasks_that_share_a_folder_may_be_retried(client, tmp_path):
 
     folder = client.submit(tempfile.TemporaryDirectory, dir=tmp_path)
     assert client.gather(client.map(mark, [folder] * 3, "abc", retries=1)) == list("abc")
+
+
+def test_a_clients_copy_deletes_nothing(client, tmp_path):
+    class Scratch:
+        def __init__(self):
+            self.path = tempfile.mkdtemp(dir=tmp_path)
+
+        def __del__(self):
+            os.rmdir(self.path)
+
+    scratch = client.submit(Scratch)
+    copy = scratch.result(60)
+    del copy
+    assert client.submit(lambda it: os.path.exists(it.path), scratch).result(60)
+
+
+def test_a_folder_that_its_task_left_as_garbage_is_not_the_results(client, tmp_path):
+    class Model:
+        def __getstate__(self):
+            return {"is_loaded": True}
+
+    def fit():
+        cycle = [tempfile.TemporaryDirectory(dir=tmp_path)]
+        cycle.append(cycle)
+        return Model()
+
+    model = client.submit(fit)
+    assert client.submit(lambda it: setattr(it, "is_loaded", False), model).result(60) is None
+    assert client.submit(lambda it: it.is_loaded, model).result(60)

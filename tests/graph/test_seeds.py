@@ -1,8 +1,13 @@
 """Slackwater's names don't move the divisions that Dask samples, and so the order of ties."""
 
 import gc
+import inspect
+import os
+import subprocess
+import sys
 import weakref
 from operator import itemgetter
+from pathlib import Path
 
 import dask
 import dask.array as da
@@ -72,22 +77,48 @@ def test_steps_are_fused_in_one_machines_order(client):
     assert runs == [expected] * 3
 
 
-def test_steps_between_two_persists_are_fused_in_one_order(client):
-    _, runs = in_both_ways(client, lambda: branching(jobs.table().persist()).persist())
-    assert runs == runs[:1] * 3
+def rows_of(outcome, frame):
+    """The keys in the order that a sort gave, and its rows in any."""
+    keys = frame.set_index("v").k
+    return keys[outcome[1]].tolist(), sorted(outcome[1])
 
 
-@pytest.mark.xfail(strict=False, reason="steps between two persists are fused in another order")
-def test_steps_between_two_persists_are_fused_in_one_machines_order(client):
+def printed_by_plain_dask(script, **variables):
+    start = "import dask, dask.dataframe as dd, sorting_jobs as jobs\n"
+    return subprocess.check_output(
+        [sys.executable, "-c", start + script],
+        cwd=Path(jobs.__file__).parent,
+        env=os.environ | variables,
+        text=True,
+    )
+
+
+def test_after_steps_between_two_persists_one_machine_has_no_one_order_of_ties(client):
     expected, runs = in_both_ways(client, lambda: branching(jobs.table().persist()).persist())
-    assert runs[0] == expected
+    assert runs == runs[:1] * 3
+    assert rows_of(runs[0], branching(jobs.TABLE)) == rows_of(expected, branching(jobs.TABLE))
+    script = inspect.getsource(branching) + (
+        'dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"})\n'
+        "print(jobs.outcome(branching(jobs.table().persist()).persist())[1])"
+    )
+    orders = (printed_by_plain_dask(script, PYTHONHASHSEED=str(seed)) for seed in range(20))
+    first = next(orders)
+    assert any(each != first for each in orders)
 
 
-@pytest.mark.xfail(strict=True, reason="Dask hashes the whole buffer that a text column is part of")
-def test_persisted_text_is_sorted_as_on_one_machine(client):
+def test_with_persisted_text_one_machine_has_no_one_order_of_ties(client):
     table = jobs.TABLE.assign(text=jobs.TABLE.k.astype("string[pyarrow]"))
     expected, runs = in_both_ways(client, lambda: dd.from_pandas(table, 4).persist())
-    assert runs[0] == expected
+    assert runs == runs[:1] * 3
+    assert rows_of(runs[0], table) == rows_of(expected, table)
+    with_its_defaults = """
+table = jobs.TABLE.assign(text=jobs.TABLE.k.astype("string[pyarrow]"))
+dask.config.set(num_workers=4)
+orders = (jobs.outcome(dd.from_pandas(table, 4).persist())[1] for _ in range(200))
+first = next(orders)
+print(any(each != first for each in orders))
+"""
+    assert printed_by_plain_dask(with_its_defaults) == "True\n"
 
 
 def test_futures_give_the_same_order_in_every_session(cluster):

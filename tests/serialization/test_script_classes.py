@@ -373,33 +373,64 @@ def test_a_scripts_class(cluster, case):
     run(cluster, CASES[case])
 
 
-OPEN = {
-    "a result is not in a set that has grown": """
+def test_a_result_is_a_copy_of_what_its_class_holds(cluster):
+    """As any copy is, so an object that is equal only to itself is not found in a set."""
+    script = """
+import copy
 class Unit:
     known = set()
     def __init__(self): Unit.known.add(self)
-future = sent(Unit())
-Unit()
-assert future.result() in Unit.known
-""",
+future = sent(unit := Unit())
+later = Unit()
+assert future.result() not in Unit.known and copy.copy(unit) not in Unit.known
+assert Unit.known == {unit, later}
+"""
+    run(cluster, script)
+
+
+def test_tasks_that_run_side_by_side_count_in_their_own_copies(cluster):
+    script = """
+class Node:
+    count = 0
+    def __init__(self, _): Node.count += 1
+client.gather(client.map(Node, range(4)))
+assert Node.count == 1
+"""
+    run(cluster, script)
+
+
+UNLOADABLE = {
     "an object is in its own set": """
 class Node:
     def __init__(self): self.name = "a"; self.near = {self}
     def __hash__(self): return hash(self.name)
     def look(self): return self in self.near
-look(Node())
+value, kind, text = Node(), AttributeError, "name"
 """,
     "a base requires a keyword": """
 class Base:
     def __init_subclass__(cls, *, name): cls.name = name
 class Child(Base, name="a"):
     def look(self): return self.name
-look(Child())
+value, kind, text = Child(), TypeError, "__init_subclass__"
 """,
 }
 
 
-@pytest.mark.xfail(strict=True, reason="see load-rewinds-class-elsewhere and value-fails-to-load")
-@pytest.mark.parametrize("case", OPEN)
-def test_what_is_still_wrong(cluster, case):
-    run(cluster, OPEN[case])
+@pytest.mark.parametrize("case", UNLOADABLE)
+def test_what_cloudpickle_can_not_load_fails_by_name(cluster, case):
+    script = """
+import cloudpickle, subprocess
+error = sent(value).exception()
+assert isinstance(error, kind) and text in str(error), error
+load = [sys.executable, "-c", "import pickle, sys; pickle.load(sys.stdin.buffer)"]
+plain = subprocess.run(load, input=cloudpickle.dumps(value), capture_output=True)
+assert kind.__name__ in plain.stderr.decode()
+"""
+    run(cluster, UNLOADABLE[case] + script)
+
+
+@pytest.mark.xfail(strict=True, reason="see copied-methods-miss-a-global")
+def test_methods_that_a_task_has_changed_see_a_global_before_the_next_submit(cluster):
+    script = CASES["methods that a task has changed follow the script again"]
+    run(cluster, script + "SCALE = 3\nassert model.look() == (1, 3)")

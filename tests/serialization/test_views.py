@@ -1,5 +1,6 @@
 """A stored view or masked array acts as it did before it was stored."""
 
+import copy
 import dataclasses
 import os
 import pickle
@@ -130,12 +131,13 @@ class Point:
     x: int
 
 
-@pytest.mark.xfail(strict=True, reason="a set of a user's own objects is built afresh")
-def test_a_set_of_instances_keeps_its_order():
+def test_a_set_of_instances_is_in_the_order_of_any_copy():
     points = set(map(Point, range(1000)))
     for each in range(20, 1000):
         points.remove(Point(each))
-    assert list(round_trip(points)) == list(points)
+    assert list(round_trip(points)) == list(pickle.loads(pickle.dumps(points)))
+    assert list(copy.deepcopy(points)) != list(points)
+    assert round_trip(points) == points
 
 
 MEMBERS = [

@@ -8,6 +8,7 @@ this process, and the finaliser is called again when that is released. See journ
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import functools
 import gc
 import io
@@ -24,6 +25,7 @@ from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
 from slackwater.serialization import Serialized, contents, deserialize, hdf5, serialize
+from slackwater.system.collector import collector_paused
 
 MOST_SEARCHED = 10_000  # of the objects in a result, for paths
 
@@ -81,7 +83,7 @@ class _Watch:
 
         _Watch.current, sys.unraisablehook = self, finaliser_raised
         try:
-            with warnings.catch_warnings():
+            with warnings.catch_warnings(), collector_paused():
                 warnings.filterwarnings("ignore", "coroutine .* was never awaited")
                 sys.setprofile(self._see)
                 holder.clear()
@@ -177,12 +179,13 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
         return holder
     if io.TextIOWrapper in kinds and any(map(_is_updated, _objects(holder, {io.TextIOWrapper}))):
         return holder  # its copy is a StringIO, which would swallow what is written
-    new = [finaliser for finaliser, _ in _since(_first_of_task)]
-    mortal = {kind for kind in kinds if hasattr(kind, "__del__") and _may_own(kind)}
-    if taken or new:
-        mortal.update(kind for _, kind in _since(0 if taken else _first_of_task) if kind in kinds)
-    if not (mortal or new or any(map(_may_hide_one, kinds))):
+    mortal = {kind for kind in kinds if _has_del(kind)}
+    mortal.update(kind for _, kind in _since(0 if taken else _first_of_task) if kind in kinds)
+    if not (mortal or any(map(_may_hide_one, kinds))):
         return []
+    if any(kind not in mortal for _, kind in _since(_first_of_task)):
+        gc.collect()  # those that the task left as garbage are not the result's
+    new = [finaliser for finaliser, _ in _since(_first_of_task)]
     owners = _objects(holder, mortal) if mortal else []
     if owners and taken and not set(map(id, owners)).isdisjoint(map(id, contents.within(taken))):
         return holder  # it passes on what an input owns
@@ -214,6 +217,13 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
     return [debt, held, copy]
 
 
+def disarm(copy: Any) -> None:
+    """Sees that the `__del__` methods in a copy of a result that stays are never called."""
+    for each in _objects(copy, set(filter(_has_del, serialize(copy).kinds))):
+        if gc.is_tracked(each):  # its header has the bit that `gc.is_finalized` reads
+            ctypes.c_size_t.from_address(id(each) - ctypes.sizeof(ctypes.c_size_t)).value |= 1
+
+
 def _named_paths(owners: list[Any]) -> list[str]:
     """Those that exist. What native code removes can only be missed afterwards."""
     roots = [[getattr(type(each), "__del__", None), each] for each in owners]
@@ -224,10 +234,15 @@ def _named_paths(owners: list[Any]) -> list[str]:
 
 def _since(index: int) -> Iterator[tuple[Any, type]]:
     """The pending `weakref.finalize` objects from that one on, with the types that they watch."""
-    for finaliser, info in reversed(list(_FINALIZE._registry.items())):
-        if info.index < index:
-            return
-        yield finaliser, type(info.weakref())
+    for finaliser in reversed(list(registry := _FINALIZE._registry)):
+        if (info := registry.get(finaliser)) is not None:
+            if info.index < index:
+                return
+            yield finaliser, type(info.weakref())
+
+
+def _has_del(kind: type) -> bool:
+    return hasattr(kind, "__del__") and _may_own(kind)
 
 
 def _may_own(kind: type) -> bool:

@@ -131,7 +131,8 @@ def _find_or_copy(key: int, mark: bytes, stored: bytes) -> Any:
     """Stored values name this function."""
     if key in kept and kept[key].mark == mark:
         return _find(key, mark, "")
-    return deserialize(memoryview(stored), copy=True)
+    finalisers.disarm(copy := deserialize(memoryview(stored), copy=True))
+    return copy
 
 
 def _find(key: int, mark: bytes, reason: str) -> Any:
@@ -141,7 +142,8 @@ def _find(key: int, mark: bytes, reason: str) -> Any:
     if (found := kept.get(key)) is None or found.mark != mark:
         raise pickle.PicklingError(
             f"the task's result can't be pickled ({reason}), so it stays in the process that "
-            "made it. Only tasks can use it, and not together with one from another process"
+            "made it. Only tasks can use it, and not together with one from another process. "
+            "To use several together, make them in one task"
         )
     if worker.task is not None:
         worker.task.taken.add(key)
