@@ -175,7 +175,10 @@ static void hold(struct tree *tree, int64_t now, int has_run) {
     }
     if (tree->held_at) page->waited += now - tree->held_at;
     tree->held_at = now;
-    if (must_end(page) && (has_run || !page->overheld)) page->overheld = 1, halt(tree, SIGKILL);
+    if (must_end(page) && (has_run || !page->overheld)) {
+        page->overheld = 1;
+        halt(tree, SIGKILL);
+    }
 }
 
 /* Returns whether the tree is running. */
