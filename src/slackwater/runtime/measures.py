@@ -5,11 +5,12 @@ from __future__ import annotations
 import contextlib
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from slackwater.config.limits import PAGE
+from slackwater.system.linux import cached_status
 
-CLOCK_SECONDS = 1.0  # by which a file's time may be behind
+CLOCK_SECONDS = 2.0  # by which a file's time may be behind
 ARENA_NAME = "slackwater-arena"  # surveys leave out memory files that are named like this
 
 
@@ -43,22 +44,22 @@ def has_changed_open_file(root: int, since: float) -> bool:
 
     Nameless files and this process's own log don't count.
     """
+    logs = {inode for _, inode in _outputs(os.getpid(), ("1", "2"))}
     for pid in process_tree(root):
         with contextlib.suppress(OSError):
-            logs = {_identity(f"/proc/self/fd/{each}") for each in (1, 2)}
-            for entry in list(os.scandir(f"/proc/{pid}/fd")):
-                with contextlib.suppress(OSError):
-                    file, mode = entry.stat(), entry.stat(follow_symlinks=False).st_mode
-                    is_output = mode & stat.S_IWUSR and stat.S_ISREG(file.st_mode) and file.st_nlink
-                    is_log = (file.st_dev, file.st_ino) in logs
-                    if is_output and not is_log and file.st_mtime > since - CLOCK_SECONDS:
-                        return True
+            for changed, inode in _outputs(pid, os.listdir(f"/proc/{pid}/fd")):
+                if changed > since - CLOCK_SECONDS and inode not in logs:
+                    return True
     return False
 
 
-def _identity(path: str) -> tuple[int, int]:
-    file = os.stat(path)
-    return file.st_dev, file.st_ino
+def _outputs(pid: int, descriptors: Iterable[str]) -> Iterator[tuple[int, int]]:
+    for path in (f"/proc/{pid}/fd/{each}" for each in descriptors):
+        with contextlib.suppress(OSError):
+            if os.lstat(path).st_mode & stat.S_IWUSR:
+                links, mode, inode, changed = cached_status(path)
+                if links and stat.S_ISREG(mode):
+                    yield changed, inode
 
 
 def ancestors(pid: int) -> Iterator[int]:

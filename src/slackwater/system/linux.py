@@ -4,9 +4,15 @@ from __future__ import annotations
 
 import ctypes
 import os
+import struct
 
 _MFD_CLOEXEC = 1
 _SYS_PIDFD_OPEN = 434  # since Linux 5.3; glibc has wrapped it only since 2.36
+
+_AT_FDCWD, _AT_STATX_DONT_SYNC, _STATX_BASIC_STATS = -100, 0x4000, 0x7FF
+_STATX = struct.Struct(
+    "16xI8xH2xQ72xq136x"
+)  # links, mode, inode, and the second of its last change
 
 _SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
@@ -24,6 +30,14 @@ def memfd_create(name: str) -> int:
 def pidfd_open(pid: int) -> int:
     """A descriptor that becomes readable when the process ends."""
     return checked(libc.syscall(*map(ctypes.c_long, (_SYS_PIDFD_OPEN, pid, 0))))
+
+
+def cached_status(path: str) -> tuple[int, int, int, int]:
+    """See `_STATX`. Unlike `os.stat`, it never waits for a file server."""
+    status = ctypes.create_string_buffer(_STATX.size)
+    how = _AT_STATX_DONT_SYNC, _STATX_BASIC_STATS
+    checked(libc.statx(_AT_FDCWD, os.fsencode(path), *how, status))
+    return _STATX.unpack(status.raw)
 
 
 def wake_sleepers(address: int) -> None:
