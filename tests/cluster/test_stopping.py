@@ -218,3 +218,24 @@ def test_a_superseded_run_is_killed_though_its_process_keeps_a_result(fleet):
     fleet.thaw("w0")
     await_end(process)
     assert not (fleet.folder / "committed").exists()
+
+
+def test_a_cancelled_run_is_left_to_finish_for_its_plugins_sake(tmp_path):
+    class Rows(WorkerPlugin):
+        def setup(self, worker):
+            worker.rows = []
+
+        def teardown(self, worker):
+            with open(tmp_path / "rows", "a") as file:
+                file.writelines(worker.rows)
+
+    with Rig(1) as own:
+        own.client.register_plugin(Rows())
+        own.client.submit(lambda: get_worker().rows.append("row")).result()
+        future = own.client.submit(upload, tmp_path)
+        process_of(tmp_path)
+        future.cancel()
+        own.client.run(int)  # so the worker has heard
+        (tmp_path / "go").touch()
+        own.client.submit(abs, -1).result()
+    assert (tmp_path / "rows").read_text() == "row"

@@ -238,8 +238,7 @@ class SlotDriver:
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)
-                if slot.task is not None:
-                    message.logs, message.fenced = slot.task.run.logs, slot.task.run.fenced
+                message.logs = slot.task.run.logs if slot.task else None
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:

@@ -161,7 +161,7 @@ class Tasks:
         """
         keeps_results = any(self._store.has(each) and each.number for each in slot.kept)
         seconds = PATIENT_SECONDS if keeps_results or task.is_deserted else BRIEF_SECONDS
-        is_dear = keeps_results or task.run.sets_up or self._slots.setup.tears_down
+        is_dear = keeps_results or task.run.sets_up or bool(slot.owes)
         if task.is_deserted and task.run.repeats:
             seconds, is_dear = REWRITING_SECONDS, True
         if self._store.now > task.stopped_at + seconds:
