@@ -125,7 +125,7 @@ class Worker:
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
-        self._has_served = False
+        self._has_served = self._is_stopping = False
         self._ending: Exception | None = None
         self.left = 0  # see Exit
         self._report(spill.find_leftovers(most_listed(machine.ledger)))
@@ -162,6 +162,7 @@ class Worker:
         self._act_on(how)
 
     def _stop(self) -> None:
+        self._is_stopping = True  # or the last step's Exit would lead back here
         self._machine.slots.setup.stopping()
         self._step()
         end(self._stopped, self._ending)
@@ -352,6 +353,8 @@ class Worker:
                 case effects.Stranded(results, seconds):
                     text = "stopping, and waiting up to %.0f s for a worker to take %d results"
                     log.warning(text, seconds, results)
+                case effects.Exit() if self._is_stopping:
+                    pass
                 case effects.Exit(unsaved, error, left):
                     if unsaved:
                         why = error or "the spill disk did not take them"
