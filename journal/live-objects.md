@@ -27,6 +27,46 @@ items for a later task are copied as they are yielded.
 Draining everywhere with such copies was the other option. It can't serve an endless generator, and
 it changes when a generator's side effects happen.
 
+## Second runs
+
+Version 0.4 sorted values by type: iterators were made again, seekable files rewound, and all else passed on as
+it was. A pipe in a `Popen`, a generator in an instance and one beside a log file were silently short on a
+retry, and each fix for a kind of file had broken another.
+
+| Option | Result |
+|---|---|
+| Make every such value again | Built and undone in 0.4: it empties a shared `open(path, "w")`, and one error ends everyone's connection |
+| Compare the value before and after the run | A cursor that has moved and a model that has not both look unchanged, as their state is native. A connection's caches look changed. Not built |
+| Go on, with a warning | The answer is still short. Not built |
+| Count takers: make it again for an only taker, and otherwise fail that run | Right or loud in every test. Built |
+
+The price is that a retry on a shared connection now fails, until its maker is marked `repeatable`. No design
+can tell that case from a shared stream, so the user has to. The count is kept in the task process, which
+knows whether a run really loaded the value; the worker also counted runs that never began.
+
+The first version failed a held result that had been read from a returned file and was then lost, since no two
+stubs are equal. A value that is made again for its only taker now counts as equal, and the taker's result is compared instead.
+
+## Finalisers
+
+Version 0.4 looked for names such as `rmtree` in a finaliser's bytecode, and then rehearsed suspects in a fork. It missed any that called a function.
+
+| Option | Result |
+|---|---|
+| Keep every result that has a finaliser | XGBoost's and LightGBM's models have one, and all their takers would share one process |
+| Rehearse every finaliser in a fork | Built and undone in 0.4: native writes happened twice, and large results needed twice the memory |
+| Try it on a copy | A harmless finaliser runs once too often, and a copy may not own what its original does. Used only for an object that a global keeps alive |
+| Let it run in a thread, which waits at the removal | A thread for each result, and no collection while one waits inside the collector. Not built |
+| Drop the result under an audit hook, which raises at the removal | A harmless finaliser runs once, as before. Built |
+
+A stopped finaliser has half run, so tasks get a copy, loaded from the pickle. Calling it again at the release was not enough:
+`NamedTemporaryFile` notes that it has closed before it removes its file. So the removal that was stopped is repeated too.
+Requests on an open connection raise no audit event, and are caught by a profile function. Native code is seen by neither, so the paths that
+the object holds are checked afterwards.
+
+An audit hook can't be removed. Even an empty one took `id` from 22 to 144 ns, and `copy.deepcopy` 1.8 times as long. So it is added
+only in a process that has made a result with a finaliser, or with a pickle of its own design.
+
 ## Amounts of a resource
 
 Each distinct amount had a queue, and every task's end searched them all: 3,000 amounts kept another

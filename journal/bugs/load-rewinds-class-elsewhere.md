@@ -1,6 +1,6 @@
 # A script's class can still have old data or globals
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients, and the fix of a related bug
 - **Showed as:** A task that names no class, and takes an earlier result, sees the class's data as it was
@@ -10,8 +10,6 @@ Status: open
   holds a copy of an object in a registry that the client has changed since, if a set, a dict's keys or
   another entry holds that object, or one of the objects that they share has changed.
 - **Cause:** A class that goes by value is a copy in each pickle, and each load sets the one class again.
-- **Fix:** The client's [data](result-rewinds-its-class.md) and [methods](result-cuts-methods-off-from-globals.md)
-  are kept when no task changed them. Freezing a class at its first load broke scripts that set an attribute
-  between two submits. Keeping a task process's changes would let one task's changes reach another.
-- **Cost:** none
-- **Test:** `tests/serialization/test_script_classes.py::test_what_is_still_wrong`
+- **Fix:** Each part of a class [has a version](../script-classes.md), and no load replaces one by an earlier one. Tallies of parallel tasks, and the identity of a copy, are stated limits. [One case is left](copied-methods-miss-a-global.md).
+- **Cost:** About 0.3 ms for each submit on a future that may hold such a class, and for each such result that is fetched.
+- **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`

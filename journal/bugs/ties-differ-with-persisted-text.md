@@ -1,6 +1,6 @@
 # Ties may differ from one machine's after a frame with Arrow text is persisted
 
-Status: open
+Status: stated limit
 
 - **Found by:** a comparison with Dask, while fixing `ties-differ-after-second-persist.md`
 - **Showed as:** A sort orders equal keys otherwise, if a persisted partition's text is a slice, as
@@ -9,5 +9,6 @@ Status: open
   was cut from. A stored partition has only its own rows, in one chunk.
 - **Fix:** None that keeps the cap. Each slice would have to travel with its whole column, and an
   exchange would have to keep each of Dask's pieces as a chunk.
+  One machine has no one answer: with Dask's defaults, six runs of this sort gave five or six orders of ties, in each of four processes.
 - **Cost:** none
-- **Test:** `tests/graph/test_seeds.py::test_persisted_text_is_sorted_as_on_one_machine`
+- **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`

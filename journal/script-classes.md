@@ -1,0 +1,44 @@
+# Copies of a script's class
+
+cloudpickle keeps one class for all the pickles of it, and each load sets every attribute again. Version
+0.4 kept a client's data from being rewound by a result that came back unchanged. Tests beside one machine
+still found four wrong answers:
+
+- A task that fetched an instance undid its own changes to the class.
+- A task's own pickle, which is loaded last, undid what the task that made its input had set.
+- A task's change replaced a later one of the client's.
+- A task that got the class only inside an earlier result saw the settings of that time.
+
+| Option | Result |
+|---|---|
+| Keep the present class, and warn | A warning leaves the answer wrong. Not built |
+| Fail when two copies differ | Every class with a cache or a counter would fail. Not built |
+| Replace a disputed attribute by one that raises when it is read | A counter is read by `+=`, and a cache by its methods. Not built |
+| Write a task's changes into the script's globals | A digest that differs only by the copying, as a pickle with addresses in it does, would swap a script's model for a copy. Only new entries of a dict are written |
+| Give each attribute and global a version | All four give one machine's answer. Built |
+
+A version is a pair: how often a client has changed the part, and the key of the last task that has since.
+For assignments, that is the order of a run on one machine in which each task runs as it is submitted. Two dicts are
+merged only if each is the same object as before and begins with the same entries, so a cache that was
+emptied, or a dict that was assigned, gets nothing back. The first try began task numbers at 0, and two tasks' changes then looked like one.
+
+Sums and lists that parallel tasks add to are not merged. `count = 3` and `count += 2` leave the same class
+behind, so no merge can be right for both, and an error would fail every job that keeps a tally.
+
+For the fourth case a client notes the range of keys whose results may hold each class. A task that takes
+one of those brings the parts that have changed since, and applies them only if it has met the class.
+Sending every class with every task would have tied unrelated jobs to a notebook's large globals.
+
+The settling of sentinels and registries was to go, but stays: without it, `x is MISSING` is false for a fetched object.
+
+## Cost
+
+For a dataclass with three methods and a global dict of 50 entries, on one slot, best of three runs of 1,000, on a busy machine:
+
+| µs a task | 0.4 | With versions |
+|---|---|---|
+| No such class | 386 | 342 |
+| Makes an instance | 2,662 | 2,451 to 3,206 |
+| Takes one and returns one | 2,417 | 2,572 to 2,639 |
+| One `submit` on its future | 783 | 1,152 |
+| Gathering one | 431 | 735 |
