@@ -68,6 +68,9 @@ Nothing shows whether a server noticed a hold, since any timeout is possible. Wh
 that no scheduler can have acted on it. A freeze shorter than the lease, or a hold of under 0.4 s,
 therefore costs nothing, for gangs and `once` tasks too.
 
+A congested link may now cost its runs, where it used to hold them. So a worker whose renewal came
+too late on an unbroken link asks for three times that delay, up to 20 s, for the next two minutes.
+
 ## Figures
 
 From the real scheduler machine and the workers' lease code on a fake clock (`tests/core/test_truces.py`),

@@ -8,7 +8,7 @@ import pytest
 from slackwater.core.scheduler.events import Closed, Stopping, Tick, WorkerSpoke
 from slackwater.core.state.stored import Shelf
 from slackwater.core.worker.effects import Call
-from slackwater.core.worker.lease import Leasing
+from slackwater.core.worker.lease import WARY_SECONDS, Leasing
 from slackwater.protocol.tasks import Lease, Returned, Run
 from slackwater.protocol.truces import Fence, Jury
 from slackwater.protocol.workers import Health
@@ -259,6 +259,23 @@ def test_a_task_that_its_client_sends_again_waits_for_the_worker_that_had_it():
     client.batch(client.spec())
     court.wait(6)
     assert node.was_killed and court.has_moved(node)
+
+
+def test_a_link_whose_delay_has_lapsed_a_lease_gets_longer_ones_for_a_while():
+    store = SimpleNamespace(now=0.0, connected=True, outbox=[], effects=[])
+    leasing = Leasing(store)
+
+    def renew(after, delay):
+        store.now += after
+        leasing.advance()
+        renewal = store.outbox.pop()
+        store.now += delay
+        leasing.granted(Lease(renewal.asked, max(3.5, renewal.seconds)))
+        return renewal.seconds
+
+    renew(0, delay=0), renew(1, delay=5), renew(1, delay=0)
+    assert renew(3, delay=0) == 15
+    assert renew(WARY_SECONDS, delay=0) == 0
 
 
 def test_a_jury_is_replaced_as_its_workers_are():

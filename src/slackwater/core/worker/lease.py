@@ -14,6 +14,7 @@ from slackwater.protocol.truces import Fence, Fenced, Heeded, Jury
 RENEWALS = 8  # in the length of one lease
 FIRST_SECONDS = 0.4  # between requests, until one has been answered
 ROUND_TRIPS = 3  # that a lease must last, or a slow link would bring only lapsed ones
+WARY_SECONDS = 120.0  # for which a delay that lapsed a lease is expected again
 
 
 class Leasing:
@@ -30,7 +31,8 @@ class Leasing:
         self._asked = -inf
         self._unanswered = inf  # since when
         self._pause = FIRST_SECONDS
-        self._round_trip = 0.0
+        self._round_trip = self._worst = 0.0
+        self._wary_until = -inf
         self._ends = self._granted = self._stamp = -inf
 
     @property
@@ -42,20 +44,22 @@ class Leasing:
     def connected(self, has_tasks: bool) -> None:
         """The scheduler takes a worker that joins with no task to have no lease."""
         self._asked, self._pause = -inf, min(self._pause, FIRST_SECONDS)
+        self._unanswered = min(self._unanswered, self._store.now) if self.left else inf
         if not has_tasks:
             self.lapse()
 
     def lapse(self) -> None:
         if self._ends > self._store.now:
             self._store.effects.append(Leased(self._store.now))
-        self._ends = -inf
+        self._ends, self._unanswered = -inf, inf
 
     def advance(self) -> None:
         """While there are tasks."""
         store = self._store
         if store.now >= self._asked + self._pause and store.connected:
             self._asked = store.now
-            store.outbox.append(Renew(store.now, ROUND_TRIPS * self._round_trip))
+            round_trip = max(self._round_trip, self._worst * (store.now < self._wary_until))
+            store.outbox.append(Renew(store.now, ROUND_TRIPS * round_trip))
             self._unanswered = min(self._unanswered, store.now)
         is_late = store.now > self._unanswered + PLEA_SECONDS or not store.connected
         if is_late and store.now >= self.short_at:
@@ -67,6 +71,9 @@ class Leasing:
             self.lapse()
 
     def granted(self, lease: Lease) -> None:
+        if self._unanswered < self._ends and not self.left:  # late enough to have killed runs
+            self._worst = self._store.now - self._unanswered
+            self._wary_until = self._store.now + WARY_SECONDS
         self._round_trip, self._pause = self._store.now - lease.asked, lease.seconds / RENEWALS
         self._granted, self._stamp = lease.asked, lease.stamp
         self._unanswered = inf if lease.asked == self._asked else lease.asked
