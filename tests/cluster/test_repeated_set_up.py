@@ -13,8 +13,7 @@ from slackwater import WorkerPlugin, get_worker, wait
 
 @pytest.mark.parametrize("result_is_older", [False, True])
 def test_a_task_takes_a_result_that_cannot_be_pickled(fleet, result_is_older):
-    """A plugin that can be set up only once fails no task, even in a process that is older than
-    it."""
+    """Its process can't inherit a later plugin, nor bind that plugin's port again."""
     client, name = fleet.start(1), str(fleet.folder)
 
     class Server(WorkerPlugin):
@@ -28,6 +27,11 @@ def test_a_task_takes_a_result_that_cannot_be_pickled(fleet, result_is_older):
     wait(lock := client.submit(threading.Lock))
     if result_is_older:
         client.register_plugin(Server())
+    for _ in range(2 * result_is_older):
+        with pytest.raises(RuntimeError, match=r"plugin Server.*Register the plugin first"):
+            client.submit(lambda it: it.locked(), lock, pure=False).result(60)
+    if result_is_older:
+        lock = client.submit(threading.Lock, pure=False)
     assert client.submit(lambda it: it.locked(), lock).result(60) is False
 
 

@@ -157,3 +157,15 @@ def test_a_task_is_told_why_a_large_plugins_connection_is_closed(fleet):
         client.register_plugin(Table(120, lambda: socket.create_connection(address)))
         error = client.submit(lambda: get_worker().extra.sendall(b"query")).exception(60)
     assert isinstance(error, BrokenPipeError) and "small plugin of its own" in error.__notes__[-1]
+
+
+def test_processes_that_replace_an_inherited_table_are_charged_for_their_own():
+    """Their resident sizes stay the same, but the parent still has the first."""
+
+    def refresh():
+        get_worker().table = np.ones(300 << 17)
+
+    with Rig(1, cap=1024 * MIB) as rig:
+        rig.client.run(refresh)
+        rig.client.submit(refresh).result(60)
+        assert rig.client.submit(lambda: np.ones(450 << 17).size).result(60) == 450 << 17

@@ -122,7 +122,12 @@ def in_new_folder(self, _):
     self.scratch.mkdir()
 
 
-@pytest.mark.parametrize("begin", [in_local_directory, in_new_folder])
+def in_any_folder(self, _):
+    self.scratch = self.folder / "scratch"
+    self.scratch.mkdir(exist_ok=True)
+
+
+@pytest.mark.parametrize("begin", [in_local_directory, in_new_folder, in_any_folder])
 def test_a_workers_folder_outlives_a_task_process(fleet, begin):
     def write(name):
         (path := get_worker().plugins["rows"].scratch / name).touch()
@@ -137,6 +142,19 @@ def test_a_workers_folder_outlives_a_task_process(fleet, begin):
     client.unregister_worker_plugin("rows")
     assert not path.parent.exists()
     assert noted(fleet.folder, "set-ups") == noted(fleet.folder, "teardowns")
+
+
+def test_a_task_is_told_that_another_processs_teardown_may_have_dropped_its_table(fleet):
+    def execute(statement):
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            return database.execute(statement).fetchall()
+
+    client, path = fleet.start(1), fleet.folder / "scratch.db"
+    create, drop = "create table if not exists scratch(row)", "drop table if exists scratch"
+    client.register_plugin(Rows(fleet.folder, lambda *_: execute(create), lambda *_: execute(drop)))
+    client.submit(execute, drop).result(60)  # as a process that ends does
+    error = client.submit(execute, "select * from scratch").exception(60)
+    assert "the plugin rows" in error.__notes__[-1] and "scope = 'worker'" in error.__notes__[-1]
 
 
 def with_table(self, worker):

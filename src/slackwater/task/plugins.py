@@ -27,6 +27,10 @@ from slackwater.task.worker import Worker
 
 _SCOPES = "worker", "process"
 _ADVICE = "Each task process repeats its set-up: scope = 'worker' runs it once for a worker"
+_TOO_LATE = (
+    "it is set up once for a worker, and this task must run in an older process, as with an input "
+    "that can't be pickled. Register the plugin first, or make that input again"
+)
 
 errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by source
 current: dict[str, str] = {}  # the source of the plugin that has each name
@@ -38,6 +42,7 @@ class _Applied:
     plugin: Any = None
     teardown: Any = None  # that hook, once set-up has succeeded
     scope: str = ""  # as declared
+    clears_folder: bool = False  # which its repeats would share
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
@@ -73,6 +78,9 @@ class Plugins:
             is_due = self.serves_tasks and applied and applied.is_repeated and not applied.is_own
             if (is_due or not applied) and source not in context.once:
                 self._apply(source, context)
+            elif not applied:
+                self._applied[source] = _Applied(source)
+                errors[source] = RuntimeError(_TOO_LATE)
         self._watch()
 
     def news(self) -> Applied | None:
@@ -113,7 +121,7 @@ class Plugins:
         self._has_served = self.serves_tasks
         if not errors:
             return ""
-        for source in filter(errors.__contains__, context.needs):
+        for source in [it for it in context.needs if it in errors and it not in context.once]:
             self._apply(source, context)
         self._watch()
         return self.failure(context.needs)
@@ -138,6 +146,15 @@ class Plugins:
                     "scope = 'process', or gather rows in a plugin of their own. If teardown does "
                     "not need the change, give it scope = 'worker'"
                 )
+        return ""
+
+    def advice_on_missing(self) -> str:
+        """For a task that has not found a file, a table or a server."""
+        if names := ", ".join(map(plugin_name, self._told.owes)):
+            return (
+                f"Each task process tears the plugin {names} down as it ends. If that removed "
+                "what this task wanted, give the plugin scope = 'worker'"
+            )
         return ""
 
     def hold_tasks_data(self) -> bool:
@@ -185,6 +202,7 @@ class Plugins:
             applied.is_repeated = source in context.repeated
             inherited_files.note_streams()
         elif not error:
+            remains.uses_folder |= applied.clears_folder
             by_default = not applied.scope and remains.needs_repeats(bool(applied.teardown))
             applied.is_repeated = by_default or applied.scope == "process"
             self.shares_connections |= bool(remains.connections) and not applied.is_repeated
@@ -208,6 +226,7 @@ class Plugins:
         is_taken = getattr(error, "errno", 0) in (errno.EEXIST, errno.EADDRINUSE)
         if is_taken and source in context.shareable and applied.scope != "process":
             self._taken.append(source)
+            errors[source], applied.is_repeated = RuntimeError(_TOO_LATE), False
         else:
             errors[source] = error
 
@@ -236,6 +255,7 @@ class Plugins:
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
+        applied.clears_folder = scopes.clears_shared_folder(plugin, set_up, teardown)
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:

@@ -35,7 +35,7 @@ class Remains:
     size: int = 0  # without its imports, which a fork would not repeat
     connections: set[int] = field(default_factory=set)
     has_thread: bool = False  # whose work a fork would miss
-    uses_folder: bool = False  # the worker's, which all its processes share
+    uses_folder: bool = False  # that all of the worker's processes share
 
     def needs_repeats(self, has_teardown: bool) -> bool:
         """Whether each task process should set it up for itself, unless its plugin says."""
@@ -75,18 +75,32 @@ def watching() -> Iterator[Remains]:
 
 def outline(plugin: Any, teardown: Any, worker: Any) -> dict[str, Any]:
     """The sizes of what a teardown's code names, which differ once tasks have added to that."""
+    home, found = type(plugin).__module__, _named(plugin, teardown, worker)
+    return {name: [_outline(each, _DEEPEST, home) for each in found[name]] for name in found}
+
+
+def clears_shared_folder(plugin: Any, set_up: Any, teardown: Any) -> bool:
+    """Whether its teardown removes a folder, and its set-up makes none with a new name."""
+    removes = not {"rmtree", "rmdir"}.isdisjoint(_named(plugin, teardown))
+    return removes and {"mkdtemp", "TemporaryDirectory"}.isdisjoint(_named(plugin, set_up))
+
+
+def _named(plugin: Any, hook: Any, worker: Any = None) -> dict[str, list[Any]]:
+    """The names in a hook's code and in the functions that it names, and what each may mean."""
     names: set[str] = set()
     spaces = [vars(each) for each in (worker, plugin, *type(plugin).__mro__) if _has_vars(each)]
-    functions = [getattr(teardown, "__func__", teardown)]
+    functions = [getattr(hook, "__func__", hook)]
     for function in functions:
-        if isinstance(function, FunctionType):
+        if isinstance(function, FunctionType) and not _is_pythons(function):
             if not any(each is function.__globals__ for each in spaces):
                 spaces.append(function.__globals__)
             names |= (new := set(_names(function.__code__)) - names)
             functions += [space[name] for space in spaces for name in new if name in space]
-    found = {name: [space[name] for space in spaces if name in space] for name in names}
-    home = type(plugin).__module__
-    return {name: [_outline(each, _DEEPEST, home) for each in found[name]] for name in found}
+    return {name: [space[name] for space in spaces if name in space] for name in names}
+
+
+def _is_pythons(function: FunctionType) -> bool:
+    return str(function.__module__).partition(".")[0] in sys.stdlib_module_names
 
 
 def _has_vars(value: Any) -> bool:

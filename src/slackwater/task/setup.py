@@ -25,6 +25,7 @@ from slackwater.task.seeds import Seeds
 from slackwater.task.worker import Worker, get_worker
 
 _CLOSED = re.compile("(?i)connection|broken pipe|closed|EOF")
+_GONE = re.compile("(?i)no such|does(n't| not) exist|refused")
 _RECONNECT = (
     "Set-up that ran once for this worker left a connection open, which task processes find "
     "closed. If this task used that, open it in a small plugin of its own"
@@ -111,6 +112,8 @@ class SetUp:
         advice = inherited_files.advice(failure.text)
         if self._shares_connections and self.plugins.serves_tasks and _CLOSED.search(failure.text):
             advice = _RECONNECT
+        elif self._context.repeated and _GONE.search(failure.text):
+            advice = self.plugins.advice_on_missing()
         if advice and failure.cause is Cause.RAISED and failure.exception:
             cause = unpack_exception(failure.exception, failure.text)
             vars(cause).setdefault("__notes__", []).append(advice)

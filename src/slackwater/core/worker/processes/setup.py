@@ -42,6 +42,7 @@ class SetUp:
         self.lines = {0: self.everyones}  # by number
         self._of_users: dict[int, Line] = {}
         self._own_epoch: dict[int, int] = {}  # that of each user's latest
+        self._least_epoch = 0  # older processes lack a plugin that they can't set up for themselves
         self._asking = 0  # the user of the latest task that was looked at
         self._states: dict[str, PluginState] = {}  # as the scheduler knows them
         self._tree, self._files, self._store = tree, files, store
@@ -126,7 +127,7 @@ class SetUp:
     def has_own(self, process: Process, user: int) -> bool:
         """Whether it has inherited all of this user's set-up, and no other user's."""
         is_of_line = process.line == self.present_line(user).number
-        return is_of_line and process.epoch >= self._own_epoch.get(user, 0)
+        return is_of_line and process.epoch >= max(self._own_epoch.get(user, 0), self._least_epoch)
 
     def is_current(self, process: Process) -> bool:
         line = self.lines.get(process.line)
@@ -154,6 +155,7 @@ class SetUp:
         process.owes = message.owes
         self.common.once.update(message.taken)
         self.common.repeated.difference_update(message.taken)
+        self._note_once(set(message.taken))
         for source in message.taken + message.owes:
             self._tell(source, is_owed=source in message.owes and not self.line_at(process))
         for source in message.gathering:
@@ -163,7 +165,9 @@ class SetUp:
 
     def finished(self, line: Line, base: Process, user: int | None) -> None:
         """Its base is idle. `user` is the one whose call it has just made."""
+        before = line.settled
         line.finished(base)
+        self._note_once(set(line.settled).difference(before))
         if user is not None and line is self.present_line(user):
             self._own_epoch[user] = line.epoch
         line.catch_up()
@@ -227,6 +231,10 @@ class SetUp:
         if lines:
             self._drop(min(lines, key=lambda each: (bool(each.callers), each.used_at)))
         return bool(lines)
+
+    def _note_once(self, plugins: set[str]) -> None:
+        if not self.common.once.isdisjoint(plugins.intersection(self.everyones.settled)):
+            self._least_epoch = self.everyones.epoch
 
     def _drop(self, line: Line) -> None:
         del self.lines[line.number], self._of_users[line.owner]

@@ -105,7 +105,8 @@ static int64_t count_copies(int64_t growth) {
     if (lent && now_us() > forked_at + SURVEY_US && !has_forks()) lent = replaced = 0;
     int64_t copied = (usage.ru_minflt - faults) * page_size;
     if (growth > 0 && growth < copied + MIB) copied = MAX(copied - growth, 0); /* no huge pages */
-    int64_t from_parent = MIN(copied, inherited);
+    /* What it frees may be its parent's, and then all that it has made instead is its own. */
+    int64_t from_parent = MIN(copied + MAX(-growth, 0), inherited);
     int64_t from_forks = MIN(copied + MAX(-growth, 0), lent - replaced);
     faults = usage.ru_minflt;
     inherited = MIN(inherited - from_parent, resident);
