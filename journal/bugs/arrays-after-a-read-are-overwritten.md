@@ -12,4 +12,5 @@ Status: fixed
 - **Fix:** A process with its own position that seeks to the file's size moves the shared position
   there too.
 - **Cost:** None.
-- **Test:** `tests/cluster/test_set_up_files.py::test_arrays_that_tasks_add_after_a_read_are_kept`
+- **Since:** Offsets are [no longer emulated](../set-up-scopes.md#files): a task that could overwrite another's bytes fails, and says what to do.
+- **Test:** `tests/cluster/test_set_up_files.py::test_a_task_that_could_overwrite_anothers_bytes_fails`

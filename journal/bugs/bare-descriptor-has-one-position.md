@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Seeks and reads were noticed only on Python's file objects. For other descriptors the position at the fork decided.
 - **Fix:** The gate keeps the positions (gate/positions.c), at libc's calls, so one rule serves Python's files, bare descriptors and C's streams. The search for file objects and their patched methods are gone. Two related faults went with them: a seek released a `lockf` or `fcntl` lock, or stranded a `flock`, and a record that was placed at the file's end could be moved by another slot's. Code that makes system calls without libc, and `fscanf` with no earlier seek or read, still use the shared position.
 - **Cost:** One or two `fstat` calls for each read, write or seek on such a file, and two more descriptors for it. Other files pay one comparison.
-- **Test:** `tests/cluster/test_set_up_files.py::test_each_process_has_its_own_position_in_a_bare_descriptor`
+- **Since:** Offsets are [no longer emulated](../set-up-scopes.md#files): a task that could overwrite another's bytes fails, and says what to do.
+- **Test:** `tests/cluster/test_set_up_files.py::test_slots_read_one_descriptor_at_once`

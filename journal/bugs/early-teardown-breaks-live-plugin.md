@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** `Plugins.close` in task/plugins.py tears down an inherited plugin that tasks have changed, while the base and other processes go on using it.
 - **Fix:** A process that is replaced stores the plugin's attributes on disk (task/bequests.py). When the plugin is really torn down, a fork of the parent runs `teardown` on each stored set. Two cases remain: see [early-teardown-of-what-cannot-wait](early-teardown-of-what-cannot-wait.md).
 - **Cost:** Buffered rows are written only at the end, as on Dask, which takes a fork for each replaced process.
-- **Test:** `tests/cluster/test_teardowns.py`
+- **Since:** That machinery gave way to [one rule](../set-up-scopes.md), which pairs each teardown with a set-up.
+- **Test:** `tests/cluster/test_teardowns.py::test_a_workers_folder_outlives_a_task_process`

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Such a plugin's state can't leave its process, so its teardown runs as that process ends.
 - **Fix:** It still runs then, as skipping it would lose buffered rows, but the gate withholds its removals and notes them, and the base carries them out after its own teardown (task/removals.py). A file that it has opened does go, or the next teardown would send its rows again, and so does what it makes again. Two things remain: [what is not a file](early-teardown-undoes-shared-work.md), and [a teardown that looks at what it removed](early-teardown-sees-what-it-removed.md).
 - **Cost:** A folder that one process's set-up made for itself stays on disk until the plugin is torn down.
-- **Test:** `tests/cluster/test_teardowns.py::test_a_shared_folder_outlives_a_process_that_repeated_its_set_up` and `::test_a_plugin_outlives_a_process_that_has_added_to_its_queue`
+- **Since:** That machinery gave way to [one rule](../set-up-scopes.md), which pairs each teardown with a set-up.
+- **Test:** `tests/cluster/test_teardowns.py::test_a_workers_folder_outlives_a_task_process`

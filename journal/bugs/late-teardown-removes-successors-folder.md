@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** `unregister_worker_plugin` returns while task processes still tear down. `Removals._come_late` in task/removals.py decides as the teardown begins that its removals are allowed, and the new set-up comes after that.
 - **Fix:** Task processes hold a shared lock while they tear down, and the base takes it alone for a set-up. So a set-up waits for the teardowns that have begun, and one that begins later finds the folder back, or the set-up running, and removes only what it has made or opened.
 - **Cost:** A plugin's set-up waits up to 30 s for teardowns that are running.
-- **Test:** `tests/cluster/test_teardowns.py::test_a_slow_teardown_spares_the_next_plugins_folder`
+- **Since:** That machinery gave way to [one rule](../set-up-scopes.md), which pairs each teardown with a set-up.
+- **Test:** `tests/cluster/test_teardowns.py::test_teardowns_end_before_the_next_plugin_is_set_up`

@@ -9,4 +9,5 @@ Status: fixed
   it.
 - **Cost:** As on 0.3, slots that write at the very end by offset, at the same moment, can disturb
   each other.
-- **Test:** `tests/cluster/test_set_up_files.py::test_rows_that_tasks_add_after_a_seek_are_kept`
+- **Since:** Offsets are [no longer emulated](../set-up-scopes.md#files): a task that could overwrite another's bytes fails, and says what to do.
+- **Test:** `tests/cluster/test_set_up_files.py::test_a_task_that_could_overwrite_anothers_bytes_fails`

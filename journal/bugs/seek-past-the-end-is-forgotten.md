@@ -10,4 +10,5 @@ Status: fixed
   end. `begin_task_positions` then has the next write follow the shared position, at the real end.
 - **Fix:** Only a position exactly at the end follows what others add.
 - **Cost:** None.
-- **Test:** `tests/cluster/test_set_up_files.py::test_records_that_are_padded_by_a_seek_keep_their_slots`
+- **Since:** Offsets are [no longer emulated](../set-up-scopes.md#files): a task that could overwrite another's bytes fails, and says what to do.
+- **Test:** `tests/cluster/test_set_up_files.py::test_a_task_that_could_overwrite_anothers_bytes_fails`

@@ -1,0 +1,73 @@
+# One rule for set-up and teardown
+
+Release 0.4 set a plugin up once, and tore it down in every task process. To hide that, it stored
+replaced processes' attributes on disk, faked `unlink` during teardowns, and emulated one shared file
+offset in some 20 wrappers of libc. Four bugs stayed open, and each fix had bred another. A plugin that
+left any thread, as one read through s3fs does, was repeated by every process. With 400 MiB and four
+slots, a worker capped at 1,024 MiB held 2,060.
+
+## The rule
+
+Each teardown follows one set-up, in the same process. The only question is which processes run the
+pair. The options were weighed by reasoning about what plugins do, and only the last was built.
+
+| Default | For | Against |
+|---|---|---|
+| Once for a worker | As on Dask; one copy | Rows that tasks gather never reach the teardown. No search finds all of them, so some losses would be silent |
+| Each process, if there is a teardown | No row is missed | A large table is copied for each slot; `open(path, "w")` empties a shared file; a scratch folder goes with the first process |
+| Once, and a process that has rows sets itself up again as it ends | One copy | A set-up that is run only to balance a count, on rows that belong to another object |
+| Each process, unless set-up shows that it should not be repeated | Both failures are loud | A table of defaults to learn |
+
+The exceptions are a large set-up, one that has a folder for the whole worker, and one whose repeat
+finds its port or file taken. A task that adds to such a plugin fails. That search looks only at what
+the teardown's code names, and not inside libraries' objects: a first plan to compare all attributes
+would have failed tasks for a frame's caches. It misses rows in a library's buffer. `scope` overrides all this.
+
+- **Size leaves out imports**, which a repeat does not pay again. Otherwise `import pandas` would
+  make every gatherer of rows large.
+- **A thread that does work wins over size.** A model with a batching thread would hang without it,
+  which is worse than using fewer slots. Threads of fsspec and of pools don't count, nor do those of the
+  AWS runtime that Arrow starts: reads through its S3 client work in forks.
+- **A connection loses to size.** A pooled socket of libcurl's looks like one of libpq's. Pools connect
+  again, and a task that meets a closed connection gets a note.
+
+| 400 MiB table, cap of 1,024 MiB | 0.4 | Now |
+|---|---|---|
+| Beside a sleeping thread, 4 slots: peak | 2,060 MiB | 462 MiB |
+| Through s3fs, 8 slots: 200 tasks of 0.2 s | 37 done in 150 s | 5 to 6 s |
+
+## Why the copies were not charged
+
+The first guess was that repeats ran outside the gate. They did not. A fork that loads its own table
+and drops its parent's has the same resident size as before, and the gate took that much to be
+inherited still. A task that replaced a table of 300 MiB showed 333 MiB charged and 647 held; 631 are
+charged now. What a fork frees is written off what it inherited, until a survey says otherwise.
+
+## Lost rows
+
+A killed process can't tear down. Failing the owner's next task was rejected: it did nothing wrong,
+and each cancel would cost one. Workers tell the scheduler, and `unregister_worker_plugin` raises.
+`close` raised at first for any lost teardown. That would fail a finished script whose plugin only
+closes a connection, whenever a spot machine had gone. So it raises if tasks were seen to add, and else warns.
+
+The first test with a hot value lost 9 rows of 40: a process that could not become a holder was killed
+while it waited for the answer. It now leaves its task first.
+
+## Files
+
+No one offset suits a file that is read and written: shared, reads race; apart, writes overwrite. So
+forks read it and can't write. Leaving it shared on a worker with one slot was rejected, as a program
+would then work until it got a second. An audit hook could refuse a repeat's truncation, but it can't
+be removed, and it would slow every `id()` in tasks. The gate's `open` does that in a few lines.
+
+## Users
+
+A user with a token has a line of their own: a base and a template, forked from everyone's template.
+Switching environment variables between tasks would have been cheaper, but a plugin changes modules too.
+A plugin is stored as `OWNER/FILE`, so versions, stamps and quotas needed no change. Revoking uploads an
+empty mark, which reaches a worker that was away.
+
+Lines are evicted like results. Judging by time whether one was wanted made three tables that
+did not fit together take 53 s and then fail a task; looking at the queue takes 3 s. A call of
+`client.run` is never repeated to rebuild a line, as it may have had an effect. So a line with calls
+misses an operator's later call, but for its variables, and its callers' tasks fail if it is evicted.
