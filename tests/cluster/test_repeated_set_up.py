@@ -157,3 +157,24 @@ def test_a_replaced_processs_rows_reach_the_plugins_file(fleet, mode):
         client.run(int)  # which replaces the task process
     fleet.stop("w0")
     assert sorted(path.read_text()) == ["a", "b", "c"]
+
+
+def test_a_plugin_that_cannot_be_forked_is_not_repeated_against_its_scope(fleet):
+    pytest.importorskip("polars")
+    client, log = fleet.start(1, cap="1GiB"), fleet.folder / "set-ups"
+
+    class Frame(WorkerPlugin):
+        scope = "worker"
+
+        def setup(self, worker):
+            os.environ["POLARS_MAX_THREADS"] = "2"
+            import polars
+
+            worker.frame = polars.DataFrame({"x": [3, 1, 2]}).lazy().sort("x").collect()
+            with log.open("a") as file:
+                file.write("once")
+
+    client.register_plugin(Frame(), name="frame")
+    with pytest.raises(RuntimeError, match=r"plugin frame failed.*can't have scope = 'worker'"):
+        client.submit(int).result(60)
+    assert log.read_text() == "once"

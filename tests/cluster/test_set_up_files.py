@@ -92,6 +92,7 @@ OVERWRITERS = {
     "w+": (lambda path: path.open("w+b"), lambda file: file.write(b"row")),
     "unbuffered": (lambda path: path.open("r+b", buffering=0), lambda file: file.write(b"row")),
     "bare": (lambda path: os.open(path, os.O_RDWR), lambda file: os.write(file, b"row")),
+    "bare output": (lambda path: os.open(path, os.O_WRONLY), lambda file: os.write(file, b"row")),
     "gzip": (partial(gzip.open, mode="wt"), lambda file: print(1, file=file, flush=True)),
     "buffered gzip": (partial(gzip.open, mode="wb"), lambda file: file.write(b"row")),
     "seek": (lambda path: path.open("wb"), lambda file: file.seek(5)),
@@ -108,6 +109,25 @@ def test_a_task_that_could_overwrite_anothers_bytes_fails(fleet, way):
     text = complaint(client.submit(lambda: write(get_worker().file)))
     assert str(path) in text and "scope = 'process'" in text
     assert client.submit(abs, -1).result(60) == 1
+
+
+def test_a_librarys_writer_that_has_one_file_for_the_worker_refuses_tasks_rows(fleet):
+    """The parent's teardown would write an index that lacks them."""
+    client, path = fleet.start(1, cap="1GiB"), fleet.folder / "rows.parquet"
+
+    class Writer(WorkerPlugin):
+        def setup(self, worker):
+            import pyarrow.parquet
+
+            worker.rows = pyarrow.table({"row": [1]})
+            worker.file = pyarrow.parquet.ParquetWriter(path, worker.rows.schema)
+
+        def teardown(self, worker):
+            worker.file.close()
+
+    client.register_plugin(Writer())
+    text = complaint(client.submit(lambda: get_worker().file.write_table(get_worker().rows)))
+    assert str(path) in text and "scope = 'process'" in text
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND])

@@ -1,9 +1,8 @@
 """The files that set-up leaves open: a task process gets the right bytes, or an error.
 
-| It is open          | A fork                                                          |
-| To read, or append  | Has its own position                                            |
-| Only to write       | Shares one position, so that rows follow on, and can't seek     |
-| To read and write   | Has its own position and can't write: no position would do both |
+A fork has its own position in one that is open to read or append. It shares the position of a
+Python file that is open only to write, so that rows follow on, and can't seek there. It can't write
+to any other, as processes would overwrite each other's bytes.
 """
 
 from __future__ import annotations
@@ -71,10 +70,12 @@ def part_offsets() -> None:
     compressed = _by_descriptor(_compressed)
     for descriptor, (status, flags) in survey(with_logs=True).items():
         is_seekable = stat.S_ISREG(status.st_mode) or stat.S_ISBLK(status.st_mode)
-        if descriptor <= 2 or not is_seekable:
+        if descriptor <= 2 or not is_seekable or _is_log(status):
             continue
-        is_two_way, refused = flags & os.O_RDWR and not flags & os.O_APPEND, ""
-        if descriptor in compressed or (is_two_way and not _is_database(descriptor)):
+        # Without a Python stream, nothing could keep a task from seeking.
+        may_seek = flags & os.O_RDWR or (flags & os.O_WRONLY and not streams[descriptor])
+        may_overwrite, refused = may_seek and not flags & os.O_APPEND, ""
+        if descriptor in compressed or (may_overwrite and not _is_database(descriptor)):
             _barred.add(_path(descriptor))
             _reopen(descriptor, flags & ~os.O_ACCMODE)
             refused = "write"
@@ -124,12 +125,17 @@ def _by_descriptor(streams: list[weakref.ref[Any]]) -> defaultdict[int, list[Any
 
 
 def _written() -> dict[int, os.stat_result]:
-    logs = {os.fstat(each).st_ino for each in (1, 2)}
     return {
         descriptor: status
         for descriptor, (status, flags) in survey(with_logs=True).items()
-        if stat.S_ISREG(status.st_mode) and flags & os.O_ACCMODE and status.st_ino not in logs
+        if stat.S_ISREG(status.st_mode) and flags & os.O_ACCMODE and not _is_log(status)
     }
+
+
+def _is_log(status: os.stat_result) -> bool:
+    with contextlib.suppress(OSError):  # user code has closed one
+        return any(os.path.samestat(status, os.fstat(each)) for each in (1, 2))
+    return False
 
 
 def _is_stream(kind: type) -> bool:

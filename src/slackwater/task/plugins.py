@@ -199,7 +199,7 @@ class Plugins:
         applied.size = remains.size
         if self.serves_tasks:
             self._inherited += earlier, attributes
-            applied.is_repeated = source in context.repeated
+            applied.is_repeated = source in context.repeated and applied.scope != "worker"
             inherited_files.note_streams()
         elif not error:
             remains.uses_folder |= applied.clears_folder
@@ -250,6 +250,10 @@ class Plugins:
             prefix = "dask_"
         scope = getattr(plugin, prefix + "scope", "")
         applied.scope = scope if isinstance(scope, str) and scope in _SCOPES else ""
+        if applied.scope == "worker" and source in context.repeated:
+            raise RuntimeError(
+                "it starts native threads that can't be forked, so it can't have scope = 'worker'"
+            )
         if set_up := getattr(plugin, prefix + "setup", None):
             awaited(set_up(self._worker))
         teardown = getattr(plugin, prefix + "teardown", None)
