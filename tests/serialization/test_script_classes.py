@@ -250,6 +250,24 @@ assert dask.delayed(lambda model: model.look())(passed_on).compute() == -2
 Model.table = list(range(5000))
 assert client.gather(client.map(lambda m, at: m.table[at], [earlier] * 2, [1, 2])) == [1, 2]
 """,
+    "a task's own tasks see its change through an earlier result": """
+from slackwater import get_client
+class Model:
+    scale = 1
+def parent():
+    earlier = get_client().submit(Model)
+    Model.scale = 2
+    return get_client().submit(lambda model: model.scale, earlier).result()
+assert client.submit(parent).result() == 2
+""",
+    "an attribute that has been deleted stays so": """
+class Model:
+    scale = 1
+earlier = sent(Model())
+del Model.scale
+assert not client.submit(hasattr, earlier, "scale").result()
+assert not hasattr(earlier.result(), "scale")
+""",
     "a change that can't be pickled fails no other task": """
 import threading
 class Model: pass

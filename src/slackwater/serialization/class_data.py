@@ -33,11 +33,11 @@ from slackwater.serialization.tables import SCALARS
 
 Setter = Callable[[type, Any], Any]
 
-_task: int | None = None  # in a task process: the running task's number in its session
+task: int | None = None  # in a task process: the running task's number in its session
 has_run = False  # some of that task's code
 met: set[type] = set()  # the classes that it has loaded
 sendings = itertools.count(1)
-sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()  # by a client
+sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
 _arrivals: ContextVar[dict[type, Arrival]] = ContextVar("arrivals")
@@ -45,13 +45,13 @@ _scripts: weakref.WeakKeyDictionary[type, dict[str, Any]] = weakref.WeakKeyDicti
 
 
 def begin_task(key: int) -> None:
-    global _task, has_run
-    _task, has_run = 1 + key % (1 << COUNTER_BITS), False
+    global task, has_run
+    task, has_run = 1 + key % (1 << COUNTER_BITS), False
     met.clear()
 
 
 def is_client() -> bool:
-    return _task is None
+    return task is None
 
 
 def parts_of(kind: type) -> Parts:
@@ -64,11 +64,13 @@ def setter(usual: Setter, kind: type) -> Setter:
     """What is to set the attributes as the class is loaded, in place of cloudpickle's `usual`."""
     if is_client():
         ledgers.setdefault(kind, Ledger({}))
-        sent_at[kind] = next(sendings)
         parts_of(kind)  # before its globals are pickled
     elif kind in _unversioned:
         return functools.partial(set_attributes, usual, _unversioned[kind])
-    return _Stamping(usual, kind) if kind in ledgers else usual
+    if kind not in ledgers:
+        return usual
+    sent_at[kind] = next(sendings)
+    return _Stamping(usual, kind)
 
 
 class _Stamping:
@@ -81,7 +83,7 @@ class _Stamping:
         raise NotImplementedError("pickle only asks that it can be called")
 
     def __reduce__(self) -> Any:
-        (ledger := ledgers[self._kind]).note_changes(parts_of(self._kind), _task)
+        (ledger := ledgers[self._kind]).note_changes(parts_of(self._kind), task)
         return functools.partial, (set_later_parts, self._usual, packed(ledger.stamp))
 
 
@@ -135,11 +137,12 @@ class Arrival:
         self._present: Parts | None = None  # unless there is nothing to keep
         self._own: Stamp = {}
         if kind in (ledgers if is_client() else met):
-            self._own = ledgers[kind].stamp
-            if is_client() or has_run or stamp != self._own:
+            may_have_changed = is_client() or has_run
+            if may_have_changed or stamp != ledgers[kind].stamp:
                 self._present = parts_of(kind)
-                if is_client() or has_run:
-                    ledgers[kind].note_changes(self._present, _task)
+                if may_have_changed:
+                    ledgers[kind].note_changes(self._present, task)
+            self._own = dict(ledgers[kind].stamp)
         else:
             ledgers[kind] = Ledger(stamp)
             if not is_client():
@@ -181,7 +184,10 @@ class Arrival:
         kind, present, ledger = self.kind, self._present, ledgers[self.kind]
         if present is not None:
             self._mend(present)
-            ledger.stamp = self._own | {name: self._stamp[name] for name in self._later}
+            for name in self._later:  # a task may lack one only as a base has the same
+                if self._stamp[name].digest == NEVER.digest and not self._stamp[name].by_task:
+                    remove(kind, name)
+            ledger.stamp |= {name: self._stamp[name] for name in self._later}
         if is_client():
             parts = Parts(kind, dict(vars(kind)))
             values = present.values if present else {}
@@ -212,6 +218,11 @@ class Arrival:
                     _note_script(self.kind, present, name)
             elif is_global(name) and name in self._later - self._grown and not is_client():
                 present.set_global(name, new)
+
+
+def remove(kind: type, name: str) -> None:
+    if name in vars(kind):
+        type.__delattr__(kind, name)
 
 
 def add_missing(entries: dict[Any, Any], other: dict[Any, Any]) -> None:

@@ -25,7 +25,7 @@ class _Reach:
 
     first: int
     last: int
-    edits: dict[str, int] = field(default_factory=dict)  # how many each part had had, by `last`
+    orders: dict[str, Any] = field(default_factory=dict)  # of the parts' versions, at `last`
     outdated: dict[str, int] = field(default_factory=dict)  # the last key before its latest edit
 
 
@@ -35,7 +35,12 @@ _reaches: weakref.WeakKeyDictionary[type, dict[int, _Reach]] = weakref.WeakKeyDi
 class Bulletin:
     """For one submission."""
 
+    _task: int | None = None
+
     def __init__(self) -> None:
+        if Bulletin._task != class_data.task:  # a task's client is its own
+            Bulletin._task = class_data.task
+            _reaches.clear()
         self._began = next(class_data.sendings)
         self._earlier = [(kind, dict(reaches)) for kind, reaches in list(_reaches.items())]
         self._lasts = {id(each): each.last for _, all in self._earlier for each in all.values()}
@@ -67,9 +72,11 @@ class Bulletin:
             self._taken.add(kind)
             ledger, parts = ledgers[kind], class_data.parts_of(kind)
             same = {
-                name for name in ledger.costly if id(parts.values.get(name)) == ledger.ids[name]
+                name for name in ledger.costly if id(parts.values.get(name)) == ledger.ids.get(name)
             }
-            ledger.note_changes(parts, None, parts.values.keys() - same | {METHODS})
+            ledger.note_changes(
+                parts, class_data.task, {*parts.values, *ledger.stamp} - same | {METHODS}
+            )
             _note_edits(kind, reach)
 
     def note_keys(self, tasks: Sequence[TaskSpec]) -> None:
@@ -85,8 +92,8 @@ class Bulletin:
 
 def _note_edits(kind: type, reach: _Reach) -> None:
     for name, version in list(ledgers[kind].stamp.items()):
-        if reach.edits.get(name) != version.by_client:
-            reach.edits[name] = version.by_client
+        if reach.orders.get(name) != version.order:
+            reach.orders[name] = version.order
             if reach.last:
                 reach.outdated[name] = reach.last
 
@@ -96,9 +103,9 @@ def _news_of(kind: type, *names: str) -> News | None:
     stamp, parts = ledgers[kind].stamp, class_data.parts_of(kind).values
     values = {name: parts[name] for name in names if name in parts}
     if METHODS in values:  # which may name other globals than before
-        values = {METHODS: kind}
+        names, values = (METHODS,), {METHODS: kind}
     with contextlib.suppress(Exception):
-        data = serialize((packed({name: stamp[name] for name in values}), values)).tobytes()
+        data = serialize((packed({name: stamp[name] for name in names}), values)).tobytes()
         return _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind], data
     return None
 
@@ -111,13 +118,15 @@ def catch_up(news: tuple[News, ...]) -> None:
             _apply(kind, unpacked(versions), values)
 
 
-def _apply(kind: type, stamp: Stamp, values: dict[str, Any]) -> None:
+def _apply(kind: type, stamp: Stamp, values: Any) -> None:
     ledger, parts = ledgers[kind], class_data.parts_of(kind)
     for part, version in stamp.items():
-        own, value = ledger.stamp.get(part, NEVER), values[part]
+        own, value = ledger.stamp.get(part, NEVER), values.get(part)
         if part == METHODS or version.order <= own.order:  # the methods came as their class
             continue
-        if version.root == own.root and isinstance(present := parts.values.get(part), dict):
+        if part not in values:
+            class_data.remove(kind, part)
+        elif version.root == own.root and isinstance(present := parts.values.get(part), dict):
             class_data.add_missing(present, value)
             value = present
         elif is_global(part):
