@@ -28,7 +28,7 @@ def test_a_fired_task_keeps_a_persisted_argument_after_its_client_has_left(fleet
 
 @pytest.mark.parametrize("restart", [False, True])
 def test_a_result_is_made_again_from_a_future_that_was_inside_its_argument(fleet, restart):
-    client = fleet.start(workers=2, cap="400MiB")
+    client = fleet.start(2, "--policies=none", cap="400MiB")
     box = SimpleNamespace(size=client.submit(abs, -50_000))
     made = client.submit(lambda box: bytes(box.size.result()), box, **ON_W0)
     last = client.submit(bytes.upper, made, **ON_W0)

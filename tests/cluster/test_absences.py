@@ -48,8 +48,7 @@ def test_an_operator_ends_the_wait(fleet):
 
 def fit(folder):
     name = get_worker().name
-    with open(f"{folder}/began-{name}", "a") as file:
-        file.write(".")
+    os.makedirs(f"{folder}/began-{name}", exist_ok=True)  # which is not seen as an effect
     while name != "w0" and not os.path.exists(f"{folder}/go"):
         time.sleep(0.01)
     return os.urandom(50_000)

@@ -4,55 +4,46 @@ import contextlib
 import os
 import time
 
+import dask
 import pytest
 
-from slackwater import wait
+from slackwater import ResultDiverged, wait
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually
 
-
-def drawn_on(client, worker):
-    drawn = client.submit(os.urandom, 5_000, pure=False, workers=[worker], allow_other_workers=True)
-    wait(drawn, timeout=60)
-    assert holders(client, drawn) == {worker}
-    return drawn
+ONE_COPY = "--policies=none"
 
 
-def test_a_remade_result_is_delivered_while_a_stranger_has_a_task_to_redo(fleet):
-    """What one client has left to redo must not keep results from another."""
-    stranger, client = fleet.start(3), fleet.client()
-    theirs = drawn_on(stranger, "w0")
-    tied = stranger.submit(len, theirs, workers=["w0"])
-    wait(tied, timeout=60)
+@pytest.mark.parametrize("is_repeatable", [False, True])
+def test_a_held_result_that_differs_is_replaced_only_if_it_is_repeatable(fleet, is_repeatable):
+    client = fleet.start(2, ONE_COPY)
+    options = {"workers": ["w0"], "allow_other_workers": True}
+    with dask.annotate(repeatable=is_repeatable):
+        sample = client.submit(os.urandom, 5_000, **options)
+        first = client.submit(lambda sample: sample[:8], sample, **options)
+    wait([sample, first], timeout=60)
     fleet.kill("w0")
     given_up(client, "w0")
-    eventually(lambda: holders(stranger, theirs))
-    stranger.close()
-
-    ours = drawn_on(client, "w1")
-    fleet.kill("w1")
-    given_up(client, "w1")
-    eventually(lambda: holders(client, ours))
-    assert len(ours.result(15)) == 5_000
+    if is_repeatable:
+        assert sample.result(60)[:8] == first.result(60)
+    else:
+        with pytest.raises(ResultDiverged, match="is held"):
+            sample.result(60)
+        assert len(first.result(60)) == 8
 
 
-@pytest.mark.parametrize("is_tied", [False, True])
-def test_a_result_is_delivered_though_an_earlier_user_cannot_run(fleet, is_tied):
-    """A result that has been made again must not wait for a task that nobody wants and nothing
-    runs."""
+def test_a_small_held_result_outlives_its_worker(fleet):
     client = fleet.start(2)
     sample = client.submit(os.urandom, 5_000, workers=["w0"], allow_other_workers=True)
-    size = client.submit(len, sample, workers=["w0"], allow_other_workers=not is_tied)
-    wait([sample, size], timeout=60)
+    expected = sample.result(60)
+    eventually(lambda: len(holders(client, sample)) == 2)
     fleet.kill("w0")
-    eventually(lambda: fleet.status()["totals"]["tasks_recomputed"] >= 2)
-    size.release()
-    assert len(sample.result(15 if is_tied else 60)) == 5_000
+    assert client.submit(bytes, sample).result(60) == expected
 
 
 def test_a_dropped_task_on_a_paused_worker_leaves_its_successors_file_alone(fleet):
     """A run that nobody wants must not damage a later one's file when its worker returns."""
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     path, gate = fleet.folder / "output", fleet.folder / "gate"
 
     def write():
@@ -78,7 +69,7 @@ def test_a_dropped_task_on_a_paused_worker_leaves_its_successors_file_alone(flee
 def test_what_was_loaded_outlives_its_source_and_a_short_pause(fleet, has_user):
     """A finished result that a user holds is not swapped for another while its worker is only
     away."""
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     (table := fleet.folder / "table").write_text("old row\n" * 1_000)
     loaded = client.submit(table.read_text)
     users = [client.submit(len, loaded)] if has_user else []
@@ -97,7 +88,7 @@ def test_what_was_loaded_outlives_its_source_and_a_short_pause(fleet, has_user):
 def test_a_result_of_two_released_samples_outlives_a_short_pause(fleet, is_seeded):
     """A result that is only away is not given up for one input while another can't be made
     again."""
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     read = client.submit(os.urandom, 5_000, pure=False)
     unread = client.submit(bytes if is_seeded else os.urandom, 5_000, pure=False)
     joined = client.submit(bytes.__add__, read, unread)
@@ -119,7 +110,7 @@ def test_a_result_of_two_released_samples_outlives_a_short_pause(fleet, is_seede
 
 @pytest.mark.parametrize("is_released", [False, True])
 def test_results_outlive_a_short_pause(fleet, is_released):
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     upload = fleet.folder / "upload"
     upload.write_bytes(b"rows" * 2_000)
 
@@ -146,7 +137,7 @@ def test_results_outlive_a_short_pause(fleet, is_released):
 
 @pytest.mark.parametrize("is_seeded", [True, False])
 def test_a_paused_workers_own_result_is_used_again(fleet, is_seeded):
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     (upload := fleet.folder / "upload").write_bytes(b"rows" * 2_000)
     sample = client.submit(bytes if is_seeded else os.urandom, 5_000)
     joined = client.submit(lambda sample: sample + upload.read_bytes(), sample)
@@ -169,7 +160,7 @@ PATIENCE = 4  # seconds for which a faulty scheduler is given the chance to redo
 @pytest.mark.parametrize("other_input", ["unseeded and read", "a file that is gone"])
 def test_a_pause_does_not_undo_a_result_whose_other_input_is_gone(fleet, other_input):
     """A worker's pause must not cost a finished result that lies on another worker."""
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     path = fleet.folder / "input"
     path.write_bytes(b"x" * 5_000)
     load = path.read_bytes if "file" in other_input else lambda: os.urandom(5_000)
@@ -194,36 +185,26 @@ def test_a_pause_does_not_undo_a_result_whose_other_input_is_gone(fleet, other_i
     assert model.result(90) == expected + sample.result(60)
 
 
-def test_an_original_that_waits_for_a_second_run_is_redone_with_its_input(fleet):
-    """What no user has seen is redone from a new generation, though its original is just back."""
-    client = fleet.start(3)
-    runs, gate, draws = (fleet.folder / name for name in ["runs", "gate", "draws"])
-
-    def draw():
-        with draws.open("a") as file:
-            file.write("x")
-        return os.urandom(1_000_000)
+def test_an_original_that_waits_for_a_second_run_still_matches_its_input(fleet):
+    client = fleet.start(3, ONE_COPY)
+    began, gate = fleet.folder / "began", fleet.folder / "gate"
 
     def shorten(value):
-        with runs.open("a") as file:
-            file.write("x")
-        while runs.read_text() == "xx" and not gate.exists():
+        began.mkdir(exist_ok=True)
+        while not gate.exists():
             time.sleep(0.02)
         return value[:150_000]
 
+    gate.touch()
     at_first = {"workers": ["w2"], "allow_other_workers": True}
-    drawn = client.submit(draw, **at_first)
-    part = client.submit(lambda value: value[:200_000], drawn, **at_first)
-    wait(short := client.submit(shorten, part, workers=["w0", "w1"]))
+    drawn = client.submit(os.urandom, 1_000_000, **at_first)
+    wait(short := client.submit(shorten, drawn, workers=["w0", "w1"]))
+    gate.unlink()
+    began.rmdir()
     (holder,) = holders(client, short)
     fleet.freeze(holder)
-    eventually(lambda: runs.read_text() == "xx")
+    eventually(began.exists)
     fleet.thaw(holder)
-    client.wait_for_workers(3, timeout=60)
     eventually(lambda: holder in holders(client, short))
-    fleet.kill("w2")
-    given_up(client, "w2")
-    eventually(lambda: draws.read_text() != "x")
-    time.sleep(2)  # a longer wait only makes the fault more certain
     gate.touch()
     assert client.submit(bytes.startswith, drawn, short).result(60)

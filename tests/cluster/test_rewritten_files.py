@@ -8,42 +8,47 @@ import time
 import dask
 import pytest
 
-from slackwater import Queue, wait
-from tests.cluster.fleet import holders
+from slackwater import DataLost, Queue, ResultDiverged, wait
+from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually
 
-FILES = 40
+FILES = 20
+LARGE = 300_000  # bytes; too many for the scheduler to keep, even of a task that writes
+ONE_COPY = "--policies=none"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="discarded-run-leaves-files-deleted")
-def test_a_folder_that_a_differing_run_cleared_is_filled_again(fleet):
-    """If a task that clears a folder runs again and differs, those that fill it must still
-    follow."""
-    client = fleet.start(2)
-    out, cleared = fleet.folder / "out", fleet.folder / "cleared"
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+@pytest.mark.parametrize("padding", [0, LARGE])
+def test_a_folder_is_never_cleared_again(fleet, fault, padding):
+    """The clearing returns the time, so a second run would differ. One too large to keep fails."""
+    client = fleet.start(1, ONE_COPY)
+    out = fleet.folder / "out"
 
     @dask.delayed
     def clear():
         shutil.rmtree(out, ignore_errors=True)
         out.mkdir()
-        cleared.touch()
-        return time.time()
+        return time.time(), bytes(padding)
 
     @dask.delayed
     def write(_, number):
-        (out / f"{number}.csv").write_text("row\n")
+        (out / f"{number}.csv").write_text("row")
+        return bytes(LARGE)
 
     began = clear()
-    parts = [write(began, number) for number in range(FILES)]
-    wait(manifest := client.compute(dask.delayed(lambda _: bytes(5_000))(parts)), timeout=60)
-    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
-    cleared.unlink()
-    (holder,) = holders(client, manifest)
-    fleet.freeze(holder)
-    eventually(cleared.exists)
-    time.sleep(2)  # for that run to be judged
-    fleet.thaw(holder)
-    manifest.result(60)
+    wait(parts := client.compute([write(began, number) for number in range(FILES)]), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == FILES)
+    fleet.worker("w1", machine=1)
+    getattr(fleet, fault)("w0")
+    given_up(client, "w0")
+    if fault == "freeze":
+        eventually(lambda: client.ask("status")["awaited"] or holders(client, parts[0]))
+        fleet.thaw("w0")
+    if fault == "kill" and padding:
+        with pytest.raises(DataLost, match="before it removed a file"):
+            client.gather(parts)
+    else:
+        client.gather(parts)
     assert len(list(out.iterdir())) == FILES
 
 
@@ -54,7 +59,7 @@ PATIENCE = 5  # seconds for which a faulty scheduler is given the chance to answ
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
     """The files that a job's inner tasks wrote must be whole when its result is used."""
-    client = fleet.start(2, slots=PARTS + 1)
+    client = fleet.start(2, ONE_COPY, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
@@ -64,10 +69,10 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
             while not gate.exists():
                 time.sleep(0.02)
             file.write("row\n" * (ROWS // 2))
-        return path
+        return path, bytes(LARGE)
 
-    def describe(paths):
-        return {"paths": paths, "notes": bytes(5_000)}  # too large for the scheduler to keep
+    def describe(parts):
+        return {"paths": [path for path, _ in parts], "notes": bytes(5_000)}
 
     def count(manifest):
         return sum(len(path.read_text().splitlines()) for path in manifest["paths"])
@@ -92,24 +97,14 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
 # A job's file and its result must come from the same run of an unseeded step.
 
 
-BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the second run's result is thrown away, and its file stays",
-)
-
-
 @pytest.mark.parametrize(
-    "returns",
-    ["never left", pytest.param("during", marks=BUG), pytest.param("after", marks=BUG)],
+    ("size", "returns"), [(5_000, "after"), (LARGE, "during"), (LARGE, "after")]
 )
-def test_a_saved_model_is_the_one_that_is_returned(fleet, returns):
-    """Its worker is frozen, and returns during the second run or after it."""
-    client = fleet.start(2)
+def test_a_saved_model_is_the_one_that_is_returned(fleet, size, returns):
+    """Its worker is frozen, and returns during the second run or after it. A small model is kept,
+    so there is no such run. For a large one there is no right answer but an error."""
+    client = fleet.start(2, ONE_COPY)
     path, gate, runs = (fleet.folder / each for each in ("model", "gate", "runs"))
-
-    def train():
-        return os.urandom(5_000)  # too large for the scheduler to keep
 
     def save(model):
         path.write_bytes(model)
@@ -120,80 +115,47 @@ def test_a_saved_model_is_the_one_that_is_returned(fleet, returns):
         return model
 
     gate.touch()
-    future = client.compute(dask.delayed(save)(dask.delayed(train)()))
+    future = client.compute(dask.delayed(save)(dask.delayed(os.urandom)(size)))
     wait(future, timeout=60)
     (holder,) = holders(client, future)
     if returns == "during":
         gate.unlink()
     else:
         assert future.result(60) == path.read_bytes()
-    if returns != "never left":
-        fleet.freeze(holder)
-        eventually(lambda: runs.read_text() == "xx" or fleet.status()["awaited"])
-        if returns == "after":
-            eventually(lambda: fleet.status()["awaited"])
-        fleet.thaw(holder)
-        eventually(lambda: holder in holders(client, future))
-        gate.touch()
-    is_same = future.result(60) == path.read_bytes()
-    assert is_same
-
-
-SOURCES = 20
-
-
-def test_a_cleared_folder_is_filled_again(fleet):
-    """If a task that clears a folder runs again, so must those that fill it."""
-    client = fleet.start(2)
-    out, gate, began = (fleet.folder / name for name in ("out", "gate", "began"))
-
-    @dask.delayed
-    def clear():
-        shutil.rmtree(out, ignore_errors=True)
-        out.mkdir()
-        began.touch()
-        while not gate.exists():
-            time.sleep(0.02)
-        return out
-
-    @dask.delayed
-    def load(_):
-        time.sleep(0.1)
-        return "row\n" * 100
-
-    @dask.delayed
-    def write(folder, rows, name):
-        (folder / name).write_text(rows)
-
-    gate.touch()
-    folder, sources = clear(), enumerate(map(load, range(SOURCES)))
-    parts = [write(folder, rows, f"{number}.{kind}") for number, rows in sources for kind in "ab"]
-    wait(manifest := client.compute(dask.delayed(lambda _: bytes(5_000))(parts)), timeout=60)
-    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
-    gate.unlink()
-    began.unlink()
-    (holder,) = holders(client, manifest)
     fleet.freeze(holder)
-    eventually(began.exists)
+    given_up(client, holder)
+    if size == LARGE:
+        eventually(lambda: runs.read_text() == "xx")
+        assert returns == "during" or has_diverged(future)
     fleet.thaw(holder)
     client.wait_for_workers(2, timeout=60)
     gate.touch()
-    manifest.result(60)
-    assert len(list(out.iterdir())) == 2 * SOURCES
+    if size == LARGE:
+        assert has_diverged(future)
+    else:
+        assert (future.result(60), runs.read_text()) == (path.read_bytes(), "x")
+
+
+def has_diverged(future):
+    try:
+        future.result(60)
+    except ResultDiverged:
+        return True
+    return False
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
-    """A second run is left time to make its file whole, even by a scheduler that has restarted."""
+    """A second run is left to make its file whole, even by a scheduler that has restarted."""
     client, path = fleet.start(1), fleet.folder / "output"
 
     def save():
         with path.open("w") as file:
             file.write("first half, ")
             file.flush()
-            time.sleep(16)
+            time.sleep(8)  # longer than a cancelled run is left
             file.write("second half")
-        return bytes(5_000)  # too large for the scheduler to keep
+        return bytes(LARGE)
 
     future = client.submit(save)
     future.result(120)
@@ -215,7 +177,7 @@ PATIENCE_AFTER_RESTART = (
 
 def test_a_reader_finds_every_row_after_a_restart(fleet):
     """The files that a job's inner tasks wrote must be whole after a scheduler's restart too."""
-    client = fleet.start(2, slots=PARTS + 1)
+    client = fleet.start(2, ONE_COPY, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
@@ -225,10 +187,10 @@ def test_a_reader_finds_every_row_after_a_restart(fleet):
             while not gate.exists():
                 time.sleep(0.02)
             file.write("row\n" * (ROWS // 2))
-        return path
+        return path, bytes(LARGE)
 
-    def describe(paths):
-        return {"paths": paths, "notes": bytes(5_000)}  # too large for the scheduler to keep
+    def describe(parts):
+        return {"paths": [path for path, _ in parts], "notes": bytes(5_000)}
 
     def count(manifest):
         return sum(len(path.read_text().splitlines()) for path in manifest["paths"])
@@ -255,7 +217,6 @@ def test_a_reader_finds_every_row_after_a_restart(fleet):
 
 
 MANY_PARTS = 60
-PAST_PATIENCE = 35  # seconds; a longer wait only makes the fault more certain
 
 
 def pause_until(fleet, client, name, condition):
@@ -266,7 +227,7 @@ def pause_until(fleet, client, name, condition):
 
 
 def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     runs, gate = fleet.folder / "runs", fleet.folder / "gate"
 
     def part(number):
@@ -275,7 +236,7 @@ def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
         while not gate.exists():
             time.sleep(0.02)
         time.sleep(0.1)
-        return bytes([number]) * 5_000
+        return bytes([number]) * LARGE
 
     gate.touch()
     whole = client.compute(dask.delayed(b"".join)(list(map(dask.delayed(part), range(MANY_PARTS)))))
@@ -286,98 +247,35 @@ def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
     (holder,) = holders(client, whole)
     pause_until(fleet, client, holder, runs.exists)
     gate.touch()
-    assert len(whole.result(60)) == MANY_PARTS * 5_000
+    assert len(whole.result(60)) == MANY_PARTS * LARGE
     assert len(runs.read_text().split()) < MANY_PARTS // 2
 
 
-def test_an_original_outlasts_a_long_second_run_of_an_input(fleet):
-    client = fleet.start(2, slots=2)
-    source, gate, began = (fleet.folder / name for name in ("source", "gate", "began"))
-    slow_gate = fleet.folder / "slow-gate"
-
-    def load():
-        began.touch()
-        while not gate.exists():
-            time.sleep(0.02)
-        return source.read_bytes()
-
-    def fit(rows):
-        while not slow_gate.exists():
-            time.sleep(0.02)
-        return rows
+def test_an_original_outlasts_a_second_run_of_an_input_that_differs(fleet):
+    client = fleet.start(2, ONE_COPY, slots=2)
+    source = fleet.folder / "source"
 
     def on(name):
         return {"workers": [name], "allow_other_workers": True}
 
     source.write_bytes(b"rows" * 2_000)
-    gate.touch()
-    slow_gate.touch()
-    rows = client.submit(load, **on("w1"))
+    rows = client.submit(source.read_bytes, **on("w1"))
     cleaned = client.submit(bytes.upper, rows, **on("w1"))
-    model = client.submit(fit, cleaned, **on("w1"))
+    model = client.submit(bytes.lower, cleaned, **on("w1"))
     report = client.submit(bytes.__add__, rows, model, **on("w0"))
     wait([cleaned, report], timeout=60)
     rows.release()
     model.release()
     eventually(lambda: sum(map(len, client.has_what().values())) == 2)
     source.write_bytes(b"")
-    for path in gate, slow_gate, began:
-        path.unlink()
-    pause_until(fleet, client, "w0", began.exists)
-    gate.touch()
-    time.sleep(PAST_PATIENCE)
-    slow_gate.touch()
+    pause_until(fleet, client, "w0", lambda: client.ask("status")["awaited"])
     assert (len(report.result(60)), len(cleaned.result(60))) == (16_000, 8_000)
-
-
-WRITERS = 20
-SPARED = pytest.mark.xfail(strict=False, raises=AssertionError, reason="their originals are used")
-
-
-@pytest.mark.parametrize("returns", [False, pytest.param(True, marks=SPARED)])
-def test_a_cleared_folder_is_filled_again_by_its_outputs(fleet, returns):
-    """If a task that clears a folder runs again, so must the outputs that fill it."""
-    client = fleet.start(1)
-    out, gate, began = (fleet.folder / name for name in ("out", "gate", "began"))
-
-    @dask.delayed
-    def clear():
-        shutil.rmtree(out, ignore_errors=True)
-        out.mkdir()
-        began.touch()
-        while not gate.exists():
-            time.sleep(0.02)
-        return out
-
-    @dask.delayed
-    def write(folder, name):
-        (folder / name).write_text("row")
-        return name.ljust(5_000)
-
-    gate.touch()
-    folder = clear()
-    parts = [write(folder, f"{number}.csv") for number in range(WRITERS)]
-    wait(parts := client.compute(parts), timeout=60)
-    eventually(lambda: sum(map(len, client.has_what().values())) == WRITERS)
-    gate.unlink()
-    began.unlink()
-    fleet.freeze("w0")
-    fleet.worker("w1", machine=1)
-    eventually(began.exists)
-    if returns:
-        fleet.thaw("w0")
-        client.wait_for_workers(2, timeout=60)
-    else:
-        fleet.kill("w0")
-    gate.touch()
-    client.gather(parts)
-    assert len(list(out.iterdir())) == WRITERS
 
 
 @pytest.mark.parametrize("ending", ["close", "restart"])
 def test_a_clients_end_frees_the_slot_of_a_second_run(fleet, ending):
     """A second run that can never end must not keep its slot once its client has gone."""
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     runs = fleet.folder / "runs"
     Queue("sizes", client=client).put(1_000_000)
 
@@ -411,7 +309,7 @@ def saved(fleet, client):
             while not gate.exists():
                 time.sleep(0.02)
             file.write("second half")
-        return bytes(5_000)  # too large for the scheduler to keep
+        return bytes(LARGE)
 
     gate.touch()
     future = client.submit(save)
@@ -423,7 +321,7 @@ def saved(fleet, client):
 
 
 def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     future, holder, path, gate = saved(fleet, client)
     fleet.freeze(holder)
     eventually(lambda: path.read_text() != WHOLE)
@@ -438,7 +336,7 @@ def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
 
 
 def test_closing_a_client_leaves_its_finished_files_whole(fleet):
-    client = fleet.start(2)
+    client = fleet.start(2, ONE_COPY)
     future, holder, path, gate = saved(fleet, client)
     future.result(60)
     fleet.kill(holder)
@@ -455,7 +353,7 @@ def test_closing_a_client_leaves_its_finished_files_whole(fleet):
 def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
     """What a job has written must stay as it is, though an earlier run of its task has
     children."""
-    client = fleet.start(2, slots=2)
+    client = fleet.start(2, ONE_COPY, slots=2)
     folder = fleet.folder
     path, loading, loaded = folder / "output", folder / "loading", folder / "loaded"
 

@@ -148,3 +148,11 @@ def test_a_result_that_is_away_for_long_stands_if_one_of_its_inputs_has_been_rea
         rig.pass_time(1)
     rig.join("a", holding=[original])
     assert (joined.ready, joined.checksum) == (True, original.checksum)
+
+
+def test_nor_does_what_was_lost_with_it_count_once_a_differing_run_has_written():
+    rig, sample, manifest, original = manifest_of_a_released_sample()
+    rig.freeze("a")
+    rig.finish(sample, SECOND, had_effect=True)
+    rig.join("a", holding=[original])
+    assert manifest.error.cause is Cause.DIVERGED
