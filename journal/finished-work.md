@@ -1,0 +1,59 @@
+# Finished work is not repeated
+
+## The problem
+
+A released result was made again whenever something that came from it was lost. One task cleared a
+folder and 20 filled it. After one kill the clearing ran again with only the lost writers: 10 files
+of 20, and no error. One `retry` left one file. Each earlier fix chose between an original and a
+second run, and left the second run itself alone.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Never repeat a task that was seen to have an effect | Unsafe. Clearing an empty folder shows nothing, and database servers are never seen |
+| Keep only what Dask's writers and annotations declare | Leaves users' own writers as they were |
+| Keep every result of up to 1 KiB | Chosen. It already arrives in `Done`, and a task that runs for its effect returns little. A mark adds results of up to 256 KiB, through `Saving` |
+| Turn a kept result into a literal | Not built. That cuts its lineage, so no partial sum of an unseeded array could be redone |
+
+A kept task still goes to IDLE when it is released. Only its bytes stay, and `Transitions.wait` finishes it
+instead of waking its inputs. So releasing, forgetting and recovery needed no new state.
+
+## A crash between the finish and the write
+
+The clearing finishes, its writers start, and the scheduler dies before the journal has that.
+Making every dependent wait for the write would put a sync on each level of a graph. Instead:
+
+- Workers keep their last 1,024 reports, and bring those with data to the next scheduler.
+- If that worker died too, the task must run again, so all that followed it must. Its checksum is
+  kept out of the ring of recent results, which would have let its dependents' copies count. A dependent that
+  is still running is killed, and the task waits for that. A late copy is refused.
+- Only what takes a *declared* writer's result waits for the write, since Dask's repeatable commits
+  must all see one set-up. A `once` task waits for a write before it is sent.
+
+## Wrong guesses
+
+- **`retry` gave up a kept ancestor unless an effect had been seen**, so that a mended file would be
+  read again. With writes that the gate misses, the simulator lost files in 2% of its seeds. Nothing
+  tells such a clearing from a read, so now only `repeatable` does.
+- **Facts of a batch that dies in the same write were dropped**, to save bytes. A standby then kept
+  the holds that those facts ended, in 3% of the seeds with standbys.
+
+## What it costs
+
+`python benchmarks/kept_results.py`, 100,000 tasks, three alternating runs on a heavily loaded machine. The
+times also include [the run records](run-records.md), which were not timed apart.
+
+| For each task | 0.4 | Now |
+|---|---|---|
+| Scheduler's CPU, 18 bytes | 17.2, 18.4, 21.8 µs | 19.4, 21.0, 30.8 µs |
+| The same, 1 KiB | 22.3, 22.3, 23.3 µs | 21.7, 28.3, 29.6 µs |
+| Journal, 18 bytes and 1 KiB | 128 and 128 B | 155 and 1,162 B |
+| Memory, the same | 721 and 738 B | 798 and 1,866 B |
+| Tasks a second on two workers, 900 bytes (`--cluster`, 20,000) | 3,592, 3,983, 4,828 | 3,867, 4,187, 4,608 |
+
+Kept bytes count towards their user's quota until their batch is forgotten. Past 256 MiB a user,
+only results of up to 128 bytes are kept, which is less than their task's row, and marked ones of up to 1 KiB.
+
+One job gets worse: download, load, delete the download. If the loaded frame is lost, the kept path names no
+file, and the load raises. `repeatable` on the download mends that.
