@@ -74,7 +74,7 @@ too late on an unbroken link asks for three times that delay, up to 20 s, for th
 ## Figures
 
 From the real scheduler machine and the workers' lease code on a fake clock (`tests/core/test_truces.py`),
-with 2,000 workers and 0.1 s for each hop. Real connections were tried with up to five workers.
+with 2,000 workers and 0.1 s for each hop.
 
 | | |
 |---|---|
@@ -83,6 +83,10 @@ with 2,000 workers and 0.1 s for each hop. Real connections were tried with up t
 | Calls a second for each worker with no scheduler, if all are busy, or 20 are | 13, or 1.3 |
 | Most workers that call any one | 47 to 56 |
 | Healthy runs killed when the scheduler and 400 workers vanish | 0 of 1,600, in each of two draws |
+
+With 48 real workers on four cores, we killed the scheduler and froze ten workers. None of the other
+38 tasks paused for more than 20 ms, and the ten ran again after the restart. A worker used 1.1% of a
+core meanwhile, against 0.4% before, and 0.3 MiB more. More real workers than that are untried.
 
 Both failures above are gone: 2,700,000 twice, and 200 rows in 29 s, as in version 0.3.
 

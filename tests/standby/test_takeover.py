@@ -60,6 +60,28 @@ def test_standbys_take_over_and_catch_up(etcd, tmp_path):
         assert client.get_dataset("later").result() == -1
 
 
+def test_a_task_goes_on_throughout_a_takeover(etcd, tmp_path):
+    pair, beats, gate = Pair(etcd, tmp_path), tmp_path / "beats", tmp_path / "gate"
+
+    def beat():
+        while not gate.exists():
+            with beats.open("a") as file:
+                print(os.getpid(), file=file)
+            time.sleep(0.1)
+
+    with Client(pair.address, token=TOKEN, set_as_default=False) as client:
+        client.wait_for_workers(2)
+        first = pair.protected(client)
+        client.publish_dataset(beating=(future := client.submit(beat)))
+        eventually(beats.exists)
+        pair.signal(first, signal.SIGSTOP)
+        eventually(lambda: len(beats.read_text().split()) > 80)  # for twice a lease
+        gate.touch()
+        future.result(60)
+        pair.signal(first, signal.SIGCONT)
+    assert len(set(beats.read_text().split())) == 1
+
+
 def test_a_standby_that_nobody_was_given_is_found_and_keeps_the_locks(etcd, tmp_path):
     pair = Pair(etcd, tmp_path, started=1)
     with Client(pair.address.partition(",")[0], token=TOKEN, set_as_default=False) as client:
