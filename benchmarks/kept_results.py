@@ -46,7 +46,12 @@ def alone(tasks, size):
             ready = machine.ready(now := now + 0.01)
             for name, mail in ready.mail:
                 if runs := [each for each in mail if type(each) is workers.Run]:
-                    machine.handle(WorkerSpoke(name, [_done(machine.cluster.tasks[run.key], size) for run in runs]), now)
+                    machine.handle(
+                        WorkerSpoke(
+                            name, [_done(machine.cluster.tasks[run.key], size) for run in runs]
+                        ),
+                        now,
+                    )
             if ready.write:
                 stored += sum(len(blob or b"") for _, _, blob in ready.write.rows)
                 machine.handle(Written(ready.write.number), now)

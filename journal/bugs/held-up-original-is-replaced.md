@@ -9,4 +9,4 @@ Status: fixed
   held up only by second runs.
 - **Fix:** The 30 s apply only to a holder that is absent. The wait for an original that is back has its own bound.
 - **Cost:** none
-- **Test:** `tests/cluster/test_rewritten_files.py::test_an_original_outlasts_a_long_second_run_of_an_input`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_an_original_outlasts_a_second_run_of_an_input_that_differs`

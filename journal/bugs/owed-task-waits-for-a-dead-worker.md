@@ -9,5 +9,6 @@ Status: fixed
   run again. Nothing ends that wait for a task that no worker may run.
 - **Fix:** Nothing waits for an owed task that no worker could run for 5 to 10 s, unless one that
   could is only silent. It stays owed while its client lasts, and runs if such a worker joins.
+- **Since:** A held result is [never undone](../held-results.md), so this can no longer arise.
 - **Cost:** Until then, files that it wrote are of the old generation.
-- **Test:** `tests/cluster/test_held_results.py::test_a_result_is_delivered_though_an_earlier_user_cannot_run`
+- **Test:** `tests/cluster/test_held_results.py::test_a_held_result_that_differs_is_replaced_only_if_it_is_repeatable`

@@ -8,5 +8,6 @@ Status: fixed
 - **Cause:** `Reruns._only_for_originals` puts off the writers' other inputs, though the writers
   follow from a second run that has begun. With no run unfinished, the original is then used.
 - **Fix:** Only tasks whose whole ancestry is unbegun are put off, and only if no task that may follow from a begun run needs them.
+- **Since:** A clearing [no longer runs again](../finished-work.md).
 - **Cost:** none
-- **Test:** `tests/cluster/test_rewritten_files.py::test_a_cleared_folder_is_filled_again`
+- **Test:** `tests/cluster/test_rewritten_files.py::test_a_folder_is_never_cleared_again`

@@ -10,5 +10,6 @@ Status: fixed
   out of reach. An original that waits is in the same state.
 - **Fix:** An original that waits for a second run counts as any finished result does: it is redone
   if no user has it, once its other inputs have passed their trial.
+- **Since:** A held result is [never undone](../held-results.md), so this can no longer arise.
 - **Cost:** None.
-- **Test:** `tests/cluster/test_held_results.py::test_an_original_that_waits_for_a_second_run_is_redone_with_its_input`
+- **Test:** `tests/cluster/test_held_results.py::test_an_original_that_waits_for_a_second_run_still_matches_its_input`

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import pytest
@@ -208,3 +209,26 @@ def test_an_original_that_waits_for_a_second_run_still_matches_its_input(fleet):
     eventually(lambda: holder in holders(client, short))
     gate.touch()
     assert client.submit(bytes.startswith, drawn, short).result(60)
+
+
+def test_an_unseeded_graph_is_redone_whole_if_its_user_has_none_of_it(fleet):
+    client = fleet.start(1, ONE_COPY)
+    gate, began = fleet.folder / "gate", fleet.folder / "began"
+
+    def late(sample, _):
+        began.mkdir(exist_ok=True)
+        while not gate.exists():
+            time.sleep(0.02)
+        return sample[:8]
+
+    sample = dask.delayed(os.urandom)(5_000)
+    early = sample[:8]
+    with ThreadPoolExecutor() as threads:
+        job = threads.submit(
+            dask.compute, early, dask.delayed(late)(sample, early), scheduler=client
+        )
+        eventually(began.exists)
+        fleet.restart("w0")
+        gate.touch()
+        first, second = job.result(60)
+    assert first == second
