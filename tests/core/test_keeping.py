@@ -98,6 +98,16 @@ def test_a_marked_result_of_middle_size_is_saved(size, is_saved):
     assert desk.to_save == [(clear, clear)] * is_saved
 
 
+def test_it_is_saved_by_the_next_scheduler_if_a_crash_came_first():
+    desk = Desk()
+    _, clear, _ = cleared_and_filled(desk, None, size=100 * KIB, had_effect=True)
+    desk = desk.restarted()
+    desk.worker("a", inventory=[workers.Held(clear, 1, 100 * KIB, clear, 0, False)])
+    desk.client(1)
+    desk.wait(3)
+    assert desk.to_save == [(clear, clear)]
+
+
 def test_a_retry_does_not_run_a_finished_input_again_though_no_effect_was_seen():
     desk = Desk()
     desk.worker("a", slots=2)

@@ -39,7 +39,7 @@ class Keeping:
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:
-            self._mark(task, done)
+            self._mark(task, done.size, data is None and not done.stays)
         if data is None or done.stays or result.kept or (options and options.repeatable):
             return
         size = len(data)
@@ -64,10 +64,18 @@ class Keeping:
             if task is not None and task.result.checksum == done.checksum:
                 self.keep(task, done)
 
-    def _mark(self, task: Task, done: Done) -> None:
-        cost = max(done.size, LEAST_FILE_BYTES)
-        is_plain = done.data is None and not (done.stays or task.is_repeatable)
-        fits = done.size <= MOST_SAVED_BYTES and self._quota.may_keep(task.batch.user, cost)
-        self._facts.record(task.result, Fact.EFFECT, cost if is_plain and fits else 0)
-        if is_plain and fits:
+    def resume(self, marked: list[Task]) -> None:
+        """After a restart, saves what the last scheduler had no time to."""
+        for task in marked:
+            result = task.result
+            if task.has_effect and result.holders and not (result.kept or result.literal):
+                self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
+
+    def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
+        cost = max(size, LEAST_FILE_BYTES)
+        fits = size <= MOST_SAVED_BYTES and self._quota.may_keep(task.batch.user, cost)
+        if needs_saving and fits and not task.is_repeatable:
+            self._facts.record(task.result, Fact.EFFECT, cost)
             self._saving.secure(task.result)
+        elif not task.has_effect:
+            self._facts.record(task.result, Fact.EFFECT, 0)

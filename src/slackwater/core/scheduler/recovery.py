@@ -131,6 +131,7 @@ class Recovery:
         self._forgetting.restarted(marked)
         self._claims.settle_copies()
         self._keeping.catch_up()
+        self._keeping.resume(marked)
         self._lifecycle.resume(marked)
         self._failures.absences.restarted()
         cluster.weaken_replicated()
@@ -144,8 +145,8 @@ class Recovery:
             self._waits.end_inherited()
 
     def _marked(self) -> list[Task]:
-        """The few that have an error, are held or watched, or are exchanges. Only they have a state
-        to restore, and one pass finds them for every step."""
+        """The few that have an error or an effect, are held or watched, or are exchanges. Only they
+        have a state to restore, and one pass finds them for every step."""
         return [
             task
             for task in self._cluster.tasks.values()
@@ -154,6 +155,7 @@ class Recovery:
             or result.watched
             or result.error is not None
             or task.exchange is not None
+            or task.has_effect
         ]
 
     def _missed(self, made: list[link.Made]) -> list[link.Made]:
