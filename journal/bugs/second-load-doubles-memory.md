@@ -8,7 +8,8 @@ Status: open
   worker of 512 MiB. In version 0.3, 3.6 million fit.
 - **Cause:** `classes.loaded` loads the value a second time. The first load's methods, with their
   globals, stay on the class until the second ends.
-- **Fix:** Not tried. The second load needs the first one's methods, which may need their globals. The
+- **Fix:** Not tried. The second load needs the first one's methods, which may need their globals.
+  Freeing those that no special method names would be a guess, which a call by `getattr` defeats. The
   second load was kept, as without it such values [are silently wrong](set-is-hashed-before-its-class.md).
 - **Cost:** none
 - **Test:** `tests/serialization/test_stored_objects.py::test_a_large_global_that_fits_once_is_loaded`
