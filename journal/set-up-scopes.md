@@ -51,7 +51,10 @@ and each cancel would cost one. Workers tell the scheduler, and `unregister_work
 closes a connection, whenever a spot machine had gone. So it raises if tasks were seen to add, and else warns.
 
 The first test with a hot value lost 9 rows of 40: a process that could not become a holder was killed
-while it waited for the answer. It now leaves its task first.
+while it waited for the answer. It now leaves its task first. Five users who replaced their plugins at
+random then showed about one teardown in 200 missing: a process that was ending had a fixed loan of
+memory, and waited for more until it was killed. It is now granted what it asks for, and two such runs
+paired all of 815 and 941 set-ups.
 
 ## Files
 

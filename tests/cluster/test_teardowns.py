@@ -218,6 +218,15 @@ def test_an_early_teardown_really_removes_what_it_removes(fleet):
     assert noted(fleet.folder, "rows") == list("abcde")
 
 
+@ENDS
+def test_a_teardown_gets_the_memory_that_it_needs(fleet, end):
+    client = fleet.start(1, cap="512MiB")
+    client.register_plugin(Rows(fleet.folder, end=lambda it, _: it.rows and np.ones(300 << 17)))
+    client.submit(add, "a").result(60)
+    finish(fleet, client, end)
+    assert noted(fleet.folder, "rows") == ["a"]
+
+
 def test_closing_waits_for_a_slow_teardown(tmp_path):
     with LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="256MiB") as cluster:
         client = Client(cluster, set_as_default=False)

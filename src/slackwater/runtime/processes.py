@@ -83,7 +83,7 @@ class TaskProcess:
         self.gate = gate
         self.pid = 0
         self.has_spoken = False
-        self._killed = self._is_closing = False
+        self._killed = self.is_closing = False
         self._in_task = False
         self._task_began = 0.0
         self._channel: Channel | None = None
@@ -130,7 +130,7 @@ class TaskProcess:
     async def close(self, owes: list[str]) -> None:
         """Ends it once it has torn its plugins down, or at once if it is in a task."""
         self.silence()
-        self._is_closing = True
+        self.is_closing = True
         self.tell(Close(owes))
         if not self._in_task:
             await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
@@ -165,12 +165,12 @@ class TaskProcess:
                 self._send_held()
         if not self._killed or isinstance(message, Applied):
             self._said(self.index, message)
-        if self._is_closing and isinstance(message, Applied) and not message.owes:
+        if self.is_closing and isinstance(message, Applied) and not message.owes:
             self._end_tree()
 
     def _hear_gate(self) -> None:
         need = self.gate.need()
-        if need and self.is_up:
+        if need and (self.is_up or self.is_closing):
             self._said(self.index, need)
 
     async def _execute(self, command: Command) -> _Started | None:

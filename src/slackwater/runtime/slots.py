@@ -129,13 +129,11 @@ class SlotDriver:
             process.silence()
         for turn in slots.setup.teardown_order():
             closing = [(each, processes[each.index]) for each in turn if each.index in processes]
-            for each, process in closing:
-                spare = max(self._machine.ledger.available, 0) // len(closing)
-                process.gate.allow(each.allowance + spare, denied=False)
             await asyncio.gather(*(process.close(each.owes) for each, process in closing))
             await self._errands.wait()
             for each in turn:
                 _note_lost_teardowns(each)
+                each.charge(0)
 
     @property
     def must_watch(self) -> bool:
@@ -259,6 +257,10 @@ class SlotDriver:
         self._has_worked = True
         if isinstance(message, Applied):  # even from one that is ending
             return self._report(events.SlotSaid(index, message))
+        if isinstance(message, NeedMemory) and process.is_closing:  # it asks until it has enough
+            if self._machine.slots.lend_for_teardown(slot, message.wanted):
+                process.gate.allow(slot.allowance, denied=False)
+            return None if self._closed else self._step()
         if isinstance(message, Prepared) and message.failed_preload:
             process.silence()
             self._errands.start(_refuse(message.failed_preload))
@@ -349,7 +351,6 @@ class SlotDriver:
         slot = slots.at(index)
         if slot.owes and process.is_between_tasks:
             process.silence()
-            process.gate.allow(slot.allowance, denied=False)
             self._errands.start(process.close(slot.owes))
         else:
             process.kill()

@@ -16,7 +16,6 @@ from slackwater.protocol.slots import Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
 SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more processes than slots
-FOR_TEARDOWN = 64 * MIB  # at least, lent to a process that is ending, if that much is free
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
@@ -138,15 +137,19 @@ class Pool:
         if process in self.all:
             for stub in filter(self._store.has, process.kept):
                 self._store.damaged(stub)  # its value is lost
-            if process.owes:
-                process.is_used |= process.task is not None
-                available = self._ledger.available
-                process.grow(max(min(available, FOR_TEARDOWN), available // 4, 0))
+            process.is_used |= process.task is not None
             self.tree.end(process)
         elif holder := next((each for each in self.holders.all if each.process is process), None):
             self.holders.end(holder)
         else:
             self.setup.lines[process.line].end(process)
+
+    def lend_for_teardown(self, process: Process, wanted: int) -> bool:
+        """To a process that is ending. False if results must be spilled, or tasks end, first."""
+        growth = max(wanted - process.allowance, 0)
+        if (short := growth - self._ledger.available) > 0:
+            self._store.evict(short)
+        return process.grow(growth + min(max(-short, 0) // 4, wanted // 4))
 
     def has_elders(self, user: int, line: Line) -> bool:
         """Whether some tasks will stay in processes that this user's set-up does not reach."""
