@@ -20,8 +20,8 @@ pair. The options were weighed by reasoning about what plugins do, and only the 
 
 The exceptions are a large set-up, one that has a folder for the whole worker, and one whose repeat
 finds its port or file taken. A task that adds to such a plugin fails. That search looks only at what
-the teardown's code names, and not inside libraries' objects: a first plan to compare all attributes
-would have failed tasks for a frame's caches. It misses rows in a library's buffer. `scope` overrides all this.
+the teardown's code names, and in a library's object only at its own lists and queues: comparing all
+attributes would fail tasks for filling a cache. It misses rows that a library keeps deeper, or in native code. `scope` overrides all this.
 
 - **Size leaves out imports**, which a repeat does not pay again. Otherwise `import pandas` would
   make every gatherer of rows large.

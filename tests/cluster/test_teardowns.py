@@ -1,6 +1,7 @@
 """Each teardown follows one set-up in the same process, and no row is lost silently."""
 
 import contextlib
+import logging.handlers
 import os
 import shutil
 import signal
@@ -168,6 +169,30 @@ def test_a_task_fails_if_no_teardown_would_see_its_row(fleet, begin):
     with pytest.raises(RuntimeError, match=r"changed `rows`.* plugin rows .*scope = 'process'"):
         client.submit(add, "a").result(60)
     assert client.submit(abs, -1).result(60) == 1
+
+
+def test_a_librarys_buffer_counts_as_rows_but_its_caches_do_not(fleet):
+    class Prices(WorkerPlugin):
+        name = "prices"
+
+        def setup(self, worker):
+            import pandas
+
+            self.frame = pandas.DataFrame({"price": np.ones(120 << 17)})
+            self.log = logging.handlers.MemoryHandler(100)
+
+        def teardown(self, worker):
+            del self.frame
+            self.log.flush()
+
+    def note():
+        get_worker().plugins["prices"].log.emit(logging.makeLogRecord({"levelno": 0}))
+
+    client = fleet.start(1, cap="1GiB")
+    client.register_plugin(Prices())
+    assert client.submit(lambda: get_worker().plugins["prices"].frame.loc[5, "price"]).result(60)
+    with pytest.raises(RuntimeError, match="changed `log`"):
+        client.submit(note).result(60)
 
 
 def test_a_large_plugin_gathers_rows_if_it_is_for_each_process(fleet):

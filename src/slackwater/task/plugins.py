@@ -36,7 +36,7 @@ errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by sour
 current: dict[str, str] = {}  # the source of the plugin that has each name
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Applied:
     source: str
     plugin: Any = None
@@ -49,7 +49,6 @@ class _Applied:
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
     attributes: dict[str, int] = field(default_factory=dict)  # the worker's, with their ids
-    outline: dict[str, Any] = field(default_factory=dict)  # before the next task
 
 
 class Plugins:
@@ -62,7 +61,7 @@ class Plugins:
         self._latest: list[_Applied] = []  # that the last `use` set up
         self._inherited: list[Any] = []  # kept, as its finalisers and its pages are the parent's
         self._told = Applied([])
-        self._watched: list[_Applied] = []  # for what tasks add
+        self._watched: dict[_Applied, scopes.Outline] = {}  # for what tasks add
         self._gathering: list[str] = []
         self._failed: dict[str, str] = {}
         self._taken: list[str] = []
@@ -132,15 +131,14 @@ class Plugins:
 
     def look_for_rows(self) -> str:
         """After a task. Says why it must fail, if no teardown will see what it has added."""
-        for applied in list(self._watched):
-            before, applied.outline = applied.outline, self._outline(applied)
-            changed = [name for name, now in applied.outline.items() if now != before.get(name)]
+        for applied, outline in list(self._watched.items()):
+            changed = outline.changed()
             if changed and applied.is_own:
-                self._watched.remove(applied)
+                del self._watched[applied]
                 self._gathering.append(applied.source)
             elif changed:
                 return (
-                    f"this task changed `{min(changed)}`, but the teardown of the plugin "
+                    f"this task changed `{changed}`, but the teardown of the plugin "
                     f"{plugin_name(applied.source)} would not see that. The plugin is set up once "
                     "for its worker, as it holds much, or has a file, folder or port. Give it "
                     "scope = 'process', or gather rows in a plugin of their own. If teardown does "
@@ -179,12 +177,11 @@ class Plugins:
 
     def _watch(self) -> None:
         found = [each for each in self._applied.values() if each.teardown and self.serves_tasks]
-        self._watched = [each for each in found if each.is_own or each.scope != "worker"]
-        for applied in self._watched:
-            applied.outline = self._outline(applied)
-
-    def _outline(self, applied: _Applied) -> dict[str, Any]:
-        return scopes.outline(applied.plugin, applied.teardown, self._worker)
+        self._watched = {
+            each: scopes.Outline(each.plugin, each.teardown, self._worker)
+            for each in found
+            if each.is_own or each.scope != "worker"
+        }
 
     def _apply(self, source: str, context: Context) -> None:
         earlier, worker = self._applied.get(source), vars(self._worker)
