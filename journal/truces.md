@@ -48,6 +48,9 @@ of it. Safety rests on the jury alone, and the graph of peers can be careless an
   later stamps, so they still get a truce if the scheduler dies the next moment.
 - **A new jury** is journalled before anyone hears of it. Each worker says when it has changed over,
   so the scheduler knows which juries to fence for which worker, and no handover is needed.
+- **A juror that is stopping** is released only once the busy workers have a jury without it. With no
+  scheduler it stays for as long as it is asked. So workers that are stopped with their scheduler
+  finish their tasks, in whatever order the signals come.
 - **A new scheduler** fences the old juries only if a worker is still missing after recovery. Until
   then the tasks that it found wait, and new ones run. It grants leases while it recovers.
 - **Jurors promise even while they hear the scheduler.** Otherwise a hung link process, or one
@@ -101,8 +104,4 @@ Both failures above are gone: 2,700,000 twice, and 200 rows in 29 s, as in versi
 - A task that found the tail of an idle worker's lease called the jury at once, and a short delay
   could have killed it. An idle worker now drops a short lease.
 
-## What it does not cover
-
-[The manual](../docs/failures.md#leases) lists it. One case could be mended: a juror that exits for
-good could leave a promise with no end. As it is, a scheduler that dies in the quarter second between
-one of two workers' exit and the new jury leaves the other without a majority.
+[The manual](../docs/failures.md#leases) lists what truces do not cover.

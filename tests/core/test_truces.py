@@ -11,7 +11,7 @@ from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import WARY_SECONDS, Leasing
 from slackwater.protocol.tasks import Lease, Returned, Run
 from slackwater.protocol.truces import Fence, Jury
-from slackwater.protocol.workers import Health
+from slackwater.protocol.workers import Health, Stop
 from tests.core.desk import Desk
 
 STEP = 0.1  # a worker's tick
@@ -23,7 +23,7 @@ class Node:
         self.name, self.process, self.keys = name, process, []
         self.store = SimpleNamespace(now=0.0, connected=False, outbox=[], effects=[])
         self.leasing = Leasing(self.store)
-        self.has_begun = self.was_killed = False
+        self.has_begun = self.was_killed = self.is_dead = False
 
     @property
     def is_running(self):
@@ -36,6 +36,8 @@ class Node:
             case Lease():
                 self.leasing.granted(message)
                 self.has_begun = True
+            case Stop():
+                self.is_dead = True
             case Jury():
                 self.leasing.appointed(message)
             case Fence():
@@ -83,7 +85,7 @@ class Court:
     def destroy(self, *nodes):
         for node in nodes:
             self.part(node)
-            node.store.is_dead = node.was_killed = True
+            node.is_dead = node.was_killed = True
 
     def restart(self, **settings):
         self.sides.pop(SCHEDULER, None)
@@ -104,7 +106,7 @@ class Court:
     def wait(self, seconds):
         for _ in range(round(seconds / STEP)):
             self.desk.now += STEP
-            nodes = [each for each in self.nodes.values() if not hasattr(each.store, "is_dead")]
+            nodes = [each for each in self.nodes.values() if not each.is_dead]
             linked = [each for each in nodes if self.reach(each.name, SCHEDULER)]
             self.desk.handle(Tick([each.name for each in linked]))
             for node in nodes:
@@ -134,6 +136,7 @@ class Court:
             (node, self.nodes[name].leasing.truces.asked(call.plea))
             for node, call in calls
             if self.reach(node.name, name := call.address.removesuffix(":1"))
+            and not self.nodes[name].is_dead
         ]
         for node, truce in answers:
             node.leasing.truces.heard(truce)
@@ -276,6 +279,20 @@ def test_a_link_whose_delay_has_lapsed_a_lease_gets_longer_ones_for_a_while():
     renew(0, delay=0), renew(1, delay=5), renew(1, delay=0)
     assert renew(3, delay=0) == 15
     assert renew(WARY_SECONDS, delay=0) == 0
+
+
+@pytest.mark.parametrize("phase", range(3))
+@pytest.mark.parametrize("steps", [0, 1, 2, 7])
+def test_a_task_finishes_whenever_the_scheduler_is_stopped_after_the_workers(steps, phase):
+    court = Court(2, busy=1)
+    court.wait(phase * STEP)  # of the scheduler's cycle
+    for node in court.nodes.values():
+        court.desk.handle(WorkerSpoke(node.name, [Health(draining=True)]))
+    court.wait(steps * STEP)
+    court.part(SCHEDULER)
+    court.wait(6)
+    assert court.busy[0].is_running
+    assert steps < 7 or sum(each.is_dead for each in court.nodes.values()) == 1
 
 
 def test_a_jury_is_replaced_as_its_workers_are():

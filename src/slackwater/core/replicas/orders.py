@@ -28,6 +28,8 @@ Order = Generator[None, None, object]
 
 
 class Membership(Protocol):
+    def is_needed(self, worker: Worker) -> bool: ...
+
     def note_drained(self, worker: Worker) -> None: ...
 
     def reinstate(self, worker: Worker) -> None: ...
@@ -295,6 +297,8 @@ class Orders:
             if self._top_up(result, wanted, targets, reason):
                 self._arbiter.drop(result, worker, reason)
         drained = self._bequests.settle(worker) and not (worker.held or worker.sending)
+        if self._membership.is_needed(worker):
+            return
         if not (worker.has_tasks or worker in self._stopped) and (drained or self._is_vain(worker)):
             self._stopped.add(worker)
             if drained:

@@ -68,8 +68,8 @@ class Juries:
     def choose(self, workers: Iterable[Worker]) -> None:
         """Processes have random numbers, so that order scatters the jurors and each one's peers."""
         cluster, current = self._cluster, self._current
-        line = sorted(workers, key=lambda each: (each.retiring, each.process))
-        jurors = _jurors([each for each in line if not each.retiring] or line)
+        line = sorted(workers, key=lambda each: (rank(each), each.process))
+        jurors = _jurors([each for each in line if rank(each) == rank(line[0])])
         processes = [each.process for each in jurors]
         if not jurors:
             self._current = None
@@ -107,6 +107,10 @@ class Juries:
             peers = Random(worker.process).sample(nearer, min(PEERS, len(nearer)))
         seconds = LEASE_SHARE * self._cluster.settings.worker_timeout
         return Jury(stored.number, size, seat, peers, self._cluster.now, seconds, stored.longest)
+
+    def of(self, worker: Worker) -> set[int]:
+        """Those on which it sits."""
+        return {n for n, each in self._juries.items() if worker.process in each.stored.processes}
 
     def keep_only(self, numbers: set[int]) -> None:
         kept = (self._current, self._coming)
@@ -158,6 +162,11 @@ class Juries:
 
     def _store(self) -> None:
         self._cluster.history.replace(Shelf.JURIES, 0, self.stored or None)
+
+
+def rank(worker: Worker) -> int:
+    """Jurors are of the lowest: those that stay, or else those that will be the last to leave."""
+    return 0 if not worker.retiring else 1 if worker.has_tasks else 2
 
 
 def _jurors(line: list[Worker]) -> list[Worker]:

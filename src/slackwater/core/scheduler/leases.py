@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from math import inf
 
-from slackwater.core.scheduler.juries import MOST_JURORS, Juries
+from slackwater.core.scheduler.juries import MOST_JURORS, Juries, rank
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
@@ -53,7 +53,7 @@ class Leases:
         self._stuck_since = inf  # as too few of a jury are here
         self._has_warned = False
         self._reviewed = -inf
-        self._eligible: list[tuple[Worker, bool]] = []  # when a jury was last considered
+        self._eligible: list[tuple[Worker, int]] = []  # when a jury was last considered
 
     @property
     def are_any_inherited(self) -> bool:
@@ -131,6 +131,13 @@ class Leases:
     def was_granted(self, worker: Worker) -> bool:
         """If not, none of its runs has begun."""
         return worker.lease_ends != -inf
+
+    def is_needed(self, juror: Worker) -> bool:
+        """Whether a worker with tasks has yet to change to a jury without this one."""
+        if self._cluster.history.error or not (juries := self.juries.of(juror)):
+            return False
+        busy = (terms for w, terms in self._terms.items() if w.alive and w.has_tasks)
+        return not juror.has_tasks and any(juries.intersection(each.juries) for each in busy)
 
     def suspects(self) -> list[Process]:
         return list(
@@ -210,7 +217,7 @@ class Leases:
         return terms is not None and cluster.now > terms.returned + cluster.settings.worker_timeout
 
     def _consider_jury(self) -> None:
-        eligible = [(worker, worker.retiring) for worker in self._terms if worker.alive]
+        eligible = [(worker, rank(worker)) for worker in self._terms if worker.alive]
         if eligible != self._eligible and not self.juries.is_changing:
             self._eligible = eligible
             self.juries.choose(worker for worker, _ in eligible)

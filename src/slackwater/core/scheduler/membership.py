@@ -243,6 +243,10 @@ class Membership:
         find = self._cluster.find_workers
         return any(worker in find(tied_to(task)) for task in self._placement.parked())
 
+    def is_needed(self, worker: Worker) -> bool:
+        """For other workers' leases, should the scheduler stop too."""
+        return self._strays.leases.is_needed(worker)
+
     def is_expected_back(self, worker: Worker) -> bool:
         return worker in self._expected_back
 
