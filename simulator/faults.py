@@ -47,6 +47,11 @@ class Faults:
         self.cut(name, ANYONE, seconds)
         self.cut(ANYONE, name, seconds)
 
+    def estrange(self, name: str, seconds: float | None = None) -> None:
+        """A worker and the scheduler can't reach each other, though both reach everyone else."""
+        self.cut(name, self._world.scheduler.name, seconds)
+        self.cut(self._world.scheduler.name, name, seconds)
+
     def block_data(self, name: str, seconds: float | None = None) -> None:
         """Nobody can read from a worker, though its link to the scheduler works."""
         worker = self._world.workers[name]

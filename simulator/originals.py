@@ -44,6 +44,9 @@ class Pins:
         elif isinstance(message, link.Failed):
             self._unpin(message.keys)
 
+    def tasks(self) -> list[Task]:
+        return [self._work.tasks[key] for key in self._pinned]
+
     def check(self, delivered: dict[int, int]) -> None:
         """`delivered` has the checksums of all that its answers so far were made from."""
         seen = dict(delivered)

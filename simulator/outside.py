@@ -55,6 +55,7 @@ class Entry:
 
     by: Attempt | None  # None if it was there before the job
     is_whole: bool = True
+    cut_at: float = 0.0
 
 
 @dataclass(eq=False)
@@ -103,7 +104,7 @@ class Write(Deed):
 
     def do(self, run: Attempt) -> Doing:
         run.has_acted = run.has_open_file = True
-        entry = self.place.entries[run.task.key] = Entry(run, is_whole=False)
+        entry = self.place.entries[run.task.key] = Entry(run, False, run.clock.now)
         yield from run.work(0.9)
         entry.is_whole, run.has_open_file = True, False
         yield from run.work(0.1)

@@ -137,7 +137,7 @@ class Slot:
                 order = yield link.Idle()
             elif isinstance(order, link.Execute):
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
-                self.task.last_began = self
+                self.task.last_began, self.task.worker = self, self._worker.name
                 outcome = yield from self._execute(self.task, order)
                 self.task = self._attempt = None
                 order = yield outcome

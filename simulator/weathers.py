@@ -12,12 +12,13 @@ from simulator import chaos
 from simulator.clock import Violation
 from simulator.faults import Faults
 from simulator.graphs import between
-from simulator.pipelines import KINDS, Output, PipelineUser
+from simulator.pipelines import KINDS, PART_BYTES, Output, PipelineUser
 from simulator.work import Task
 from simulator.world import Pace, World
 from slackwater.config.limits import MIB
 
 SPAN_SECONDS = 30.0
+SETTLING_SECONDS = 4.0  # in which a result that a user holds gets its second copy
 CAP = 512 * MIB  # so that no task starts again for want of memory
 
 
@@ -27,8 +28,11 @@ class OutsideWorld(World):
         self.weather = weather
         self.may_lose_runs = weather not in (no_scheduler, reclaimed)
         self.outputs: list[Output] = []
+        self.on_start: Callable[[Task], None] = lambda task: None
+        self.after(SETTLING_SECONDS, self._check_copies, set())
 
     def began(self, task: Task) -> None:
+        self.on_start(task)
         if task.runs > 1 and self.weather is reclaimed and not self.retried:
             raise Violation(f"rule 6: {task} ran again, though every worker was given notice")
 
@@ -41,8 +45,23 @@ class OutsideWorld(World):
         for output in self.outputs:
             output.check("in the end")
 
+    def _check_copies(self, earlier: set[Task]) -> None:
+        """Until the first fault: no one machine's loss would take a small result from its user."""
+        if self.faults or len({each.host for each in self.workers.values()}) < 2:
+            return
+        pinned = {task for each in self.clients if each.alive for task in each.pins.tasks()}
+        for task in (each for each in pinned & earlier if each.size <= PART_BYTES):
+            result = self.scheduler.machine.cluster.result(task.key)
+            assert result is not None
+            holders = (
+                w for w in self.workers.values() if w.watch.has_original(task.key, result.checksum)
+            )
+            if len({each.host for each in holders}) < 2 and not (result.kept or result.literal):
+                raise Violation(f"rule 2: {task} is small and held, and on one machine only")
+        self.after(SETTLING_SECONDS, self._check_copies, pinned)
 
-Weather = Callable[[World, Random], None]
+
+Weather = Callable[[OutsideWorld, Random], None]
 
 
 def no_scheduler(world: World, random: Random) -> None:
@@ -66,7 +85,7 @@ def absences(world: World, random: Random) -> None:
     """Nothing is destroyed, so every original can return."""
     faults = Faults(world)
     for _ in range(random.choice([1, 3, 6])):
-        fault = random.choice([faults.freeze, faults.isolate, faults.block_data])
+        fault = random.choice([faults.freeze, faults.isolate, faults.block_data, faults.estrange])
         name, seconds = random.choice(list(world.workers)), between(random, 3, 60)
         world.after(between(random, 0.5, SPAN_SECONDS), fault, name, seconds)
 
@@ -79,6 +98,29 @@ def reclaimed(world: World, random: Random) -> None:
         world.after(at + random.uniform(1, 20), world.add_worker, f"new-{name}", "", CAP)
 
 
+def ambushes(world: OutsideWorld, random: Random) -> None:
+    """Strikes just as a task with a deed has begun, most often if that is a second run."""
+    faults, strikes = Faults(world), random.choice([1, 2, 4])
+
+    def on_start(task: Task) -> None:
+        nonlocal strikes
+        if not (strikes and task.deed and random.random() < (0.5 if task.runs > 1 else 0.15)):
+            return
+        strikes -= 1
+        makers = [each.worker for each in (task, *task.deps) if each.worker]
+        name, at = random.choice(makers), random.uniform(0, 1.5 * task.seconds) * random.random()
+        silently, seconds = random.random() < 0.5, between(random, 0.5, 15)
+        kind = random.choice(["crash", "machine", "machine", "freeze", "estrange", "restart"])
+        if kind in ("crash", "machine"):
+            world.after(at, faults.crash, name, seconds, silently)
+        if kind in ("machine", "restart"):
+            world.after(at, faults.crash, "scheduler", between(random, 0.1, 5), silently)
+        if kind in ("freeze", "estrange"):
+            world.after(at, getattr(faults, kind), name, 4 + seconds)
+
+    world.on_start = on_start
+
+
 def storm(world: World, random: Random) -> None:
     kinds = random.sample([0, 1, 2, 3, 5, 6, 7, 8, 9, 10, 13, 14], random.choice([2, 4, 12]))
     for _ in range(random.choice([6, 12, 24])):
@@ -86,7 +128,7 @@ def storm(world: World, random: Random) -> None:
         world.after(random.uniform(0, SPAN_SECONDS), chaos._strike, world, random, *fault)
 
 
-WEATHERS = [kills, absences, no_scheduler, reclaimed, kills, storm]
+WEATHERS = [kills, absences, no_scheduler, reclaimed, ambushes, storm]
 
 
 def build(seed: int) -> World:

@@ -47,6 +47,7 @@ class Task(Struct, gc=False, eq=False):
     expected: int = 0  # a single machine's result, or 0 if that differs from run to run
     excuses: int = 0  # a bit for each Cause with which it may fail in its own right
     last_began: object = None  # in this task process
+    worker: str = ""  # on which that is
     deed: Deed | None = None
     first_draw: int | None = None  # of the runs that have returned
     has_differed: bool = False  # a later one had another

@@ -1,0 +1,25 @@
+"""Jobs that change the world outside keep the rules of second runs."""
+
+import pytest
+
+from simulator import Violation, chaos, weathers
+from simulator.roll_calls import Story
+
+
+@pytest.mark.parametrize("first", range(0, 120, 30))
+def test_the_world_is_left_as_one_machine_would_leave_it(first):
+    checked = 0
+    for seed in range(first, first + 30):
+        world = weathers.build(seed)
+        try:
+            chaos.run(world)
+        except Violation as error:
+            error.add_note(f"replay with: python -m simulator --effects --seed {seed} --trace")
+            raise
+        checked += sum(output.is_due for output in world.outputs)
+    assert checked > 20
+
+
+def test_no_scheduler_leads_from_the_past():
+    for seed in range(300):
+        Story(seed).run()
