@@ -47,6 +47,7 @@ class Client(Peer):
         self.completed = False  # the program ran to its end
         self.told = Told(world.work)
         self.pins = Pins(world.work)
+        self.answered_at = 0.0  # when a scheduler last sent it a Collected
         self.seen: dict[int, int] = {}  # the checksums of all that its answers were made from
         self._program = program(self)
         self._next_key = count(session << COUNTER_BITS)

@@ -188,11 +188,12 @@ class Scheduler(Process):
                 if isinstance(message, workers.Free):
                     self.watch.frees(record, message.copies)
         elif isinstance(client := socket.peer.owner, Client):
-            for key in (
-                k for each in mail if isinstance(each, clients.Finished) for k in each.keys
-            ):
-                result = self.machine.cluster.result(key)
-                client.pins.announced[key] = result.checksum if result else 0
+            for message in mail:
+                if isinstance(message, clients.Finished):
+                    results = self.machine.cluster.results(message.keys)
+                    client.pins.announced.update((each.key, each.checksum) for each in results)
+                elif isinstance(message, clients.Collected):
+                    client.answered_at = self.clock.now
         socket.send(mail)
 
     def _receive(self, socket: Socket, messages: list[Any]) -> None:

@@ -12,12 +12,14 @@ from simulator import chaos
 from simulator.clock import Violation
 from simulator.faults import Faults
 from simulator.graphs import between
-from simulator.pipelines import KINDS, PART_BYTES, Output, PipelineUser
+from simulator.pipelines import KINDS, Output, PipelineUser
 from simulator.work import Task
 from simulator.world import Pace, World
 from slackwater.config.limits import MIB
+from slackwater.protocol.base import session_of
 
 SPAN_SECONDS = 30.0
+SMALL_BYTES = 16 * MIB  # of a result and its siblings
 SETTLING_SECONDS = 4.0  # in which a result that a user holds gets its second copy
 CAP = 512 * MIB  # so that no task starts again for want of memory
 
@@ -45,12 +47,17 @@ class OutsideWorld(World):
         for output in self.outputs:
             output.check("in the end")
 
+    def _is_small(self, task: Task) -> bool:
+        like = (each for each in self.work.tasks.values() if each.group == task.group)
+        own = (each for each in like if session_of(each.key) == session_of(task.key))
+        return sum(each.size for each in own) <= SMALL_BYTES
+
     def _check_copies(self, earlier: set[Task]) -> None:
         """Until the first fault: no one machine's loss would take a small result from its user."""
         if self.faults or len({each.host for each in self.workers.values()}) < 2:
             return
         pinned = {task for each in self.clients if each.alive for task in each.pins.tasks()}
-        for task in (each for each in pinned & earlier if each.size <= PART_BYTES):
+        for task in (each for each in pinned & earlier if self._is_small(each)):
             result = self.scheduler.machine.cluster.result(task.key)
             assert result is not None
             holders = (
@@ -104,11 +111,11 @@ def ambushes(world: OutsideWorld, random: Random) -> None:
 
     def on_start(task: Task) -> None:
         nonlocal strikes
-        if not (strikes and task.deed and random.random() < (0.5 if task.runs > 1 else 0.15)):
+        if not (strikes and task.deed and random.random() < (0.5 if task.runs > 1 else 0.25)):
             return
         strikes -= 1
-        makers = [each.worker for each in (task, *task.deps) if each.worker]
-        name, at = random.choice(makers), random.uniform(0, 1.5 * task.seconds) * random.random()
+        makers = [each.worker for each in (task, *task.deps) if each.deed and each.worker]
+        name, at = random.choice(makers), between(random, 0.001, 2 * task.seconds)
         silently, seconds = random.random() < 0.5, between(random, 0.5, 15)
         kind = random.choice(["crash", "machine", "machine", "freeze", "estrange", "restart"])
         if kind in ("crash", "machine"):

@@ -1,15 +1,31 @@
 """The simulator is only worth its checks, so each is shown a system that is broken on purpose."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
-from simulator import Faults, Habits, Violation, World, chaos
+from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers
+from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
+from simulator.roll_calls import Story
+from simulator.slot import Slot
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.orders import Orders
+from slackwater.core.replicas.policies import Safeguard
+from slackwater.core.scheduler import roll_call, runs
+from slackwater.core.scheduler.absences import Absences
+from slackwater.core.scheduler.claims import Claims
 from slackwater.core.scheduler.generations import Generations
+from slackwater.core.scheduler.juries import Juries
+from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.once import Once
+from slackwater.core.scheduler.reruns import Reruns
+from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.state.history import History
+from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -110,3 +126,158 @@ def test_random_seeds_find_a_broken_system(breakage, monkeypatch):
     with pytest.raises(Violation, match=expected):
         for seed in range(1000):
             chaos.run(chaos.build(seed))
+
+
+def nothing(*_):
+    return None
+
+
+def always(*_):
+    return True
+
+
+# What is switched off, and how that shows.
+RULES = {
+    "1: small results are not kept": ([(Keeping, "keep", nothing)], "rule 1"),
+    "2: held results are undone": ([(Generations, "_is_too_late", nothing)], "rule 2: .* undone"),
+    "2: small ones have one copy": ([(Safeguard, "_copy_held", lambda *_: ())], "on one machine"),
+    "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),
+    "3: peers are not told": ([(Juries, "is_fenced", always)], "had started elsewhere"),
+    "3: a held run is trusted": ([(Slot, "end_if_overheld", nothing)], "download.* wrong value"),
+    "4: a superseded run goes on": (
+        [(Tasks, "_is_superseded", nothing), (Slot, "end_if_overheld", nothing)],
+        "had started elsewhere",
+    ),
+    "5: once is ignored": ([(Once, "objection", nothing)], "rule 5"),
+    "6: no replacement is awaited": ([(Orders, "_awaits_heir", nothing)], "rule 6"),
+    "absent holders are not awaited": (
+        [(Absences, "holder", nothing)],
+        "DIVERGED.* no good",
+    ),
+}
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_random_weather_finds_a_missing_rule(rule, monkeypatch):
+    patches, expected = RULES[rule]
+    for patch in patches:
+        monkeypatch.setattr(*patch)
+    for seed in range(600):
+        try:
+            chaos.run(weathers.build(seed))
+        except Violation as violation:  # any other symptom is as good a catch, but proves less
+            if re.search(expected, str(violation)):
+                return
+    pytest.fail("no seed showed it")
+
+
+def test_roll_calls_find_a_missing_rule_7(monkeypatch):
+    monkeypatch.setattr(roll_call, "forgetful", lambda *_: [])
+    with pytest.raises(Violation, match="rule 7"):
+        for seed in range(300):
+            Story(seed).run()
+
+
+class Export:
+    """Worker `a` clears a folder, `b` writes a file there, and `c` writes another if it is asked.
+
+    Random weather seldom meets the moments that these stories aim at.
+    """
+
+    def __init__(self, story, clear_size=0, write_size=0, is_seen=True):
+        self.world = world = weathers.OutsideWorld(0, Pace(), weathers.kills)
+        self.faults, self.place = Faults(world), outside.Place({-1: outside.Entry(None)})
+        self._is_seen, self._write_size = is_seen, write_size
+        for name in "abc":
+            world.add_worker(name, "one")
+        self.client = client = world.add_client(lambda _: story(self))
+        self.clear = client.task("clear", size=clear_size, options=near("a"))
+        self.clear.deed = outside.Clear(self.place, is_seen)
+        self.output = Output(client, self.place, [], is_lasting=False, is_due=True)
+        self.write = self.writer("b")
+        world.outputs.append(self.output)
+        client.submit([self.clear, self.write], [self.write])
+
+    def writer(self, name):
+        task = self.client.task("write", [self.clear], self._write_size, 20.0, options=near(name))
+        task.deed = outside.Write(self.place, self._is_seen)
+        self.output.writers.append(task)
+        return task
+
+
+def near(name):
+    return Options(workers=[name], allow_other_workers=True)
+
+
+def lose_the_clearing_with_the_scheduler(export):
+    def strike(task):
+        if task is export.write and task.runs == 1:
+            export.faults.crash("a", 1.0)
+            export.faults.crash("scheduler", 1.0, silently=True)
+
+    export.world.on_start = strike
+    yield from export.client.collect([export.write])
+
+
+def lose_the_writer(export):
+    yield from export.client.wait([export.write])
+    yield from export.client.sleep(2.0)
+    export.faults.crash("b", 1.0)
+    yield from export.client.collect([export.write])
+
+
+def lose_one_of_two_writers(export):
+    other = export.writer("c")
+    export.client.submit([other], [other])
+    yield from export.client.wait([other])
+    yield from lose_the_writer(export)
+    if export.clear.runs > 1 and export.clear.size <= FOOTER_BYTES:
+        raise Violation(f"rule 1: {export.clear} ran again")
+
+
+def thaw_in_a_second_run(export):
+    yield from export.client.wait([export.write])
+    export.faults.freeze("b", 9.0)
+    yield from export.client.until(lambda: export.write.runs == 2)
+    yield from export.client.collect([export.write])
+    export.output.check_rewritten()
+
+
+def leave_in_a_second_run(export):
+    yield from export.client.wait([export.write])
+    export.faults.crash("b", 1.0)
+    yield from export.client.until(lambda: export.write.runs == 2)
+    yield from export.client.sleep(1.0)
+
+
+STORIES = {
+    "what follows a lost finish runs again": (
+        (lose_the_clearing_with_the_scheduler, 0, 0, False),
+        (Claims, "_follows_lost_finish", nothing),
+    ),
+    "a marked result is saved": (
+        (lose_one_of_two_writers, FOOTER_BYTES, LARGE_BYTES),
+        (Saving, "secure", nothing),
+    ),
+    "a second run removes nothing": (
+        (lose_one_of_two_writers, LARGE_BYTES, LARGE_BYTES),
+        (runs, "_may_be_written_from", lambda _: False),
+    ),
+    "an original waits for a second run": (
+        (thaw_in_a_second_run, 0, LARGE_BYTES),
+        (Reruns, "holds_up", nothing),
+    ),
+    "a deserted second run finishes": (
+        (leave_in_a_second_run, 0, LARGE_BYTES),
+        (Tasks, "_wind_up", lambda tasks, _, task: tasks.end(task)),
+    ),
+}
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_a_story_shows_what_a_rule_is_for(story, monkeypatch):
+    arguments, patch = STORIES[story]
+    chaos.run(Export(*arguments).world)
+    monkeypatch.setattr(*patch)
+    with pytest.raises(Violation, match="rule 1"):
+        chaos.run(Export(*arguments).world)
