@@ -183,6 +183,27 @@ def test_a_chain_ends_at_a_writer_and_takes_in_the_steps_before(run, machine, tm
     assert [(task.steps, mark_of(task)) for task in machine.tasks] == [(2, "writes"), (1, None)]
 
 
+def clear(folder=None):
+    if not folder:
+        return
+    with open(folder):
+        pass
+
+
+def either(value=1):
+    return value or None
+
+
+def items():
+    yield 1
+
+
+@pytest.mark.parametrize(("first", "lengths"), [(clear, [1, 2]), (either, [3]), (items, [3])])
+def test_a_chain_ends_at_a_call_that_returns_nothing(run, machine, first, lengths):
+    run(dask.delayed(other)(dask.delayed(bool)(dask.delayed(first)())))
+    assert list(map(len, machine.chains())) == lengths
+
+
 def test_parquet_takes_marks(run, machine, tmp_path):
     rows = frame()
     run(once(lambda: rows.to_parquet(tmp_path, compute=False)))

@@ -39,6 +39,7 @@ from slackwater.graph.layers import Layers
 from slackwater.graph.marks import assign_marks
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
+from slackwater.graph.procedures import procedures
 from slackwater.graph.sizes import node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
@@ -152,7 +153,8 @@ class Compiled:
         alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
         self._writers = frozenset(() if writers is None else np.flatnonzero(writers).tolist())
-        ends = np.array([*topology.outputs, *self._writers]) if self._writers else topology.outputs
+        effects = np.array([*self._writers, *procedures(topology)], np.int32)
+        ends = np.concatenate([topology.outputs, effects])
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]

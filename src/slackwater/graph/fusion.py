@@ -32,7 +32,7 @@ def fuse(
     is_block: Callable[[int], bool] = lambda _: False,
     alone: NDArray[np.bool_] | None = None,
 ) -> Chains:
-    """`kinds` numbers the nodes' options, where they differ. `ends` are the outputs and writers.
+    """`kinds` numbers the nodes' options, where they differ. `ends` are outputs, or have effects.
 
     A chain runs again whole, so it is cut after each node that is `alone`, and when it is long.
     But it is never cut after an array's block that is a step's only input. Dask hands that on as

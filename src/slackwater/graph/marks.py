@@ -4,8 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Iterable
 from functools import partial, reduce
-from itertools import compress
-from operator import attrgetter, or_
+from operator import or_
 from typing import Any
 
 import numpy as np
@@ -55,7 +54,7 @@ def assign_marks(
     Those keep their options, so that the steps before them can still join their chains.
     """
     search = _Search()
-    if not (everywhere or Marked.alive or any(map(search.may_write, _functions(topology)))):
+    if not (everywhere or Marked.alive or any(map(search.may_write, topology.functions))):
         return choices, kinds, None
     marks = np.zeros(len(topology.keys), np.int64)
     live = np.flatnonzero(topology.live).tolist()
@@ -74,13 +73,6 @@ def assign_marks(
         for pair, first in zip(distinct.tolist(), firsts.tolist(), strict=True)
     ]
     return refined, numbers.astype(np.int32), writers
-
-
-def _functions(topology: Topology) -> Iterable[Any]:
-    """The distinct ones that the graph calls."""
-    is_call = (topology.starts >= 0).tolist()
-    called = list(map(attrgetter("func"), compress(topology.nodes, is_call)))
-    return (dict(zip(map(id, called), called, strict=True)) | topology.reader.functions).values()
 
 
 class _Search:

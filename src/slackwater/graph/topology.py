@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Mapping, Sequence
 from functools import cached_property
-from itertools import chain
+from itertools import chain, compress
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -68,6 +69,13 @@ class Topology:
     def index(self) -> dict[Hashable, int]:
         """Each key's number. A graph of plain calls does without it."""
         return dict(zip(self.keys, range(len(self.keys)), strict=True))
+
+    @cached_property
+    def functions(self) -> list[Any]:
+        """The distinct ones that the graph calls."""
+        called = list(map(attrgetter("func"), compress(self.nodes, (self.starts >= 0).tolist())))
+        distinct = dict(zip(map(id, called), called, strict=True)) | self.reader.functions
+        return list(distinct.values())
 
     def _read(self, graph: Mapping[Hashable, Any]) -> tuple[Numbers, Numbers]:
         """Every reference, as its owner and what it names. Plain calls are read natively."""
