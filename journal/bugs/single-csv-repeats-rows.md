@@ -8,7 +8,7 @@ Status: fixed
 - **Cause:** Dask's tasks append, and the second run appended after what the first had written.
 - **Fix:** Each task is told where the one before it ended, and writes from there
   (`dask_compat/single_csv.py`). It leaves bytes that are already right, so a needless second run of
-  an early partition spares the later ones. Other appending writers are
-  [still open](appending-writers-repeat-rows.md).
+  an early partition spares the later ones. Staged parts have
+  [since replaced that](../writers.md#commits-that-can-be-repeated), and it is kept for stored tasks.
 - **Cost:** One more small task for each file.
 - **Test:** `tests/libraries/test_single_csv.py`
