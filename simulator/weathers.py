@@ -57,6 +57,8 @@ class OutsideWorld(World):
         if self.faults or len({each.host for each in self.workers.values()}) < 2:
             return
         pinned = {task for each in self.clients if each.alive for task in each.pins.tasks()}
+        if any(each.arena.resident > CAP // 3 for each in self.workers.values()):
+            pinned = set()  # such copies take only memory that is to spare
         for task in (each for each in pinned & earlier if self._is_small(each)):
             result = self.scheduler.machine.cluster.result(task.key)
             assert result is not None
