@@ -143,6 +143,19 @@ def test_requests_to_an_object_store_are_told_apart(worker):
         assert had_effect(worker, call, "rm_file")
 
 
+def test_statements_to_a_database_are_told_apart(worker):
+    sa = pytest.importorskip("sqlalchemy")
+
+    def load():
+        pd.DataFrame(FRAME).to_sql("t", sa.create_engine("sqlite://"))
+
+    def read():
+        pd.read_sql("select 1", sa.create_engine("sqlite://"))
+
+    assert had_effect(worker, load)
+    assert not had_effect(worker, read)
+
+
 def test_a_fenced_run_is_killed_before_it_removes_an_older_file(tmp_path_factory, folder):
     def replace_own():
         (folder / "draft").write_text("new")

@@ -65,6 +65,7 @@ class Execute(Message):
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
     repeatable: bool = False  # as in Run
     fenced: bool = False  # as in Run
+    repeats: bool = False  # as in Run
 
 
 class Granted(Message):

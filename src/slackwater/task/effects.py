@@ -1,13 +1,15 @@
 """Tells whether a run was seen to have an effect outside its process.
 
-The gate sees files and programs (`native/gate/effects.c`), and two HTTP libraries are watched here.
-Much goes unseen, such as what is sent to a database, so the mark may only add caution.
+The gate sees files and programs (`native/gate/effects.c`), and two HTTP libraries and SQLAlchemy
+are watched here. Much goes unseen, such as a database driver's own calls, so the mark may only add
+caution.
 """
 
 from __future__ import annotations
 
 import ctypes
 import os
+import re
 from functools import partial, wraps
 from typing import Any
 
@@ -19,6 +21,7 @@ _SENDERS = {  # the first argument of each is the request's method
     "aiohttp.client": ("ClientSession", "_request"),  # under s3fs and gcsfs
 }
 _CHANGING = ("PUT", "POST", "PATCH", "DELETE")
+_CHANGING_SQL = re.compile(r"\s*(insert|update|delete|merge|replace|copy|truncate|drop)\b", re.I)
 
 
 class Effects:
@@ -29,6 +32,7 @@ class Effects:
         self.after_fork()
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
+        after_import("sqlalchemy", self._watch_statements, needed_by="sqlalchemy")
 
     def after_fork(self) -> None:
         """A fork has a page of its own."""
@@ -59,3 +63,10 @@ class Effects:
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)
+
+    def _watch_statements(self, sqlalchemy: Any) -> None:
+        def note(_connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
+            if _CHANGING_SQL.match(str(statement)):
+                self._allowance.page.effects += 1
+
+        sqlalchemy.event.listen(sqlalchemy.engine.Engine, "before_cursor_execute", note)

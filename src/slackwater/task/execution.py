@@ -33,6 +33,11 @@ from slackwater.task.outputs import NoRoomError, write_all
 from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
+SECOND_RUN = (
+    "This task had finished, and ran again since its result was gone. Earlier tasks with small "
+    "results, such as a path, did not. If it needs what one of those made, as with a download "
+    "that has been deleted, run the job again with that one under dask.annotate(repeatable=True)"
+)
 
 
 class Execution:
@@ -168,8 +173,9 @@ class Execution:
         refused = self._allowance.page.refused and any(map(_is_refusal, exception_chain(error)))
         if self._doing and not refused:
             text = f"{self._doing}: {text}"
-            notes = [*getattr(error, "__notes__", ()), self._doing.capitalize()]
-            BaseException.__setattr__(error, "__notes__", notes)
+            _add_note(error, self._doing.capitalize())
+        elif self._order.repeats and not refused:
+            _add_note(error, SECOND_RUN)
         frames = error.__traceback__  # is to begin at the user's first frame
         while frames and frames.tb_next and PLUMBING.search(frames.tb_frame.f_code.co_filename):
             frames = frames.tb_next
@@ -205,6 +211,11 @@ class Execution:
         answer = self._link.exchange(need)
         self._link.seconds_waited += time.perf_counter() - started
         return answer
+
+
+def _add_note(error: BaseException, note: str) -> None:
+    """Even if its class is frozen."""
+    BaseException.__setattr__(error, "__notes__", [*getattr(error, "__notes__", ()), note])
 
 
 def _is_refusal(error: BaseException) -> bool:

@@ -9,6 +9,7 @@ from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure
 
 DISPUTED = -1  # in place of a checksum, so that no copy matches: two generations have got out
+NOTHING = bytes.fromhex("010000000000040000000000000080054e2e")  # None, as it is stored
 
 
 def diverged() -> Failure:
@@ -16,7 +17,7 @@ def diverged() -> Failure:
         Cause.DIVERGED,
         "was lost, and came out differently when recomputed after its first version was used in a "
         "result that was delivered, is held or was written. Compute the whole job again. To avoid "
-        "this, seed the task or `replicate` its result",
+        "this, seed the task, `replicate` its result, or annotate it `repeatable` if any will do",
     )
 
 
@@ -67,6 +68,8 @@ def _is_users(result: Result) -> bool:
 
 
 def _must_stand(result: Result) -> bool:
-    """One that a user waited for and released would not run again, and may have left files."""
+    """One that a user waited for and released would not run again, and may have left files.
+    A task that returned nothing ran for its effect, whether or not that was seen."""
     is_released = result.watched and not (result.refs or result.task.is_incidental)
-    return bool(is_released and result.checksum) or _is_users(result)
+    ran_for_effect = result.kept and result.data == NOTHING
+    return bool(is_released and result.checksum) or ran_for_effect or _is_users(result)

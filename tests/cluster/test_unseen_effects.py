@@ -1,0 +1,73 @@
+"""Finished tasks whose effects no file shows, when a lost result is made again."""
+
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import pytest
+
+from slackwater import ResultDiverged, wait
+from slackwater.core.scheduler.descent import NOTHING
+from slackwater.serialization import serialize_result
+from tests.deploy.processes import eventually
+
+
+def test_the_scheduler_knows_none_by_its_bytes():
+    assert serialize_result(None).tobytes() == NOTHING
+
+
+def test_a_task_that_returned_nothing_is_not_redone_from_another_sample(fleet):
+    client = fleet.start(1)
+    gate, began = fleet.folder / "gate", fleet.folder / "began"
+    with socket.socket(type=socket.SOCK_DGRAM) as server, ThreadPoolExecutor() as threads:
+        server.bind(("127.0.0.1", 0))
+        address = server.getsockname()
+
+        def insert(sample):
+            with socket.socket(type=socket.SOCK_DGRAM) as connection:
+                connection.sendto(sample[:8], address)
+
+        def late(sample, *_):
+            began.mkdir(exist_ok=True)
+            while not gate.exists():
+                time.sleep(0.02)
+            return sample[:8]
+
+        sample = dask.delayed(os.urandom)(5_000)
+        last = dask.delayed(late)(sample, dask.delayed(insert)(sample))
+        job = threads.submit(last.compute, scheduler=client)
+        eventually(began.exists)
+        fleet.restart("w0")
+        gate.touch()
+        with pytest.raises(ResultDiverged):
+            job.result(60)
+        assert len(server.recv(8)) == 8
+        with pytest.raises(BlockingIOError):
+            server.recv(8, socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize("is_repeatable", [False, True])
+def test_a_second_run_that_lacks_a_download_names_the_way_out(fleet, is_repeatable):
+    client, path = fleet.start(1), fleet.folder / "download"
+
+    def download():
+        path.write_bytes(bytes(500_000))
+        return path
+
+    def load(path):
+        return path.read_bytes(), path.unlink()
+
+    with dask.annotate(repeatable=is_repeatable):
+        downloaded = client.submit(download)
+    wait(loaded := client.submit(load, downloaded), timeout=60)
+    del downloaded
+    client.has_what()  # so that the release has arrived
+    fleet.restart("w0")
+    size = client.submit(lambda loaded: len(loaded[0]), loaded)
+    if is_repeatable:
+        assert size.result(60) == 500_000
+    else:
+        with pytest.raises(FileNotFoundError, match=r"ran again.*repeatable=True"):
+            size.result(60)
