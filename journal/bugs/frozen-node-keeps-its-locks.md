@@ -1,6 +1,6 @@
 # A run on a frozen node keeps its locks, so the second run fails
 
-Status: limit
+Status: stated limit
 
 - **Found by:** the fix of [a related bug](held-run-keeps-its-locks.md)
 - **Showed as:** Every process of a node is frozen for over 4 s, while a task there has a file lock
