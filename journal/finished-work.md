@@ -31,6 +31,22 @@ Making every dependent wait for the write would put a sync on each level of a gr
 - Only what takes a *declared* writer's result waits for the write, since Dask's repeatable commits
   must all see one set-up. A `once` task waits for a write before it is sent.
 
+## Inside a chain
+
+A call that added rows and returned their count was fused with one that made a large result, so the
+count was never a result to keep. Not fusing is [two to five times slower](writers.md#fusion), and
+ending a chain where an effect is seen would rest on the gate alone.
+
+So the task process notes each inner result that is small and plain (`task/progress.py`), and reports
+it with a large result. A second run skips the steps before it. A redo from other inputs does not.
+Only plain types are looked at, as pickling a frame to learn its size would cost more than fusion saves.
+
+Keeping every such step would break "download to this machine, then load", which recovers today.
+So a step that named an existing file runs again if that file is gone.
+
+A chain still ends at a function that returns nothing. That also protects its effect when a later
+step raises or is killed, which a report at the chain's end can't.
+
 ## Wrong guesses
 
 - **`retry` gave up a kept ancestor unless an effect had been seen**, so that a mended file would be

@@ -36,7 +36,7 @@ at all would be right, and costs this, on two workers of two slots (seconds, two
 
 So a chain ends only at a function that returns nothing, which can be there for no other reason
 than its effect. With that, "clear a folder, then read" recovers from a lost worker, where it had
-failed with `DataLost`. [The rest is open](bugs/fused-call-repeats-its-effect.md).
+failed with `DataLost`. Other steps are covered by [resuming a chain](finished-work.md#inside-a-chain).
 
 ## Whole files
 

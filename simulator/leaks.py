@@ -29,6 +29,7 @@ _SCHEDULER = [
     "cluster.stored",
     "cluster.waits",
     "cluster.begun",
+    "cluster.progress",
     "engine.keeping.unwritten",
     "engine.placement._shares.active",
     "engine.placement._lanes",

@@ -47,6 +47,19 @@ def test_an_inner_or_repeatable_result_is_redone(how):
     assert (sample.checksum, state(model), holders(model)) == (SECOND, "running", set())
 
 
+@pytest.mark.parametrize("differs", [False, True])
+def test_a_chain_goes_on_from_an_inner_step_only_with_the_same_inputs(differs):
+    rig = Rig("a")
+    rig.waits = False
+    sample = rig.made(checksum=FIRST)
+    rig.finish(chain := rig.submit(sample), progress=b"one step")
+    other = rig.join("b")
+    rig.kill("a")
+    rig.finish(sample, SECOND if differs else FIRST)
+    run = sent(other, Run)[-1]
+    assert (run.key, run.progress) == (chain.key, b"" if differs else b"one step")
+
+
 def test_a_held_result_is_not_replaced_though_nobody_has_read_it():
     """It may be one partition of many, which would then be of two versions."""
     rig = Rig("a")

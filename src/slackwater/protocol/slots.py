@@ -66,6 +66,7 @@ class Execute(Message):
     repeatable: bool = False  # as in Run
     fenced: bool = False  # as in Run
     repeats: bool = False  # as in Run
+    progress: bytes = b""  # as in Run
 
 
 class Granted(Message):
@@ -168,6 +169,7 @@ class Result(Message):
     keeps: bool = False  # the process has its value, or holds the futures in it, until Forget
     drew: dict[int, str] | None = None  # see Done.drew
     had_effect: bool = False  # see Done.had_effect
+    progress: bytes = b""  # see Done.progress
 
 
 class Raising(Message):

@@ -46,6 +46,7 @@ class Run(Message):
     fenced: bool = False  # a second run that must not remove what later tasks may have written
     number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
+    progress: bytes = b""  # from the Done of its first run
 
 
 class Recall(Message):
@@ -110,6 +111,7 @@ class Done(Message):
     drew: dict[int, str] | None = None  # the marks of task/draws.py, each with its step's name
     had_effect: bool = False  # it was seen to write, remove, send or start a program
     run: int = 0
+    progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
 
 
 def same_numbers(step: str, earlier: str) -> str:

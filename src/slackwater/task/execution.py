@@ -30,6 +30,7 @@ from slackwater.task.filling import fill
 from slackwater.task.link import Link
 from slackwater.task.live.kept import Kept
 from slackwater.task.outputs import NoRoomError, write_all
+from slackwater.task.progress import Progress
 from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
@@ -49,6 +50,7 @@ class Execution:
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
         self._may_lack = False  # an input that should be loaded here already
         self._carried: Any = None
+        self._progress: Progress | None = None
         self._report = slots.Result(0, 0, 0.0)  # filled in as it goes
         self._given: dict[draws.Given, str] = {}  # with the name of the step that took each
         self._name = ""
@@ -88,7 +90,11 @@ class Execution:
 
     def _run_chain(self, steps: list[program.Step]) -> Serialized:
         last_taker = max((at for at, step in enumerate(steps) if step.inputs), default=0)
-        for at, step in enumerate(steps):
+        progress = self._progress = Progress(self._order.progress) if len(steps) > 1 else None
+        done, self._carried = progress.resume() if progress else (0, None)
+        for at, step in enumerate(steps[done:], done):
+            if progress and at > done:
+                progress.note(at, self._carried)
             self._name = step.name
             if self._may_lack and not self._is_stepwise:
                 self._is_stepwise = any(map(self._lacks, step.inputs))
@@ -189,6 +195,8 @@ class Execution:
     def _store(self, result: Serialized) -> slots.Result:
         report, arena = self._report, self._arena.descriptor
         report.size, report.meaning = result.size, result.meaning
+        if self._progress and (result.size > INLINE_BYTES or report.stays):
+            report.progress = self._progress.encode()
         if result.size <= INLINE_BYTES:
             report.checksum, report.data = result.checksum(), result.tobytes()
             return report

@@ -22,7 +22,7 @@ _KEPT = int(Fact.KEPT)
 class Keeping:
     """A result that came in its report is journalled with its checksum, in the same write. Only
     what takes a declared writer's result waits for that. A larger one of a marked task is copied by
-    `Saving`."""
+    `Saving`. A chain with a large result has its inner steps' small ones journalled."""
 
     def __init__(self, cluster: Cluster, facts: Facts, quota: Quota, saving: Saving) -> None:
         self._cluster = cluster
@@ -40,10 +40,13 @@ class Keeping:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:
             self._mark(task, done.size, data is None and not done.stays)
-        if data is None or done.stays or result.kept or (options and options.repeatable):
+        if result.kept or (options and options.repeatable):
             return
-        size = len(data)
-        if size <= ALWAYS_KEPT_BYTES or is_marked or self._quota.may_keep(task.batch.user, size):
+        if data is None or done.stays:
+            is_new = done.progress and done.progress != self._cluster.progress.get(task.key)
+            if is_new and self._has_room(task, len(done.progress), is_marked):
+                self._facts.record(result, Fact.PROGRESS, done.progress)
+        elif len(data) <= ALWAYS_KEPT_BYTES or self._has_room(task, len(data), is_marked):
             self._facts.record(result, _KEPT, data)
             if options and task.is_writer:
                 self.unwritten.add(result)
@@ -70,6 +73,9 @@ class Keeping:
             result = task.result
             if task.has_effect and result.holders and not (result.kept or result.literal):
                 self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
+
+    def _has_room(self, task: Task, size: int, is_marked: bool) -> bool:
+        return is_marked or size <= ALWAYS_KEPT_BYTES or self._quota.may_keep(task.batch.user, size)
 
     def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
         cost = max(size, LEAST_FILE_BYTES)

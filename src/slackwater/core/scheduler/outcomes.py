@@ -162,7 +162,8 @@ class Outcomes:
         cluster.record(result, worker, done.copy)
         self._keeping.keep(task, done)
         self._states.finish(task)
-        if not (result.kept or task.has_effect):  # a checksum alone would have it run again, alone
+        # A checksum alone would have it run again, and not what followed it.
+        if not (result.kept or task.has_effect or done.progress):
             cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
         self._manager.changed.append(result)
         if cluster.steered and key in cluster.steered:

@@ -59,6 +59,7 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
         run.once, run.logs = options.once or options.gang is not None, options.logs
         run.repeatable = options.repeatable
     if task.made and not run.repeatable:
+        run.progress = cluster.progress.get(task.key, b"")
         run.repeats, run.fenced = True, _may_be_written_from(task)
     # A worker with a slow disk is given only what fits in memory.
     slow = task.worker and task.worker.spared

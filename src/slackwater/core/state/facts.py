@@ -37,6 +37,7 @@ class Fact(IntEnum):
     KEPT = 22  # its bytes
     EFFECT = 23  # its task is marked. The value is what saving it counts for, or 0
     BEGUN = 24  # a task that runs once may have, in the process with this `process_mark`; or 0
+    PROGRESS = 25  # where a second run of its chain goes on from: see Done.progress
 
 
 class Remaking(IntEnum):
@@ -73,13 +74,16 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         else:
             task.failure = value
     elif isinstance(value, bytes):
-        if fact != _KEPT:
-            raise TypeError(f"fact {fact} has no bytes")
         batch, size = task.batch, len(value)
+        if fact == _KEPT:
+            result.kept, result.data, result.size = True, value, size
+        elif fact == Fact.PROGRESS:
+            cluster.progress[task.key] = value
+        else:
+            raise TypeError(f"fact {fact} has no bytes")
         batch.kept += size
         batch.user.stored += size
         batch.user.retained += size
-        result.kept, result.data, result.size = True, value, size
     elif not fact:  # CHECKSUM, which every task has
         if result is task.result and bool(value) != bool(result.checksum):
             job = task.group.job
@@ -94,6 +98,7 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             task.made = True
         else:
             cluster.meanings.pop(result.key, None)
+            cluster.progress.pop(result.key, None)
     elif fact == Fact.EFFECT:
         task.has_effect = True
         task.batch.saved += value

@@ -111,7 +111,7 @@ class Enrolment:
             plugins=self._files.registered(),
             heard=self.noted.stamps,
             drew=list(self._tasks.drew),
-            reports=[e for e in self._tasks.recent if e.had_effect or e.data is not None],
+            reports=[e for e in self._tasks.recent if e.had_effect or e.data or e.progress],
             runs=[task.run.number for task in running.values()],
             begun=list(self._tasks.begun),
             jury=jury,

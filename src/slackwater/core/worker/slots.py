@@ -78,7 +78,7 @@ class Slots(Pool):
     def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
         """Adds what depends on the process that is to run the task."""
         order.repeatable, order.fenced = task.run.repeatable, task.run.fenced
-        order.repeats = task.run.repeats
+        order.repeats, order.progress = task.run.repeats, task.run.progress
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if task.run.sets_up and (line := self.setup.line_at(slot)):

@@ -225,6 +225,7 @@ class Tasks:
                 stays=result.stays,
                 drew=result.drew,
                 run=run.number,
+                progress=result.progress,
                 had_effect=result.had_effect,
             )
         )
