@@ -9,7 +9,6 @@ from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.transitions import Transitions
-from slackwater.core.state.attempts import Attempt
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     FAILED,
@@ -18,6 +17,7 @@ from slackwater.core.state.records import (
     QUEUED,
     RESERVING,
     WAITING,
+    Attempt,
     Result,
     Task,
     Worker,

@@ -11,9 +11,9 @@ from slackwater.core.scheduler.tuning import (
     REMEMBERED_PROCESSES,
 )
 from slackwater.core.scheduler.waits import Waits
-from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY, Attempt
+from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Job, Task, Wait, Worker
+from slackwater.core.state.records import Attempt, Job, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
 from slackwater.protocol.coordination import Process

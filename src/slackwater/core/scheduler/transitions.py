@@ -29,7 +29,7 @@ from slackwater.core.scheduler.reruns import Reruns
 from slackwater.core.scheduler.reservations import Reservations
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.waits import Waits
-from slackwater.core.state.attempts import SENT, Attempt
+from slackwater.core.state.attempts import SENT
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -42,6 +42,7 @@ from slackwater.core.state.records import (
     RESERVING,
     RUNNING,
     WAITING,
+    Attempt,
     Result,
     Task,
     Worker,

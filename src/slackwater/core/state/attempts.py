@@ -1,4 +1,4 @@
-"""The record of one run of a task, and the table of its stages.
+"""The stages of an `Attempt`, which is the record of one run of a task, and their table.
 
     NOTING    its task runs once, so it is not sent until the journal says that it may have been
     SENT      to its worker, which may not have begun it yet
@@ -12,13 +12,7 @@ One that is NOTING, SENT or STOPPING is in its worker's `runs`, and a stray is i
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-from typing import TYPE_CHECKING, Final
-
-from msgspec import Struct
-
-if TYPE_CHECKING:
-    from slackwater.core.state.records import Result, Task
+from typing import Final
 
 NOTING: Final = 0
 SENT: Final = 1
@@ -38,18 +32,3 @@ ON_STOP: Final = {
 }
 ON_LEAVING: Final = {NOTING: ENDED, SENT: STRAY, STOPPING: STOPPED}  # its task moves on
 ON_END: Final = {SENT: ENDED, STOPPING: ENDED, STRAY: ENDED, STOPPED: ENDED}
-
-
-class Attempt(Struct, gc=False, eq=False):
-    number: int  # names it in messages, and is the same for any scheduler that adopts it
-    stage: int
-    task: Task | None  # None if it was forgotten before the run was heard of
-    # Only a stray has the rest.
-    result: Result | None = None  # which a forgotten task no longer has
-    since: float = 0.0
-    takes_slot: bool = False
-    holds_up: Sequence[int] = ()  # the keys of other tasks that wait for its end
-
-    @property
-    def stopped(self) -> bool:
-        return self.stage in (STOPPING, STOPPED)

@@ -14,7 +14,7 @@ from typing import Final, NamedTuple, cast
 
 from msgspec import Struct
 
-from slackwater.core.state.attempts import Attempt
+from slackwater.core.state.attempts import STOPPED, STOPPING
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.users import User
@@ -358,6 +358,23 @@ class Slowness(NamedTuple):
             f"{what} {n:.0f} times as long" for what, n in zip(words, times, strict=True) if n > 1
         )
         return f"{' and '.join(slow)} as elsewhere"
+
+
+class Attempt(Struct, gc=False, eq=False):
+    """One run of a task: see `core.state.attempts`."""
+
+    number: int  # names it in messages, and is the same for any scheduler that adopts it
+    stage: int
+    task: Task | None  # None if it was forgotten before the run was heard of
+    # Only a stray has the rest.
+    result: Result | None = None  # which a forgotten task no longer has
+    since: float = 0.0
+    takes_slot: bool = False
+    holds_up: Sequence[int] = ()  # the keys of other tasks that wait for its end
+
+    @property
+    def stopped(self) -> bool:
+        return self.stage in (STOPPING, STOPPED)
 
 
 class Wait(Enum):
