@@ -66,8 +66,8 @@ def test_a_failed_input_under_a_wide_sum_holds_up_nobody(fleet, count):
 
 
 def part_of(model, n, folder):
-    with open(f"{folder}/where", "a") as file:
-        file.write(f"{n} {get_worker().name}\n")
+    # A file would mark it as a writer, and its result would be saved.
+    os.makedirs(f"{folder}/where/{n} {get_worker().name}", exist_ok=True)
     time.sleep(0.002)
     return model[:8] * 500
 
@@ -84,7 +84,7 @@ def parts_of_a_random_model(fleet):
     model.release()
     eventually(lambda: any(job["finished"] == 4 * SUMS for job in client.ask("status")["jobs"]))
     eventually(lambda: "urandom" not in str(client.has_what()))
-    lines = map(str.split, (fleet.folder / "where").read_text().splitlines())
+    lines = map(str.split, os.listdir(fleet.folder / "where"))
     away = Counter(int(n) // 4 for n, name in lines if name == "w0")
     assert 0 < len(away) < SUMS
     return client, sums, expected, away

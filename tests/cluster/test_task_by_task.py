@@ -74,9 +74,10 @@ def test_a_random_task_makes_only_its_own_users_irreplaceable(log):
         wait(unread), seeded.result(), read.result()
         (worker,) = cluster.workers.values()
         os.killpg(worker.pid, signal.SIGKILL)
-        assert client.gather(client.map(len, [seeded, unread])) == [8_012, 4_012]
-        with pytest.raises(ResultDiverged):
-            client.submit(len, read).result()
+        assert client.submit(len, seeded).result() == 8_012
+        for random in read, unread:
+            with pytest.raises(ResultDiverged):
+                client.submit(len, random).result()
 
 
 def test_only_the_task_that_failed_is_retried(client, log):
