@@ -53,9 +53,11 @@ def test_a_chain_goes_on_from_its_last_small_step_after_a_restart(fleet):
 
 
 def test_a_step_whose_file_is_gone_runs_again(fleet):
+    target = fleet.folder / "download"
+
     def download():
-        (path := fleet.folder / "download").write_bytes(bytes(1 << 20))
-        return str(path)
+        target.write_bytes(bytes(1 << 20))
+        return str(target)
 
     def load(path):
         with open(path, "rb") as file:
