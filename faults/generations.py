@@ -31,6 +31,9 @@ def check_undone(record: Record) -> Iterator[Violation]:
             case clients.Finished() if said.passed < math.inf:
                 for key in made.keys() & message.keys:
                     told.setdefault((peer, key), made[key].copy())
+            case clients.Unseen():  # its program never knew
+                for key in message.keys:
+                    told.pop((peer, key), None)
             case clients.Collected():
                 for value in message.values:
                     known = told.get((peer, value.key), {value.checksum})

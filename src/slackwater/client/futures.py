@@ -23,7 +23,7 @@ from slackwater.client.asynchronous import in_turn, outcome
 from slackwater.client.awaited import Awaited
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
-from slackwater.client.results import collect
+from slackwater.client.results import Deadline, collect
 from slackwater.client.session import UNNUMBERED, Session
 from slackwater.dask_compat.diverting import StandIn
 from slackwater.dask_compat.names import Remote, mark_for
@@ -76,7 +76,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
     def status(self) -> str:
         """One of "pending", "finished", "error" and "cancelled"."""
         lease = self._lease
-        return "cancelled" if lease is None else lease.hold.status
+        return "cancelled" if lease is None else self.session.holds.look(lease.hold)
 
     def done(self) -> bool:
         return self.status != "pending"
@@ -122,12 +122,12 @@ class Future(Handle, StandIn, Remote, Generic[T]):
         """Calls `fn(future)` on the client's callback thread, once the future is done."""
         self.watch(lambda: self.client.call_back(_logging_errors, fn, self))
 
-    def watch(self, watcher: Callable[[], object]) -> None:
+    def watch(self, watcher: Callable[[], object], tells: bool = True) -> None:
         """Calls `watcher` once this is done, perhaps on the link's thread: it must not wait."""
         if (lease := self._lease) is None:
             watcher()
         else:
-            self.session.holds.watch(lease.hold, self, watcher)
+            self.session.holds.watch(lease.hold, self, watcher, tells)
             if self._lease is None:  # another thread has just released it
                 self.session.holds.end_watches(lease.hold, self)
 
@@ -247,7 +247,7 @@ def _watching(
     watchers = [(future, partial(ended, future)) for future in futures]
     try:
         for future, watcher in watchers:
-            future.watch(watcher)
+            future.watch(watcher, tells=until != "ALL_COMPLETED")
         if not futures:
             enough.set_result(None)
         yield enough
@@ -259,20 +259,32 @@ def _watching(
             future.unwatch(watcher)
 
 
+def _rounds(
+    futures: Sequence[Future[Any]], timeout: float | None, until: str
+) -> Iterator[float | None]:
+    """The time left for each wait. A result that is lost during one may be pending after it."""
+    deadline = Deadline(timeout)
+    yield timeout
+    while until == "ALL_COMPLETED" and not all(future.done() for future in futures):
+        yield deadline.left()
+
+
 def await_ends(
     futures: Sequence[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
 ) -> None:
-    with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
-        enough.result(timeout)
+    for left in _rounds(futures, timeout, until):
+        with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
+            enough.result(left)
 
 
 async def ends(
     futures: Sequence[Future[Any]], timeout: float | None = None, until: str = "ALL_COMPLETED"
 ) -> None:
     """`await_ends` for coroutines. It takes no thread, so any number can wait at once."""
-    with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
-        if not enough.done():
-            await asyncio.wait_for(outcome(enough), timeout)
+    for left in _rounds(futures, timeout, until):
+        with _watching(futures, timeout, until) as enough, seceded(not enough.done()):
+            if not enough.done():
+                await asyncio.wait_for(outcome(enough), left)
 
 
 def once_ended(asynchronous: bool, look: Callable[[], Any], *waiting: Any) -> Any:

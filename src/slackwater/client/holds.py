@@ -32,6 +32,7 @@ class Hold(weakref.ref[Lease]):
         "has_finished",
         "id",
         "is_reported",
+        "is_seen",
         "is_tiny",
         "keys",
         "may_return",
@@ -45,6 +46,7 @@ class Hold(weakref.ref[Lease]):
     is_tiny: bool  # that generation came inside a message
     failure: Failure | Exception | None
     is_reported: bool  # as failed, by the scheduler, which says so again on each connection
+    is_seen: bool  # the user's program may know of its end
     has_finished: bool  # at some time, whatever became of it
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
     watchers: list[tuple[object, Watcher]] | None  # each with the future that it watches
@@ -87,6 +89,7 @@ class Holds:
                     by_id[id] = lease.hold = hold = Hold(lease, dropped)
                     hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
                     hold.failure = hold.watchers = None
+                    hold.is_seen = False
                     hold.may_return = hold.is_tiny = hold.has_finished = hold.is_reported = False
                 leases.append(lease)
         return leases
@@ -194,6 +197,23 @@ class Holds:
                     hold.failure, hold.status, hold.may_return = None, "pending", False
                     hold.is_reported = False
 
+    def look(self, hold: Hold) -> str:
+        """Its status, for the user's program."""
+        if hold.is_seen:
+            return hold.status
+        with self._lock:
+            hold.is_seen = hold.is_seen or hold.status == "finished"
+            return hold.status
+
+    def take_back(self, ids: list[int]) -> list[int]:
+        """Those of these lost results that no program has seen finish. They are pending again."""
+        with self._lock:
+            holds = filter(None, map(self._by_id.get, ids))
+            unseen = [each for each in holds if not (each.is_seen or each.checksum or each.failure)]
+            for hold in unseen:
+                hold.status = "pending"
+        return [hold.id for hold in unseen]
+
     def deliver(self, values: list[Value]) -> list[int]:
         """Returns the ids that no future has."""
         others = []
@@ -228,9 +248,13 @@ class Holds:
             for id in ids:
                 self._by_id.pop(id, None)
 
-    def watch(self, hold: Hold, future: object, watcher: Watcher) -> None:
-        """Calls `watcher` once, when the key has ended. It must be quick, and must not raise."""
+    def watch(self, hold: Hold, future: object, watcher: Watcher, tells: bool = True) -> None:
+        """Calls `watcher` once, when the key has ended. It must be quick, and must not raise.
+
+        Unless it `tells` the user's program, the key may be pending again afterwards.
+        """
         with self._lock:
+            hold.is_seen |= tells
             if hold.status == "pending":
                 if hold.watchers is None:
                     hold.watchers = []

@@ -44,6 +44,7 @@ from slackwater.protocol.clients import (
     Failed,
     Finished,
     JobFailed,
+    Lost,
     Refused,
     Release,
     Retried,
@@ -52,6 +53,7 @@ from slackwater.protocol.clients import (
     Settle,
     Stalled,
     Submit,
+    Unseen,
     Value,
     Want,
 )
@@ -76,7 +78,7 @@ Uploads = Sequence[tuple[int, Serialized]]
 
 @dataclass(slots=True)
 class Outgoing:
-    message: (Change | Collect | Delivered | SeenFinished | Ask | Coordinate) | (
+    message: (Change | Collect | Delivered | SeenFinished | Unseen | Ask | Coordinate) | (
         Confirmed | CloseJob | Part
     )
     size: int
@@ -361,6 +363,11 @@ class Session:
             self.holds.report_failed(message.keys, failure)
         elif isinstance(message, Retried):
             self.holds.revive(message.keys)
+        elif isinstance(message, Lost):
+            unseen = pieces(self.holds.take_back(message.keys))
+            answers = (Unseen(message.number, piece) for piece in unseen)
+            self._unsent.extendleft(Outgoing(each, _size_of(each)) for each in answers)
+            self._wake()
         elif isinstance(message, JobFailed):
             self._fail_job(message.job, message.failure)
         elif isinstance(message, CloseJob):

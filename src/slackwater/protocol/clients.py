@@ -223,6 +223,13 @@ class SeenFinished(Message):
     keys: list[int]
 
 
+class Unseen(Message):
+    """Answers Lost. No program has seen these finish, and their futures are pending again."""
+
+    number: int
+    keys: list[int]
+
+
 class Ask(Message):
     """A question or an operator's order; `protocol.questions` has the verbs and their arguments."""
 
@@ -271,6 +278,13 @@ class Retried(Message):
     keys: list[int]
 
 
+class Lost(Message):
+    """These wanted keys had finished, and are being made again."""
+
+    number: int
+    keys: list[int]
+
+
 class JobFailed(Message):
     """The first failure in a job, whether or not that task is held."""
 
@@ -314,10 +328,10 @@ _Tasks = (
 )
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
 FromClient = (ClientHello | _Tasks | _Names | Contain) | (
-    Ask | Goodbye | Ping | Confirmed | Unreadable | Part | CloseJob
+    Ask | Goodbye | Ping | Confirmed | Unreadable | Part | CloseJob | Unseen
 )
 ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
-    Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried | CloseJob
+    Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried | CloseJob | Lost
 )
 
 

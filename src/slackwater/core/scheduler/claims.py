@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler import unseen
 from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
@@ -150,6 +151,7 @@ class Claims:
             self._states.idle(result.task)
         if result.refs:
             cluster.note("recompute", result, worker, reason)
+            unseen.ask(cluster, result)
             self._lifecycle.activate(result)
 
     def postponed(self) -> list[link.Made]:

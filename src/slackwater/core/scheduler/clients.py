@@ -264,6 +264,8 @@ class Clients:
                 for key, checksum in message.results:
                     if result := self._cluster.result(key):
                         self._engine.generations.seen_as(result, checksum)
+            case link.Unseen():
+                self._engine.delivery.take_back(session, message)
             case link.SeenFinished():
                 connection.finished |= self._not_made(message.keys)
                 self._engine.generations.count_finished(self._cluster.results(message.keys))

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from slackwater.core.scheduler import unseen
 from slackwater.core.scheduler.bad_news import BadNews
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.failures import Failures
@@ -80,6 +81,12 @@ class Delivery:
         if (reporter := self._reporters.get(session)) is not None:
             self._lifecycle.watch(result, reporter)
 
+    def take_back(self, session: Session, answer: link.Unseen) -> None:
+        for result in self._cluster.results(answer.keys):
+            if result.group.session is session:
+                unseen.answered(result, answer)
+                self._report_if_wanted(session, result)
+
     def collect(self, session: Session, collect: link.Collect) -> None:
         self._open[session].pop(collect.request, None)
         results = self._cluster.results(collect.keys)
@@ -114,7 +121,7 @@ class Delivery:
 
     def _tell(self, session: Session, result: Result, has_waited: bool = False) -> None:
         """Adds its end to the session's latest Finished or Failed, or else sends a new one."""
-        job, error = result.group.job, result.error
+        job, error, result.asked = result.group.job, result.error, 0
         latest = session.outbox[-1] if session.outbox else None
         if error is not None:
             if not (session.connected and result.key in session.wanted):

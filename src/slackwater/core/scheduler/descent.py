@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Collection, Iterable
 
+from slackwater.core.scheduler.unseen import is_unseen
 from slackwater.core.state.facts import note_built_on
 from slackwater.core.state.records import RUNNING, Result, Task
 from slackwater.protocol.base import Cause, Failure
@@ -64,7 +65,7 @@ def _is_users(result: Result) -> bool:
         return bool(result.delivered)
     if result.holders and not result.ready:  # the user's copy is only out of reach, or waits
         return True
-    return result.watched and not (task.is_repeatable or task.is_incidental)
+    return result.watched and not (task.is_repeatable or task.is_incidental or is_unseen(result))
 
 
 def _must_stand(result: Result) -> bool:

@@ -70,6 +70,7 @@ class Result(Struct, gc=False, eq=False):
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Callable[[Result], None]] | None = None
     watched: bool = False  # a client has asked to hear of its end
+    asked: int = 0  # since then, whether its program saw that: see `core.scheduler.unseen`
     stays: bool = False  # in the process that made it; the copy on record is only a stub
     delivered: int = 0  # once a user has it, or something made from it: the write that says so
     cancelled: Failure | None = None
