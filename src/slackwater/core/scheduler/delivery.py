@@ -99,7 +99,7 @@ class Delivery:
 
     def advance(self) -> None:
         if self._revived:
-            self._report_revived()
+            self.report_revived()
         self._bad_news.advance()
         self._good_news.advance()
         if unsaved := self._unsaved:
@@ -157,7 +157,7 @@ class Delivery:
         if result.key in session.wanted:
             self.report_end(session, result)
 
-    def _report_revived(self) -> None:
+    def report_revived(self) -> None:
         watched = [result for result in self._revived if result.watched]
         self._revived.clear()
         for session in self._reporters:

@@ -222,7 +222,7 @@ class Engine:
     def advance(self, behind: bool = False) -> None:
         """`behind` means that the driver has further reports waiting."""
         if self.cluster.recovering:
-            return
+            return self.delivery.report_revived()  # before a `retry` is acknowledged
         self.lifecycle.advance()
         if not (behind or self._saturated):  # or else they go with the next work, or the next tick
             self.cluster.send_frees()
