@@ -322,6 +322,40 @@ def test_a_removal_by_native_code_is_named(client, tmp_path):
         client.submit(lambda _: None, client.submit(Owner)).result(60)
 
 
+def test_a_folder_that_native_code_empties_is_named(client, tmp_path):
+    class Owner:
+        def __init__(self):
+            self.folder = bytes(tmp_path)
+            (tmp_path / "rows").touch()
+
+        def __del__(self):
+            ctypes.CDLL(None).unlink(self.folder + b"/rows")
+
+    with pytest.raises(RuntimeError, match="finaliser of its Owner deleted the files in"):
+        client.submit(Owner).result(60)
+
+
+def test_native_code_may_remove_a_file_that_nobody_needs(client, tmp_path):
+    """So the removal of a file that a result doesn't name can't be made an error."""
+
+    class Store:
+        def __init__(self):
+            self.database = sqlite3.connect(tmp_path / "database")
+            self.database.executescript("pragma journal_mode=wal; create table rows (row)")
+            assert (tmp_path / "database-wal").exists()
+
+        def __getstate__(self):
+            return {"database": None}
+
+        def __del__(self):
+            if self.database:
+                self.database.close()
+
+    assert client.submit(lambda _: os.listdir(tmp_path), client.submit(Store)).result(60) == [
+        "database"
+    ]
+
+
 @pytest.mark.parametrize("hides", ["a folder", "a file", "its ownership"])
 def test_one_keeps_what_its_pickle_leaves_out(client, tmp_path, hides):
     class Data:

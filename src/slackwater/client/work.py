@@ -17,6 +17,7 @@ from dask.base import get_annotations
 from dask.utils import funcname
 from msgspec.structs import replace
 
+from slackwater.client import lenders
 from slackwater.client.connection import Connection
 from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import as_exception
@@ -50,6 +51,7 @@ class Job:
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
+        self._owners: list[Any] = []  # see `lenders`
         self._uploading: deque[tuple[Reply[None], int]] = deque()  # with their sizes
 
     def want(self, batches: Iterable[Batch], client: Connection) -> dict[Hashable, Future[Any]]:
@@ -58,6 +60,7 @@ class Job:
             for batch in batches:
                 futures |= self._want(batch, client)
             self._await_uploads()
+            lenders.keep(futures.values(), self._owners, self._borrowed)
         except BaseException:
             futures.clear()  # or the traceback would keep the work running
             raise
@@ -91,6 +94,7 @@ class Job:
             with suppress(CancelledError):  # it has been released, but may never be looked at
                 self._borrowed.append(session.borrow(id))
         self._held.update(hold)
+        self._owners += batch.owners
         for task in batch.tasks if session.logs else ():
             task.options = replace(task.options or Options(), logs=session.logs)
         submit = Submit(

@@ -79,6 +79,7 @@ class Batch:
     outputs: dict[Hashable, int] = field(default_factory=dict)
     uploads: list[tuple[int, Serialized]] = field(default_factory=list)
     contents: dict[int, list[int]] = field(default_factory=dict)  # the futures in its literals
+    owners: list[Any] = field(default_factory=list)  # of files that its arguments name
 
 
 def split(batch: Batch) -> list[Batch]:
@@ -104,7 +105,7 @@ def split(batch: Batch) -> list[Batch]:
         last.release += [key for key in piece.hold if key not in held]
     last.hold = [key for key in _result_keys(last) if key in held]
     last.release += batch.release
-    last.contents = batch.contents
+    last.contents, pieces[0].owners = batch.contents, batch.owners
     return pieces
 
 

@@ -10,7 +10,7 @@ from slackwater.graph.encoding import Encoder, Scope, unpicklable
 from slackwater.graph.groups import group_of
 from slackwater.graph.nodes import name_of
 from slackwater.protocol.clients import Options
-from slackwater.serialization import serialize
+from slackwater.serialization import loans, serialize
 
 Call = tuple[Hashable, Sequence[Any], Mapping[str, Any]]  # name, arguments, keywords
 
@@ -42,7 +42,7 @@ def compile_literals(values: Iterable[tuple[Hashable, Any]], reserve: Reserve) -
     encoder = Encoder(reserve)
     for name, value in values:
         try:
-            data = serialize(value)
+            data = loans.lend(value, serialize(value), encoder.batch.owners)
         except Exception as error:
             raise unpicklable(name_of(name), error) from error
         number = encoder.batch.outputs[name] = reserve(1)

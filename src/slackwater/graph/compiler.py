@@ -44,7 +44,7 @@ from slackwater.graph.sizes import node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
 from slackwater.protocol.clients import Options
-from slackwater.serialization import serialize
+from slackwater.serialization import loans, serialize
 from slackwater.system.collector import collector_paused
 
 _CARRIED = (CARRIED,)
@@ -252,9 +252,8 @@ class Compiled:
         if type(node := nodes[members[0]]) is DataNode:
             name = name_of(keys[members[0]])
             try:
-                return encoder.add_literal(
-                    first + place, name, group, serialize(node.value), self._uses[place], 1
-                )
+                data = loans.lend(node.value, serialize(node.value), encoder.batch.owners)
+                return encoder.add_literal(first + place, name, group, data, self._uses[place], 1)
             except BuriedHandle:
                 pass
             except Exception as error:

@@ -61,7 +61,7 @@ from slackwater.program import (
     Expression,
 )
 from slackwater.protocol.clients import Literal, Options, TaskSpec
-from slackwater.serialization import Serialized, nans, serialize
+from slackwater.serialization import Serialized, loans, nans, serialize
 from slackwater.serialization.class_news import Bulletin, catch_up
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
@@ -368,6 +368,7 @@ class Encoder:
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         with self._naming:
             data = serialize(sent := hazards.guarded(value))
+            data = loans.lend(sent, data, self.batch.owners)
         if data.size > EMBEDDED_ARGUMENT_BYTES or self._futures:
             key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
             if self._futures:

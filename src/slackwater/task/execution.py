@@ -115,7 +115,7 @@ class Execution:
         holder, self._carried = [self._carried], None
         self._doing = "the task's result can't be stored"
         result = staying.store(self._order, self._name, holder, stored)
-        self._report.stays = result is not stored
+        self._report.stays = self._order.key in staying.kept
         return result
 
     def _run_step(self, step: program.Step, is_last: bool) -> Any:

@@ -12,7 +12,6 @@ import ctypes
 import functools
 import gc
 import io
-import itertools
 import os
 import shutil
 import sys
@@ -20,14 +19,11 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Collection, Iterator
-from pathlib import PurePath
 from types import FrameType, FunctionType
 from typing import Any, NamedTuple
 
-from slackwater.serialization import Serialized, contents, deserialize, hdf5, serialize
+from slackwater.serialization import Serialized, contents, deserialize, hdf5, loans, serialize
 from slackwater.system.collector import collector_paused
-
-MOST_SEARCHED = 10_000  # of the objects in a result, for paths
 
 # Audit events. With the first kind, the first argument is the path that would be gone.
 _REMOVALS = frozenset({"os.remove", "os.rmdir", "os.rename", "os.truncate", "shutil.rmtree"})
@@ -42,8 +38,6 @@ _OUT_OF_SIGHT = frozenset(
 )
 # Functions that use a connection which is open already, and so raise no audit event.
 _REQUESTS = frozenset({"sendall", "execute", "executescript", "call_soon_threadsafe"})
-_CREATIONS = frozenset({"open", "os.mkdir"})
-_OWN_NOTHING = frozenset({"numpy", "pandas", "pyarrow", "slackwater", "_io"})
 _FINALIZE: Any = weakref.finalize
 
 _first_of_task = 0  # the index of the running task's first `weakref.finalize`
@@ -101,9 +95,10 @@ class _Watch:
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         if threading.get_ident() != self._thread:
             return
+        loans.guard(event, arguments)  # what an argument's copy must not remove is not put off
         if event in _OUT_OF_SIGHT:
             self._stop()
-        elif event in _CREATIONS:
+        elif event in loans.CREATIONS:
             if (path := _path(arguments[0])) and not os.path.lexists(path):
                 self._made.add(path)
         elif event in _REMOVALS:
@@ -179,7 +174,7 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
         return holder
     if io.TextIOWrapper in kinds and any(map(_is_updated, _objects(holder, {io.TextIOWrapper}))):
         return holder  # its copy is a StringIO, which would swallow what is written
-    mortal = {kind for kind in kinds if _has_del(kind)}
+    mortal = {kind for kind in kinds if loans.has_del(kind)}
     mortal.update(kind for _, kind in _since(0 if taken else _first_of_task) if kind in kinds)
     if not (mortal or any(map(_may_hide_one, kinds))):
         return []
@@ -189,7 +184,10 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
     owners = _objects(holder, mortal) if mortal else []
     if owners and taken and not set(map(id, owners)).isdisjoint(map(id, contents.within(taken))):
         return holder  # it passes on what an input owns
-    references, paths = list(map(_weakly, owners)), _named_paths(owners)
+    references, paths = list(map(_weakly, owners)), loans.named_paths(owners)
+    filled = set(
+        filter(_is_filled, paths)
+    )  # what native code removes can only be missed afterwards
     del owners
     (watch := _Watch()).drop(holder)
     if alive := _alive(references, new):  # in a cycle, perhaps
@@ -200,10 +198,12 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
     trial = _Watch()
     if held or (None in references and not watch.stopped):
         trial.drop([_copy(stored)], collects=True)
-    if gone := next((path for path in paths if not os.path.lexists(path)), None):
+    lost = [path for path in paths if not os.path.lexists(path)]
+    lost += [f"the files in {path}" for path in filled if not _is_filled(path)]
+    if lost:
         names = " or ".join(sorted(kind.__name__ for kind in mortal))
         raise RuntimeError(
-            f"the finaliser of its {names} deleted {gone}, in native code, once that had been "
+            f"the finaliser of its {names} deleted {lost[0]}, in native code, once that had been "
             "pickled. Delete it with os or shutil, or return the path and let a later task do so"
         )
     if not (watch.stopped or trial.stopped):
@@ -219,17 +219,15 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
 
 def disarm(copy: Any) -> None:
     """Sees that the `__del__` methods in a copy of a result that stays are never called."""
-    for each in _objects(copy, set(filter(_has_del, serialize(copy).kinds))):
+    for each in _objects(copy, set(filter(loans.has_del, serialize(copy).kinds))):
         if gc.is_tracked(each):  # its header has the bit that `gc.is_finalized` reads
             ctypes.c_size_t.from_address(id(each) - ctypes.sizeof(ctypes.c_size_t)).value |= 1
 
 
-def _named_paths(owners: list[Any]) -> list[str]:
-    """Those that exist. What native code removes can only be missed afterwards."""
-    roots = [[getattr(type(each), "__del__", None), each] for each in owners]
-    parts = itertools.islice(contents.within(roots), MOST_SEARCHED)
-    texts = {str(each) for each in parts if type(each) is str or isinstance(each, PurePath)}
-    return [text for text in texts if text.startswith("/") and os.path.lexists(text)]
+def _is_filled(path: str) -> bool:
+    with contextlib.suppress(OSError), os.scandir(path) as entries:
+        return next(entries, None) is not None
+    return False
 
 
 def _since(index: int) -> Iterator[tuple[Any, type]]:
@@ -241,19 +239,11 @@ def _since(index: int) -> Iterator[tuple[Any, type]]:
             yield finaliser, type(info.weakref())
 
 
-def _has_del(kind: type) -> bool:
-    return hasattr(kind, "__del__") and _may_own(kind)
-
-
-def _may_own(kind: type) -> bool:
-    return str(kind.__module__).partition(".")[0] not in _OWN_NOTHING
-
-
 def _may_hide_one(kind: type) -> bool:
     """It may leave something that has a finaliser out of its pickle."""
     hooks = (getattr(kind, name) for name in ("__getstate__", "__reduce__", "__reduce_ex__"))
     is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
-    return not is_standard and _may_own(kind) and FunctionType in map(type, hooks)
+    return not is_standard and loans.may_own(kind) and FunctionType in map(type, hooks)
 
 
 def _is_updated(file: io.TextIOWrapper) -> bool:

@@ -23,6 +23,7 @@ from slackwater.serialization import (
     describe_exception,
     deserialize,
     fingerprint,
+    loans,
     serialize,
 )
 from slackwater.serialization.canonical import Call
@@ -59,6 +60,8 @@ def store(order: Execute, name: str, holder: list[Any], stored: Serialized) -> S
     Then it gives a stub, from which clients and other processes get a copy.
     """
     taken = [kept[key].value for key in worker.task.taken if key in kept] if worker.task else []
+    kept.pop(order.key, None)  # of an earlier run
+    stored = loans.pass_on(holder[0], stored)
     if not (parts := finalisers.let_go(holder, stored, taken)):
         return stored
     mark = _hold(order, name, parts, fingerprint(parts[-1]))

@@ -1,0 +1,129 @@
+"""Arguments whose finalisers delete files."""
+
+import gc
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import dask
+import pytest
+from dask.task_spec import DataNode
+
+from slackwater import wait
+from tests.deploy.processes import eventually
+
+WAYS = ["tree", "each file", "program", "cycle", "slots", "as close", "unheld"]
+
+
+def scratch_in(parent, way="tree"):
+    def remove(self):
+        if way == "each file":
+            for each in Path(self.path).iterdir():
+                each.unlink()
+            os.rmdir(self.path)
+        elif way == "program":
+            subprocess.run(["rm", "-rf", self.path], check=True)
+        else:
+            shutil.rmtree(parent / self.path, ignore_errors=True)
+
+    body = {"__del__": remove if way == "as close" else lambda self: remove(self), "close": remove}
+    made = type("Scratch", (), body | ({"__slots__": ("path",)} if way == "slots" else {}))()
+    made.path = tempfile.mkdtemp(dir=parent)
+    Path(made.path, "rows").touch()
+    if way == "unheld":
+        made.path = os.path.basename(made.path)
+    if way == "cycle":
+        made.itself = made
+    return made
+
+
+def counter(parent):
+    def count(*_):
+        gc.collect()
+        return len(list(parent.glob("*/rows")))
+
+    return count
+
+
+def is_emptied(folder):
+    gc.collect()
+    return not os.listdir(folder)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_only_the_original_deletes(fleet, tmp_path_factory, way):
+    client, parent = fleet.start(1), tmp_path_factory.mktemp("parent")
+    scratch = scratch_in(parent, way)
+    assert client.gather(client.map(counter(parent), [scratch] * 3, range(3))) == [1, 1, 1]
+    del scratch
+    eventually(lambda: is_emptied(parent))
+
+
+@pytest.mark.parametrize("how", ["scattered", "returned", "delayed", "data", "in a closure"])
+def test_however_it_travels(client, tmp_path, how):
+    scratch, count = scratch_in(tmp_path), counter(tmp_path)
+    if how == "delayed":
+        parts = [dask.delayed(count)(scratch, at) for at in range(20)]
+        assert sum(client.gather(client.compute(parts))) == 20
+    elif how == "data":
+        graph = {"scratch": DataNode("scratch", scratch)}
+        graph |= {f"count-{at}": (count, "scratch") for at in range(20)}
+        assert sum(client.get(graph, list(graph)[1:])) == 20
+    elif how == "in a closure":
+        assert sum(client.gather(client.map(lambda _: count(scratch), range(20)))) == 20
+    else:
+        sent = client.scatter(scratch) if how == "scattered" else client.submit(list, [scratch])
+        assert sum(client.gather(client.map(count, [sent] * 20, range(20)))) == 20
+        sent.result(60)
+        del sent
+    assert client.submit(count, pure=False).result(60) == count() == 1
+
+
+@pytest.mark.parametrize("make", [scratch_in, lambda at: tempfile.TemporaryDirectory(dir=at)])
+def test_one_that_the_script_drops_lasts_until_its_tasks_are_done(fleet, tmp_path_factory, make):
+    client, parent = fleet.start(0), tmp_path_factory.mktemp("parent")
+    last = client.submit(abs, client.submit(lambda _: len(os.listdir(parent)), make(parent)))
+    gc.collect()
+    fleet.worker("w0")
+    assert last.result(60) == 1
+    eventually(lambda: is_emptied(parent))
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_task_may_still_close_it(client, tmp_path, is_named):
+    scratch = scratch_in(tmp_path, "as close")
+    client.submit((lambda it: it.close()) if is_named else type(scratch).close, scratch).result(60)
+    assert not os.listdir(tmp_path)
+
+
+def test_a_copy_still_writes_its_rows_and_removes_what_it_made(client, tmp_path):
+    class Writer:
+        def __init__(self):
+            self.folder, self.spool, self.rows = tmp_path, None, []
+
+        def add(self, row):
+            self.spool = tempfile.mkdtemp(dir=self.folder)
+            Path(self.spool, "part").touch()
+            self.rows.append(row)
+
+        def __del__(self):
+            if self.rows:
+                tempfile.NamedTemporaryFile(dir=self.folder).close()
+                shutil.rmtree(self.spool)
+                (self.folder / "rows").write_text(*self.rows)
+
+    client.submit(Writer.add, Writer(), "row").result(60)
+    eventually(lambda: os.listdir(tmp_path) == ["rows"])
+
+
+def test_another_of_its_class_that_a_task_makes_deletes_its_own(client, tmp_path):
+    def use(scratches):
+        kind = type(scratches.pop())
+        kind().path = tempfile.mkdtemp(dir=tmp_path)
+        return len(os.listdir(tmp_path))
+
+    scratch = scratch_in(tmp_path)
+    wait(future := client.submit(use, [scratch]))
+    assert future.result() == 1
