@@ -67,22 +67,39 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [waiting-for-memory](waiting-for-memory.md) | The gate, at which a task waits for memory | [guard](guard.md) now stands behind it, and [process-tree](process-tree.md) limits each wait |
 | [guard](guard.md) | Holding tasks to the cap from outside | |
 | [forking-parent](forking-parent.md) | Set-up that runs once a worker | Who sees it, by [process-tree](process-tree.md); reseeding, by [hot-values](hot-values.md) |
+| [set-up-scopes](set-up-scopes.md) | Pairing set-up with teardown, and keeping users' set-up apart | |
 | [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
 | [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |
 | [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
+| [script-classes](script-classes.md) | Copies of a class that a script defines | |
 | [uneven-tasks](uneven-tasks.md) | Rare heavy tasks, leaks, and workers with many slots | |
 | [tasks-that-wait](tasks-that-wait.md) | Tasks that wait for tasks | |
 | [python-versions](python-versions.md) | Which Pythons to admit | What it says of `RLIMIT_DATA`, by [waiting-for-memory](waiting-for-memory.md) |
+
+## Second runs and effects
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [finished-work](finished-work.md) | Keeping small results, so that finished work is not repeated | |
+| [held-results](held-results.md) | Never undoing a result that a user holds | |
+| [run-records](run-records.md) | A number and one record for each run | |
+| [seeing-effects](seeing-effects.md) | Seeing that a run wrote something | |
+| [truces](truces.md) | Leases that outlast the scheduler | |
+| [stopping](stopping.md) | Stopping a run so that it commits nothing | |
+| [writers](writers.md) | Whole files, each row once, and marks on tasks | |
+| [using-the-notice](using-the-notice.md) | A stopping worker waits for a replacement | |
 
 ## Faults, state and security
 
 | Entry | Subject | Since replaced |
 |---|---|---|
-| [generations-and-recovery](generations-and-recovery.md) | Never mixing two versions of a result, across restarts too | |
+| [generations-and-recovery](generations-and-recovery.md) | Never mixing two versions of a result, across restarts too | Undoing what a user holds, by [held-results](held-results.md) |
 | [state-folder](state-folder.md) | Writing SQLite beside a busy loop | |
+| [upgrading-once](upgrading-once.md) | Upgrading an old folder as it is opened | |
 | [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
 | [standby](standby.md) | A scheduler that outlives its machine | |
+| [waiting-for-an-operator](waiting-for-an-operator.md) | When no rule can tell an old state from the latest | |
 | [requests-that-crash](requests-that-crash.md) | Refusing a request that keeps ending the scheduler | |
 | [locks](locks.md) | Locks and queues that survive faults | Its speeds are from before a `get` was confirmed |
 | [tokens](tokens.md) | A token for each user | |
@@ -98,5 +115,6 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [earlier-figures](earlier-figures.md) | Version 0.2 beside Dask, and other figures from earlier commits | Some rows, by [the benchmarks](../docs/benchmarks.md) |
 | [fleet-night](fleet-night.md) | Simulating a night of 2,000 workers and 40 TB | |
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
+| [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

@@ -6,53 +6,44 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
-- [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
-- [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
-- [Dask's writers that append repeat rows when their task runs again](appending-writers-repeat-rows.md)
-- [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
-- [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
-- [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
-- [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
-- [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
-- [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
-- [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
-- [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
-- [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
-- [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
-- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
-- [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
-- [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
-- [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
+- [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
+- [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
+- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
-- [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
-- [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
-- [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
-- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
-- [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
-- [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
-- [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
-- [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
-- [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
-- [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
-- [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
-- [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
+
+## Stated limits
+
+No design gives the right answer, or one machine or Dask does the same. The manual has each.
+
+- [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
+- [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
+- [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
+- [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
+- [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
+- [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
+- [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
+- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
+- [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
+- [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
+- [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
 
 ## Fixed
 
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
+- [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
+- [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
@@ -113,12 +104,15 @@ Worst first.
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
+- [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
 - [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
+- [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
+- [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [After a scheduler's restart, a lost result waits for a silent worker that never had any](empty-worker-is-awaited-after-restart.md)
@@ -138,8 +132,10 @@ Worst first.
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
+- [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
 - [A test of forks hung now and then](fork-test-hangs.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
@@ -152,6 +148,7 @@ Worst first.
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
+- [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
@@ -159,6 +156,7 @@ Worst first.
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
 - [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
+- [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
 - [A cut-off worker's run keeps its locks, so the second run fails](held-run-keeps-its-locks.md)
 - [A scheduler's restart fails healthy tasks that have timeouts of their own](held-task-times-out.md)
 - [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
@@ -176,11 +174,13 @@ Worst first.
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
+- [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
+- [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
@@ -194,6 +194,7 @@ Worst first.
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
+- [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
@@ -242,6 +243,7 @@ Worst first.
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
+- [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
@@ -255,9 +257,14 @@ Worst first.
 - [A short pause loses a result that was made from two unseeded inputs](pause-replaces-one-of-two-inputs.md)
 - [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
 - [A short pause has all of a result's inputs made again, though the result is back](pause-reruns-whole-lineage.md)
+- [A worker with its own process ids counted its neighbours' memory](pid-namespace-counts-neighbours.md)
+- [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
+- [A plugin that reads its table from S3 passes the cap, or stalls its worker](plugin-copies-pass-the-cap.md)
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
+- [Rows that a plugin has gathered are lost silently](plugin-rows-are-lost.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
+- [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
 - [A state disk that is nearly full for a moment fails `put` and `set` at once](put-does-not-wait-for-room.md)
@@ -273,8 +280,11 @@ Worst first.
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
+- [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
+- [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
@@ -312,17 +322,21 @@ Worst first.
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
 - [A retry deletes a shared cursor or file, and gives `ResultDiverged`](retry-gives-up-a-shared-input.md)
 - [Retried futures keep their first error for good if the client's connection is reset](retry-is-lost-on-a-reset-link.md)
+- [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
 - [A task's second run overwrites what other tasks wrote to a returned file](retry-overwrites-later-rows.md)
 - [A retry overwrites what was written to its file through another future](retry-overwrites-through-another-future.md)
 - [A retry reads the same part of a shared binary file as another task](retry-reads-a-record-twice.md)
 - [A retry reads nothing from a stream that can't say whether it seeks](retry-reads-nothing-from-a-stream.md)
+- [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
 - [A retry empties a returned file, if an earlier task closed another in the same result](retry-reopens-files-beside-a-closed-one.md)
+- [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
 - [A future that a task returns goes to a client of another cluster](returned-future-goes-to-another-client.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
 - [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
 - [Writes to a returned text file that is also open for reading never reach it](returned-text-file-loses-writes.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
+- [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
@@ -332,6 +346,7 @@ Worst first.
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
 - [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
 - [`scatter` fails if the scheduler is out of reach for 30 s, though other calls wait ten minutes](scatter-does-not-wait-for-the-scheduler.md)
@@ -344,6 +359,7 @@ Worst first.
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
+- [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
@@ -384,6 +400,7 @@ Worst first.
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
+- [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
 - [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
@@ -391,6 +408,7 @@ Worst first.
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
+- [A failed job published cut-short objects](stopped-run-commits-half-an-object.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
@@ -403,7 +421,9 @@ Worst first.
 - [Sums over a stored view differed from one machine's in their last bits](strided-sums-differ.md)
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
 - [A scheduler restart or a reset connection ends an Optuna study that is kept in a database](study-in-a-database-fails-mid-call.md)
+- [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
+- [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
@@ -430,6 +450,7 @@ Worst first.
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
+- [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
