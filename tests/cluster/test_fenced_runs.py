@@ -23,3 +23,28 @@ def test_a_lost_result_does_not_clear_its_folder_again(fleet):
     with pytest.raises(DataLost, match="stopped before it removed a file"):
         client.submit(len, cleared).result(90)
     assert (folder / "part").read_text() == "x"
+
+
+@pytest.mark.parametrize("later", ["nothing", "another file", "a change"])
+def test_a_second_run_may_remove_only_what_its_first_left(fleet, later):
+    client, folder = fleet.start(1), fleet.folder / "work"
+
+    def unpack():
+        shutil.rmtree(folder, ignore_errors=True)
+        (folder / "inner").mkdir(parents=True)
+        (folder / "draft").write_text("row")
+        (folder / "draft").rename(folder / "inner" / "rows")
+        return bytes(500_000)  # too large to be kept
+
+    unpacked = client.submit(unpack)
+    wait(size := client.submit(len, unpacked), timeout=60)
+    path = folder / "inner" / ("other" if later == "another file" else "rows")
+    if later != "nothing":
+        path.write_text("later")
+    fleet.restart("w0")
+    if later == "nothing":
+        assert len(unpacked.result(60)) == size.result(60)
+    else:
+        with pytest.raises(DataLost, match="stopped before it removed a file"):
+            unpacked.result(60)
+        assert path.read_text() == "later"

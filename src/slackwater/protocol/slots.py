@@ -67,6 +67,7 @@ class Execute(Message):
     fenced: bool = False  # as in Run
     repeats: bool = False  # as in Run
     progress: bytes = b""  # as in Run
+    own_files: bytes = b""  # as in Run
 
 
 class Granted(Message):
@@ -170,6 +171,7 @@ class Result(Message):
     drew: dict[int, str] | None = None  # see Done.drew
     had_effect: bool = False  # see Done.had_effect
     progress: bytes = b""  # see Done.progress
+    own_files: bytes = b""  # see Done.own_files
 
 
 class Raising(Message):

@@ -47,6 +47,7 @@ class Run(Message):
     number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
     progress: bytes = b""  # from the Done of its first run
+    own_files: bytes = b""  # from its last Done. It may remove those though it is `fenced`
 
 
 class Recall(Message):
@@ -112,6 +113,7 @@ class Done(Message):
     had_effect: bool = False  # it was seen to write, remove, send or start a program
     run: int = 0
     progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
+    own_files: bytes = b""  # stamps of those that it wrote, unless it came with its `data`
 
 
 def same_numbers(step: str, earlier: str) -> str:

@@ -11,6 +11,7 @@ MOST_PAID_FOR = 64
 MOST_WRITTEN = 4
 MOST_KNOWN = 4096
 MOST_MADE = 32
+MOST_LEFT = 128
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -43,6 +44,8 @@ class Page(ctypes.Structure):
         ("written", Written * MOST_WRITTEN),
         *_cells("effects"),
         ("made", ctypes.c_int64 * MOST_MADE),
+        ("left", ctypes.c_int64 * MOST_LEFT),
+        ("left_before", ctypes.c_int64 * MOST_LEFT),
         *_cells("spares_files overreached"),
         ("scratch", ctypes.c_char * 256),
         *_cells("began knows_files"),

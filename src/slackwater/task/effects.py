@@ -10,6 +10,7 @@ from __future__ import annotations
 import ctypes
 import os
 import re
+from array import array
 from functools import partial, wraps
 from typing import Any
 
@@ -39,10 +40,16 @@ class Effects:
         page = self._allowance.page
         page.scratch = self._scratch[: type(page).scratch.size - 1]
 
-    def begin_task(self, spares_files: bool) -> None:
-        """With `spares_files`, the run is killed before it removes a file that it did not make."""
+    def begin_task(self, spares_files: bool, own_files: bytes) -> None:
+        """With `spares_files`, the run is killed before it removes a file that it did not make,
+        unless that is among the `own_files` of its last run."""
         page = self._allowance.page
         page.spares_files = spares_files
+        if spares_files:
+            size = ctypes.sizeof(page.left_before)
+            ctypes.memmove(page.left_before, own_files.ljust(size, b"\0"), size)
+        if page.left[0]:
+            ctypes.memset(page.left, 0, ctypes.sizeof(page.left))
         if page.effects:
             page.effects = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
@@ -52,6 +59,10 @@ class Effects:
         page = self._allowance.page
         page.spares_files = False
         return bool(page.effects)
+
+    def own_files(self) -> bytes:
+        """Stamps of the first files that it wrote."""
+        return array("q", filter(None, self._allowance.page.left)).tobytes()
 
     def _watch(self, kind: str, name: str, module: Any) -> None:
         send = getattr(getattr(module, kind), name)

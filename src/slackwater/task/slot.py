@@ -185,7 +185,7 @@ class Slot:
         began = time.monotonic()
         finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
-        self._effects.begin_task(order.fenced)
+        self._effects.begin_task(order.fenced, order.own_files)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():
             obstacle = f"a task can't run on the worker {worker.get_worker().name}, as {obstacle}"
@@ -222,6 +222,8 @@ class Slot:
         outcome.tainted |= tainted
         if isinstance(outcome, Result):
             outcome.had_effect = had_effect
+            if had_effect and outcome.data is None:
+                outcome.own_files = self._effects.own_files()
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
             staying.note_failure(task, outcome.failure)

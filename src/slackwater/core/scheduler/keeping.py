@@ -35,7 +35,8 @@ class Keeping:
     def keep(self, task: Task, done: Done) -> None:
         """Its checksum has just been accepted."""
         result, options, data = task.result, task.options, done.data
-        is_marked = done.had_effect
+        if is_marked := done.had_effect:
+            task.own_files = done.own_files
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:

@@ -61,6 +61,8 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
     if task.made and not run.repeatable:
         run.progress = cluster.progress.get(task.key, b"")
         run.repeats, run.fenced = True, _may_be_written_from(task)
+        # Beside files that later tasks are known to have written, it might be killed half way.
+        run.own_files = b"" if task.is_built_on else task.own_files
     # A worker with a slow disk is given only what fits in memory.
     slow = task.worker and task.worker.spared
     if group.size >= LEAST_FORECAST and cluster.room and not (slow and slow.disk > 1):

@@ -120,6 +120,7 @@ class Task(Struct, gc=False, eq=False):
     worker: Worker | None = None  # where it is queued or running
     made: bool = False  # it has finished at some time
     has_effect: bool = False  # it has finished, and was declared or seen to write
+    own_files: bytes = b""  # as in its latest Done. A restart forgets them
     is_built_on: bool = False  # something that can't be undone is known to have come from it
     failure: Failure | None = None
     sent_to: int | None = None  # the worker's process that this scheduler last had run it

@@ -79,6 +79,7 @@ class Slots(Pool):
         """Adds what depends on the process that is to run the task."""
         order.repeatable, order.fenced = task.run.repeatable, task.run.fenced
         order.repeats, order.progress = task.run.repeats, task.run.progress
+        order.own_files = task.run.own_files
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if task.run.sets_up and (line := self.setup.line_at(slot)):

@@ -227,6 +227,7 @@ class Tasks:
                 run=run.number,
                 progress=result.progress,
                 had_effect=result.had_effect,
+                own_files=result.own_files,
             )
         )
         self._outbox.append(self.recent[-1])

@@ -47,6 +47,26 @@ static cell *place_of(int64_t inode) {
     return NULL;
 }
 
+/* Renaming keeps it, and any later write changes it. */
+static int64_t stamp_of(struct statx *status) {
+    uint64_t time = status->stx_mtime.tv_sec * UINT64_C(1000000000) + status->stx_mtime.tv_nsec;
+    return ((status->stx_ino * UINT64_C(0x9E3779B97F4A7C15) + time) * 1000003 + status->stx_size) << 1 | 1;
+}
+
+/* Its place in a list, or else the first that is free. */
+static cell *place_in(cell *list, int64_t stamp) {
+    for (cell *each = list; each < list + MOST_LEFT; each++)
+        if (*each == stamp || !*each) return each;
+    return NULL;
+}
+
+/* A folder can be removed only when it is empty. */
+static int is_own(struct statx *status, int is_renamed) {
+    if (S_ISDIR(status->stx_mode)) return page->left_before[0] && !is_renamed;
+    cell *place = place_in(page->left_before, stamp_of(status));
+    return place && *place;
+}
+
 static void note_change(int file) {
     struct statx status;
     int flags = syscall(SYS_fcntl, file, F_GETFL);
@@ -54,7 +74,10 @@ static void note_change(int file) {
     if (!S_ISREG(status.stx_mode) || !status.stx_nlink || is_before_task(status.stx_mtime)) return;
     for (int log = 0; log < 2; log++)
         if (page->paid_for[log].file.inode == (int64_t)status.stx_ino) return;
-    if (place_of(status.stx_ino) || is_scratch(file)) return;
+    if (is_scratch(file)) return;
+    cell *stamp = place_in(page->left, stamp_of(&status));
+    if (stamp) *stamp = stamp_of(&status);
+    if (place_of(status.stx_ino)) return;
     page->effects++;
     cell *place = is_older(&status) ? NULL : place_of(0);
     if (place) *place = status.stx_ino;
@@ -73,7 +96,8 @@ static void note_going(int file, int is_renamed) {
     if (place && !is_renamed && status.stx_nlink == 1 && atomic_exchange(place, 0)) page->effects--;
     if (place || (S_ISDIR(status.stx_mode) && !is_older(&status) && !is_renamed)) return;
     page->effects++;
-    if (page->spares_files && is_older(&status)) { /* an error would run its `finally` blocks */
+    if (page->spares_files && is_older(&status) && !is_own(&status, is_renamed)) {
+        /* an error would run its `finally` blocks */
         page->overreached = 1;
         kill(page->root, SIGKILL), kill(getpid(), SIGKILL);
     }

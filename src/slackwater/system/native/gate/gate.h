@@ -41,6 +41,7 @@
 #define MOST_WRITTEN 4
 #define MOST_KNOWN 4096
 #define MOST_MADE 32
+#define MOST_LEFT 128
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
@@ -115,7 +116,9 @@ struct page {
     struct written written[MOST_WRITTEN];
     cell effects;                   /* that the task has been seen to have, */
     cell made[MOST_MADE];           /* and the inodes of those that are new files */
-    cell spares_files, overreached; /* it may remove no older file, and was killed for trying */
+    cell left[MOST_LEFT];           /* stamps of the files that it has written, */
+    cell left_before[MOST_LEFT];    /* and of those that its last run did. Zeros end both */
+    cell spares_files, overreached; /* it may remove no other older file, and was killed for trying */
     char scratch[256];              /* how the paths of the worker's own files begin */
     cell began, knows_files;             /* when the task began, by the clock that stamps files */
     struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
