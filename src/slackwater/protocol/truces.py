@@ -58,3 +58,7 @@ class Fenced(Message):
     jury: int
     floor: float
     left: float  # seconds of what it has promised or been promised under a lower floor
+
+
+class Farewell(Message):
+    """A worker's last word. Its runs have ended, so there is no lease left to fence."""

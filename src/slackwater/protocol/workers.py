@@ -24,7 +24,7 @@ from slackwater.protocol.tasks import Recall as Recall
 from slackwater.protocol.tasks import Returned as Returned
 from slackwater.protocol.tasks import Run as Run
 from slackwater.protocol.tasks import Seceded as Seceded
-from slackwater.protocol.truces import Fence, Fenced, Heeded, Jury
+from slackwater.protocol.truces import Farewell, Fence, Fenced, Heeded, Jury
 
 
 class Held(Record):
@@ -238,7 +238,7 @@ ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | Measur
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
 OfHoldings = Inventory | Bequest | Inherited
-OfItself = Register | Health | Heeded | Fenced
+OfItself = Register | Health | Heeded | Fenced | Farewell
 ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
 ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks

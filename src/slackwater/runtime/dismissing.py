@@ -29,7 +29,8 @@ async def dismiss_missing(
 
     async def dismiss(missing: Missing) -> None:
         seconds = machine.cluster.settings.worker_timeout
-        if await _stands_still(missing, seconds) or await _is_told(missing, token):
+        is_replaced = machine.engine.leases.has_successor(missing)
+        if await _stands_still(missing, seconds) or await _is_told(missing, token, is_replaced):
             handle(Dismissed(missing))
         trying.remove(missing)
 
@@ -52,8 +53,11 @@ async def _stands_still(missing: Missing, seconds: float) -> bool:
     return True
 
 
-async def _is_told(missing: Missing, token: str) -> bool:
-    """Its own port may still be in reach. If another worker has that now, the first has ended."""
+async def _is_told(missing: Missing, token: str, is_replaced: bool) -> bool:
+    """Its own port may still be in reach. If another worker has that now, the first has ended.
+
+    A refusal may be a firewall's, so it counts only once a successor at that host has got through.
+    """
     left = 0.0
     try:
         with contextlib.closing(await connect(missing.address, token, Purpose.DATA)) as channel:
@@ -61,6 +65,8 @@ async def _is_told(missing: Missing, token: str) -> bool:
                 channel.send(fence)
                 answer = await asyncio.wait_for(channel.receive(_FENCED, KIB), STALL_SECONDS)
                 left = max(left, answer.left)
+    except ConnectionRefusedError:
+        return is_replaced
     except OSError:
         return False
     await asyncio.sleep(left)

@@ -38,6 +38,7 @@ from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.tasks import Erred
+from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.gathering import Gathering, count_links
@@ -156,6 +157,8 @@ class Worker:
             self._spill.catalogue.recorders = self._machine.recorders
             self._spill.close()
             await self._slots.close()
+            self._send_later(Farewell())
+            self._send()
 
     def _terminate(self, how: events.Signal) -> None:
         self._spill.catalogue.note_leaving()

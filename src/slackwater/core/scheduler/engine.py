@@ -51,7 +51,7 @@ from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.tasks import Renew
-from slackwater.protocol.truces import Fenced, Heeded
+from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
@@ -148,6 +148,7 @@ class Engine:
             workers.Describe: outcomes.describe,
             Renew: self.leases.renew,
             Heeded: self.leases.heeded,
+            Farewell: lambda worker, _: self.leases.surrendered(worker),
             Fenced: self.leases.juries.fenced,
             workers.Spilled: claims.spilled,
             workers.Damaged: claims.damaged,

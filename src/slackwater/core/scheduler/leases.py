@@ -41,6 +41,12 @@ class _Terms:
     returned: float  # when it joined, if it had been in the cluster before
 
 
+def is_rebooted(old: Process, new: Process) -> bool:
+    """A place is a machine's name, its boot and a namespace."""
+    (name, boot, _), (new_name, new_boot, _) = old.place.rsplit(" ", 2), new.place.rsplit(" ", 2)
+    return name == new_name and boot != new_boot
+
+
 class Leases:
     """The only writer of `Worker.lease_ends`."""
 
@@ -93,6 +99,11 @@ class Leases:
         del juries[: juries.index(heeded.jury)]
         if heeded.left:
             worker.lease_ends = max(worker.lease_ends, self._cluster.now + heeded.left)
+
+    def surrendered(self, worker: Worker) -> None:
+        """It has ended its runs, and is exiting."""
+        self._terms.pop(worker, None)
+        worker.lease_ends = min(worker.lease_ends, self._cluster.now)
 
     def renew(self, worker: Worker, renew: Renew) -> None:
         """A worker that was given up must first be told which of its runs may begin."""
@@ -152,6 +163,17 @@ class Leases:
         """Those that the driver should try to dismiss, as another worker could have their tasks."""
         is_wanted = any(map(self._has_settled, self._cluster.workers.values()))
         return [each for each in self._out_of_reach() if each.address] if is_wanted else []
+
+    def has_successor(self, missing: Missing) -> bool:
+        """Whether its machine or its container seems to have been restarted."""
+        if (old := missing.identity) is None:
+            return False
+        return any(
+            (new := each.identity) is not None
+            and (new.host == old.host and new.place != old.place)
+            and (each.name == missing.name or is_rebooted(old, new))
+            for each in self._cluster.workers.values()
+        )
 
     def dismissed(self, missing: Missing) -> None:
         self._away = {key: each for key, each in self._away.items() if each != missing}
