@@ -40,7 +40,7 @@ take a value, and might then be killed with it.
 | Finalisers at exit, or a broken link to the worker | Already safe: a task process ends only by `os._exit` or SIGKILL |
 | `MemoryError` for one block that is larger than the cap | Kept. It is the task's own failure, as on one machine, and libraries fall back on it |
 | The task's process crashes, or its worker is killed | Its programs can see their input end some milliseconds before they are killed. Nothing outside the kernel can prevent that |
-| SIGTERM to every process of a job, as Slurm sends | The task ignores it, but its programs don't, and it may raise when they end |
+| SIGTERM to every process of a job, as Slurm sends | The task ignores it, but its programs don't. So one that has any [is killed](bugs/signal-to-a-job-cuts-a-programs-output.md) |
 
 A killed run's locks and child tasks are released as after a crash, when its client's process is
 seen to have ended. So `Abandon`, the message by which a cancelled task called off its children, went too.

@@ -34,11 +34,12 @@ def rig():
 class Upload:
     """As a file in an object store, it commits what it has however it is let go."""
 
-    def __init__(self, folder):
-        self.folder = folder
+    def __init__(self, folder, catches_signals=True):
+        self.folder, self.catches_signals = folder, catches_signals
 
     def __enter__(self):
-        signal.signal(signal.SIGTERM, self.__exit__)
+        if self.catches_signals:
+            signal.signal(signal.SIGTERM, self.__exit__)
         return self
 
     def __exit__(self, *_):
@@ -125,6 +126,30 @@ def test_its_program_is_neither_asked_to_end_nor_sees_its_input_end(rig, tmp_pat
     future.cancel()
     await_end(process)
     assert not (tmp_path / "committed").exists()
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_to_every_process_does_not_pass_for_the_end_of_a_programs_output(
+    rig, tmp_path, number
+):
+    def copy_output():
+        if not (tmp_path / "begun").exists():
+            with Upload(tmp_path, catches_signals=False):
+                child = subprocess.Popen(["sleep", "600"], stdout=subprocess.PIPE)
+                note_process(tmp_path / "begun")
+                child.stdout.read()
+
+    future = rig.client.submit(copy_output)
+    os.killpg(os.getpgid(int(process_of(tmp_path).read_text())), number)
+    future.result(60)
+    assert not (tmp_path / "committed").exists()
+
+
+def test_a_task_outlives_a_script_that_signals_its_own_group(rig):
+    def run():
+        return subprocess.run(["sh", "-c", "kill 0; sleep 600"]).returncode
+
+    assert rig.client.submit(run).result(60) == -signal.SIGTERM
 
 
 def test_a_departed_clients_run_finishes_its_file_and_keeps_its_own_client(rig, tmp_path):

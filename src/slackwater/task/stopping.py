@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import os
 import signal
 import threading
@@ -17,10 +18,13 @@ def cancel_timers() -> None:
 
 
 def leave_stopping_to_the_worker() -> None:
-    """Uses handlers, not SIG_IGN, so that a task can still terminate its own children."""
+    """Uses handlers, not SIG_IGN, so that a task can still terminate its own children.
+
+    Python's stands in for the gate's, which must run before the task can see a program end.
+    """
     for number in _STOP_SIGNALS:
         signal.signal(number, _ignore)
-        signal.siginterrupt(number, False)
+        ctypes.PyDLL(None).slackwater_end_with_programs(number)
 
 
 def let_forks_obey_stop_signals() -> None:

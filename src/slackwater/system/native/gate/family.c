@@ -6,12 +6,14 @@
 #include "gate.h"
 
 #include <dirent.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #define TRACKER ".resource_tracker " /* multiprocessing's, which removes what the dead have left */
 
@@ -105,4 +107,19 @@ EXPORT int slackwater_end_family(struct page *tree) {
     }
     if (processes) closedir(processes);
     return left;
+}
+
+/* A signal to every process of a job ends a task's programs. The task would take that for the end of
+ * their output, or raise, and commit either way. So it is killed, unless its own group sent it. */
+static void on_stop_signal(int number, siginfo_t *sender, void *unused) {
+    int saved = errno, is_own = sender->si_pid && getpgid(sender->si_pid) == getpgrp();
+    int has_programs = !waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOHANG | WNOWAIT);
+    if (page && page->fenced && has_programs && !is_own) kill(getpid(), SIGKILL);
+    errno = saved;
+}
+
+EXPORT void slackwater_end_with_programs(int number) {
+    struct sigaction action = {.sa_sigaction = on_stop_signal};
+    action.sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK;
+    sigaction(number, &action, NULL);
 }
