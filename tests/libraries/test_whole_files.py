@@ -191,3 +191,23 @@ def test_a_new_file_must_be_new(default, tmp_path):
     with pytest.raises(FileExistsError):
         frame().to_csv(f"{tmp_path}/*.csv", mode="x")
     assert np.array_equal(dd.read_csv(f"{tmp_path}/*.csv").a.compute(), ROWS.a)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("name", ["csv", "json", "parquet", "text"])
+def test_a_caching_file_system_gets_what_dask_writes(default, tmp_path, name, cache):
+    with dask.config.set(scheduler="sync"):
+        WRITERS[name](f"{cache}::file://{tmp_path}/theirs")
+    WRITERS[name](f"{cache}::file://{tmp_path}/ours")
+    assert contents(tmp_path / "ours") == contents(tmp_path / "theirs") != {}
+
+
+def test_a_caching_file_system_uploads_nothing_of_a_run_that_raises(s3):
+    def write(file):
+        with file as opened:
+            opened.write(b"half")
+            raise OSError("no more")
+
+    with pytest.raises(OSError, match="no more"):
+        whole(write, fsspec.open("simplecache::s3://bucket/file", "wb", s3=s3.options))
+    assert not s3.commits

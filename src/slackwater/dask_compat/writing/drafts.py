@@ -52,9 +52,18 @@ def _drafting(fs: Any, drafts: ExitStack) -> Any:
             fs.makedirs(fs._parent(path), exist_ok=True)
         return drafts.enter_context(open_draft(fs, path, mode, **options))
 
-    twin = object.__new__(type(fs))  # a copy would be the one instance that fsspec caches
-    vars(twin).update(vars(fs), open=open_file)
-    return twin
+    return _Opening(fs, open_file)
+
+
+class _Opening:
+    """A file system with another `open`. It gives that one's `__class__` too, for `isinstance`."""
+
+    def __init__(self, fs: Any, open_file: Callable[..., Any]) -> None:
+        self.parts = fs, open_file
+
+    def __getattribute__(self, name: str) -> Any:
+        fs, open_file = object.__getattribute__(self, "parts")
+        return open_file if name == "open" else getattr(fs, name)
 
 
 def is_disk(fs: Any) -> bool:
@@ -92,12 +101,14 @@ def leave(home: str) -> None:
 
 
 def open_draft(fs: Any, path: str, mode: str = "wb", **options: Any) -> Draft:
+    from fsspec.implementations.cached import LocalTempFile
     from fsspec.spec import AbstractBufferedFile
 
     if is_disk(fs):
         return on_disk(fs._strip_protocol(path), mode)
     file = fs.open(path, mode, **options)
-    return _Upload(file, path) if isinstance(file, AbstractBufferedFile) else Draft(file, path)
+    is_upload = isinstance(file, AbstractBufferedFile | LocalTempFile)
+    return _Upload(file, path) if is_upload else Draft(file, path)
 
 
 def on_disk(path: str, mode: str = "wb") -> Draft:
