@@ -19,9 +19,16 @@ pair. The options were weighed by reasoning about what plugins do, and only the 
 | Each process, unless set-up shows that it should not be repeated | Both failures are loud | A table of defaults to learn |
 
 The exceptions are a large set-up, one that has a folder for the whole worker, and one whose repeat
-finds its port or file taken. A task that adds to such a plugin fails. That search looks only at what
-the teardown's code names, and in a library's object only at its own lists and queues: comparing all
-attributes would fail tasks for filling a cache. It misses rows that a library keeps deeper, or in native code. `scope` overrides all this.
+finds its port or file taken. A task that adds to such a plugin fails. `scope` overrides all this.
+
+That search began by listing where rows may be: two levels of lists and queues. It missed an Avro
+writer's block, a metrics registry, a logger's buffer and an open transaction. Now it follows every
+reference from what the teardown's code reads, and lists where rows are not: pools, locks, flushed
+files and attributes named as caches. An unknown library then costs an error, and not rows. A native
+object shows nothing, so tasks are kept from it, unless the teardown only closes it: that is how a
+read-only HDF5 or LMDB file is used. Running the teardown in any process that had changed something was
+rejected, as one that drops a table would do so early. Under each name it looks at 2,000 objects, and
+of a larger container only at its length.
 
 - **Size leaves out imports**, which a repeat does not pay again. Otherwise `import pandas` would
   make every gatherer of rows large.
@@ -62,6 +69,9 @@ No one offset suits a file that is read and written: shared, reads race; apart, 
 forks read it and can't write. Leaving it shared on a worker with one slot was rejected, as a program
 would then work until it got a second. An audit hook could refuse a repeat's truncation, but it can't
 be removed, and it would slow every `id()` in tasks. The gate's `open` does that in a few lines.
+
+Parquet's writer never seeks or asks its position: it counts its own bytes, so its index would omit
+tasks' rows. It is known by a reference to the Python file that no Python object accounts for.
 
 ## Users
 

@@ -50,6 +50,14 @@ def test_rows_are_whole_and_follow_one_header(fleet, mode):
     assert header == "header\n" and sorted(rows) == ROWS
 
 
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_tasks_add_whole_records_to_a_binary_file(fleet, mode):
+    client, path = fleet.start(1, slots=3), fleet.folder / "rows"
+    leave_open(client, lambda: path.open(mode))
+    client.gather(client.map(lambda row: get_worker().file.write(row.encode()), ROWS[:20]))
+    assert sorted(path.read_text().splitlines(keepends=True)) == ROWS[:20]
+
+
 @pytest.mark.parametrize("stays_open", [False, True])
 def test_no_repeat_empties_a_plugins_file(fleet, stays_open):
     client, path = fleet.start(1, slots=3), fleet.folder / "rows"
@@ -96,6 +104,7 @@ OVERWRITERS = {
     "gzip": (partial(gzip.open, mode="wt"), lambda file: print(1, file=file, flush=True)),
     "buffered gzip": (partial(gzip.open, mode="wb"), lambda file: file.write(b"row")),
     "seek": (lambda path: path.open("wb"), lambda file: file.seek(5)),
+    "tell": (lambda path: path.open("wb"), lambda file: file.tell()),
     "tofile": (lambda path: path.open("wb"), lambda file: np.ones(1).tofile(file)),
 }
 
@@ -111,16 +120,20 @@ def test_a_task_that_could_overwrite_anothers_bytes_fails(fleet, way):
     assert client.submit(abs, -1).result(60) == 1
 
 
-def test_a_librarys_writer_that_has_one_file_for_the_worker_refuses_tasks_rows(fleet):
+@pytest.mark.parametrize("mode", ["by name", "wb", "ab"])
+def test_a_librarys_writer_that_has_one_file_for_the_worker_refuses_tasks_rows(fleet, mode):
     """The parent's teardown would write an index that lacks them."""
     client, path = fleet.start(1, cap="1GiB"), fleet.folder / "rows.parquet"
 
     class Writer(WorkerPlugin):
+        scope = "worker" if mode == "ab" else None
+
         def setup(self, worker):
             import pyarrow.parquet
 
             worker.rows = pyarrow.table({"row": [1]})
-            worker.file = pyarrow.parquet.ParquetWriter(path, worker.rows.schema)
+            worker.sink = path if mode == "by name" else path.open(mode)
+            worker.file = pyarrow.parquet.ParquetWriter(worker.sink, worker.rows.schema)
 
         def teardown(self, worker):
             worker.file.close()

@@ -1,8 +1,8 @@
 """The files that set-up leaves open: a task process gets the right bytes, or an error.
 
 A fork has its own position in one that is open to read or append. It shares the position of a
-Python file that is open only to write, so that rows follow on, and can't seek there. It can't write
-to any other, as processes would overwrite each other's bytes.
+Python file that is open only to write, so that rows follow on, and can't seek or tell there. It
+can't write to any other, nor to one that native code holds, as processes would spoil the bytes.
 """
 
 from __future__ import annotations
@@ -13,11 +13,13 @@ import errno
 import functools
 import gc
 import io
+import itertools
 import os
 import stat
+import sys
 import time
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -29,13 +31,14 @@ _COMPRESSED = "GzipFile", "BZ2File", "LZMAFile"
 _CLOCK_REALTIME_COARSE = 5  # by which the kernel dates files
 _WAY_OUT = (
     "Set-up left it open for all of them, and they would overwrite each other. Open it with mode "
-    "'a' or 'w' and only add to it, or open it in each task, or in a plugin with scope = 'process'"
+    "'a' or 'w' and only add whole rows, with no writer that keeps an index. Or open it in each "
+    "task, or under a name of its own in a plugin with scope = 'process'"
 )
 
 _gate = ctypes.PyDLL(None)
 
 _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the outermost first
-_compressed: list[weakref.ref[Any]] = []  # those that only one process can add to
+_exclusive: list[weakref.ref[Any]] = []  # those that only one process can add to
 _barred: set[str] = set()  # the paths that this process has lost the right to write
 
 
@@ -43,16 +46,18 @@ def note_streams() -> None:
     """After set-up. What it has written is flushed, or else every fork would write that again."""
     written = _written()
     _streams.clear()
-    _compressed.clear()
+    _exclusive.clear()
     if not written:
         return
     gc.unfreeze()
     found = [each for each in gc.get_objects() if _is_stream(type(each))]
+    held = _held_by_native_code(found)
     gc.freeze()
     for stream in sorted(found, key=lambda each: type(each) is not io.TextIOWrapper):
         with contextlib.suppress(OSError, ValueError):  # it is closed, or has no descriptor
             if stream.fileno() in written and stream.writable():
-                (_streams if type(stream) in _PLAIN else _compressed).append(weakref.ref(stream))
+                is_shared = type(stream) in _PLAIN and id(stream) not in held
+                (_streams if is_shared else _exclusive).append(weakref.ref(stream))
                 stream.flush()
 
 
@@ -66,26 +71,28 @@ def flush() -> None:
 
 def part_offsets() -> None:
     """In a new fork. A stream refuses at once what its descriptor would when it is flushed."""
-    streams = _by_descriptor(_streams + _compressed)
-    compressed = _by_descriptor(_compressed)
+    streams = _by_descriptor(_streams + _exclusive)
+    exclusive = _by_descriptor(_exclusive)
     for descriptor, (status, flags) in survey(with_logs=True).items():
         is_seekable = stat.S_ISREG(status.st_mode) or stat.S_ISBLK(status.st_mode)
         if descriptor <= 2 or not is_seekable or _is_log(status):
             continue
         # Without a Python stream, nothing could keep a task from seeking.
         may_seek = flags & os.O_RDWR or (flags & os.O_WRONLY and not streams[descriptor])
-        may_overwrite, refused = may_seek and not flags & os.O_APPEND, ""
-        if descriptor in compressed or (may_overwrite and not _is_database(descriptor)):
+        may_overwrite, refused = may_seek and not flags & os.O_APPEND, []
+        if may_overwrite and streams[descriptor] and _holds_flock(descriptor):
+            refused = ["write", "read", "readinto", "readall"]  # opened again, it would lose that
+        elif descriptor in exclusive or (may_overwrite and not _is_database(descriptor)):
             _barred.add(_path(descriptor))
             _reopen(descriptor, flags & ~os.O_ACCMODE)
-            refused = "write"
+            refused = ["write"]
         elif not flags & os.O_WRONLY:
             _reopen(descriptor, flags)
         elif not flags & os.O_APPEND:
-            refused = "seek"
-        for stream in streams[descriptor] if refused else ():
-            setattr(stream, refused, functools.partial(_refuse, refused, _path(descriptor)))
-        for stream in compressed.get(descriptor, ()):
+            refused = ["seek", "tell"]
+        for stream, action in itertools.product(streams[descriptor], refused):
+            setattr(stream, action, functools.partial(_refuse, action, _path(descriptor)))
+        for stream in exclusive.get(descriptor, ()):
             stream.flush = lambda *_: None  # it would write a marker, though it has no rows
 
 
@@ -142,12 +149,30 @@ def _is_stream(kind: type) -> bool:
     return kind in _PLAIN or kind.__name__ in _COMPRESSED
 
 
+def _held_by_native_code(streams: list[Any]) -> set[int]:
+    """The ids of the binary ones that have more references than Python's objects account for.
+
+    A writer such as Parquet's counts the bytes that it has written, for an index at the end.
+    """
+    binary = [each for each in streams if type(each) is not io.TextIOWrapper]
+    binary.append(io.BytesIO())  # which shows how many the counting itself takes
+    holders = gc.get_referrers(*binary)
+    known = Counter(map(id, gc.get_referents(holders, *holders)))
+    *unknown, usual = [sys.getrefcount(each) - known[id(each)] for each in binary]
+    return {id(each) for each, count in zip(binary, unknown, strict=False) if count > usual}
+
+
 def _is_database(descriptor: int) -> bool:
     """SQLite names a position in every call, and takes turns by locks."""
     with contextlib.suppress(OSError):
         if os.pread(descriptor, 16, 0) == b"SQLite format 3\0":
             return True
     return _path(descriptor).endswith(("-wal", "-shm", "-journal"))
+
+
+def _holds_flock(descriptor: int) -> bool:
+    with open(f"/proc/self/fdinfo/{descriptor}") as facts:
+        return " FLOCK " in facts.read()
 
 
 def _path(descriptor: int) -> str:

@@ -23,6 +23,7 @@ from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, pl
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import inherited_files, scopes
+from slackwater.task.gathering import Outline
 from slackwater.task.worker import Worker
 
 _SCOPES = "worker", "process"
@@ -61,7 +62,7 @@ class Plugins:
         self._latest: list[_Applied] = []  # that the last `use` set up
         self._inherited: list[Any] = []  # kept, as its finalisers and its pages are the parent's
         self._told = Applied([])
-        self._watched: dict[_Applied, scopes.Outline] = {}  # for what tasks add
+        self._watched: dict[_Applied, Outline] = {}  # for what tasks add
         self._gathering: list[str] = []
         self._failed: dict[str, str] = {}
         self._taken: list[str] = []
@@ -137,14 +138,13 @@ class Plugins:
                 del self._watched[applied]
                 self._gathering.append(applied.source)
             elif changed:
-                return (
-                    f"this task changed `{changed}`, but the teardown of the plugin "
-                    f"{plugin_name(applied.source)} would not see that. The plugin is set up once "
-                    "for its worker, as it holds much, or has a file, folder or port. Give it "
-                    "scope = 'process', or gather rows in a plugin of their own. If teardown does "
-                    "not need the change, give it scope = 'worker'"
-                )
+                return f"this task changed `{changed}`, but {_why_unseen(applied)}"
         return ""
+
+    def advice_on_read_only(self) -> str:
+        """For a task that could not write to an array."""
+        shared = next((each for each in self._watched if not each.is_own), None)
+        return f"If this task wrote to a plugin's array, {_why_unseen(shared)}" if shared else ""
 
     def advice_on_missing(self) -> str:
         """For a task that has not found a file, a table or a server."""
@@ -178,10 +178,13 @@ class Plugins:
     def _watch(self) -> None:
         found = [each for each in self._applied.values() if each.teardown and self.serves_tasks]
         self._watched = {
-            each: scopes.Outline(each.plugin, each.teardown, self._worker)
+            each: Outline(each.plugin, each.teardown, self._worker)
             for each in found
             if each.is_own or each.scope != "worker"
         }
+        for each, outline in self._watched.items():
+            if not each.is_own:
+                outline.bar_unseen(_why_unseen(each))
 
     def _apply(self, source: str, context: Context) -> None:
         earlier, worker = self._applied.get(source), vars(self._worker)
@@ -280,6 +283,15 @@ class Plugins:
         for source, applied in self._applied.items():
             if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
                 self._worker.plugins[name], current[name] = applied.plugin, source
+
+
+def _why_unseen(applied: _Applied) -> str:
+    return (
+        f"the teardown of the plugin {plugin_name(applied.source)} would not see that. The plugin "
+        "is set up once for its worker, as it holds much, or has a file, folder or port. Give it "
+        "scope = 'process', or gather rows in a plugin of their own. If teardown does not need "
+        "what tasks do to it, give it scope = 'worker'"
+    )
 
 
 def attempt(name: str, action: Callable[[], object]) -> Exception | None:

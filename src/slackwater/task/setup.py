@@ -114,6 +114,8 @@ class SetUp:
             advice = _RECONNECT
         elif self._context.repeated and _GONE.search(failure.text):
             advice = self.plugins.advice_on_missing()
+        elif "read-only" in failure.text:
+            advice = advice or self.plugins.advice_on_read_only()
         if advice and failure.cause is Cause.RAISED and failure.exception:
             cause = unpack_exception(failure.exception, failure.text)
             vars(cause).setdefault("__notes__", []).append(advice)

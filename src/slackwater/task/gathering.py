@@ -1,0 +1,210 @@
+"""Notices what tasks add to a plugin, which only a teardown in their own process would see.
+
+It watches all that can be reached from what the teardown's code reads, but for the objects that
+are known to hold no rows.
+"""
+
+from __future__ import annotations
+
+import dis
+import functools
+import gc
+import io
+import itertools
+import queue
+import sys
+import weakref
+from collections import deque
+from collections.abc import Iterator
+from types import CodeType, FunctionType, ModuleType
+from typing import Any, NoReturn
+
+from xxhash import xxh3_64_intdigest
+
+from slackwater.config.limits import MIB
+from slackwater.protocol.libraries import LIBRARIES
+
+# By how their names start: pools of connections or threads, locks, and files, which are flushed.
+_NO_ROWS = (
+    *("aiobotocore.", "aiohttp.", "asyncio.", "boto3.session.", "botocore.", "concurrent."),
+    *("fsspec.asyn.", "httpx.", "psycopg2.pool.", "psycopg_pool.", "requests."),
+    *("redis.connection.", "sqlalchemy.engine.base.Engine.", "sqlalchemy.pool."),
+    *("socket.", "threading.", "urllib3.", "_thread.", "functools._lru_cache_wrapper."),
+    *("_io.FileIO.", "_io.Buffered", "_io.TextIOWrapper.", "pathlib.", "mmap.", "slackwater."),
+)
+_RELEASES = "cleanup", "clear", "close", "release", "reset", "shutdown", "stop", "terminate"
+_CONTAINERS = dict, list, set, frozenset, tuple, deque
+_CODE = type, ModuleType, FunctionType, CodeType, weakref.ref
+_MOST = 2_000  # objects that are looked at under one name, the nearest first
+_MOST_BYTES = MIB  # of an array that is compared
+
+
+class Outline:
+    """A digest of each thing that a teardown reads."""
+
+    def __init__(self, plugin: Any, teardown: Any, worker: Any) -> None:
+        self._used, self._spaces = named(plugin, teardown, worker)
+        self._places = [(name, space) for name in sorted(self._used) for space in self._spaces]
+        self._owners = id(plugin), id(worker)
+        self._last = self._take()
+
+    def changed(self) -> str:
+        """The name of something that has, since the last call, or ""."""
+        before, self._last = self._last, self._take()
+        return next(
+            (self._places[at][0] for at, it in self._last.items() if it != before.get(at)), ""
+        )
+
+    def bar_unseen(self, why: str) -> None:
+        """Keeps tasks from what would show no change, if the teardown does more than close it."""
+        for name, space in self._places:
+            value: Any = space.get(name) if self._used[name] else None
+            if _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES:
+                value.flags.writeable = False
+            elif _is_sealed(value):
+                barred = _Barred(f"this task used `{name}`, but {why}", value)
+                for other in (each for each in self._spaces if isinstance(each, dict)):
+                    other.update({n: barred for n, each in other.items() if each is value})
+        self._last = self._take()
+
+    def _take(self) -> dict[int, int]:
+        places = enumerate(self._places)
+        return {at: self._digest(space[name]) for at, (name, space) in places if name in space}
+
+    def _digest(self, root: Any) -> int:
+        found, seen, facts = [root], {id(root), *self._owners}, []
+        for value in itertools.islice(found, _MOST) if id(root) not in self._owners else ():
+            fact, members = _look_into(value)
+            facts.append(fact)
+            for each in members:
+                if type(each) in (int, float, str, bool):
+                    facts.append(each if each == each else None)
+                elif id(each) not in seen:
+                    seen.add(id(each))
+                    found.append(each)
+        return hash(tuple(facts))
+
+
+class _Barred:
+    def __init__(self, complaint: str, value: Any) -> None:
+        self.complaint, self.value = complaint, value  # which must not be finalised here
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise RuntimeError(self.complaint)
+
+    def __getattr__(self, name: str) -> NoReturn:
+        self._refuse()
+
+    __call__ = __enter__ = __exit__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
+
+
+def named(plugin: Any, hook: Any, worker: Any = None) -> tuple[dict[str, bool], list[Any]]:
+    """What a hook and the functions that it names read, and where to look that up.
+
+    Each name is true if they do more with it than release it.
+    """
+    names: dict[str, bool] = {}
+    owners = worker, plugin, *type(plugin).__mro__
+    spaces = [vars(each) for each in owners if hasattr(each, "__dict__")]
+    found, seen = [getattr(hook, "__func__", hook)], set()
+    for code in found:
+        if id(code) in seen or not _may_gather(code):
+            continue
+        seen.add(id(code))
+        space = vars(code) if isinstance(code, ModuleType) else code.__globals__
+        spaces += [] if any(each is space for each in spaces) else [space]
+        if isinstance(code, FunctionType):
+            spaces.append(dict(zip(code.__code__.co_freevars, code.__closure__ or (), strict=True)))
+            for name, is_used in _reads(code.__code__):
+                names[name] = is_used or names.get(name, False)
+        found += [each[name] for each in (*spaces, sys.modules) for name in names if name in each]
+    return names, spaces
+
+
+def _may_gather(code: Any) -> bool:
+    if not issubclass(type(code), FunctionType | ModuleType):
+        return False
+    module = str(code.__name__ if isinstance(code, ModuleType) else code.__module__)
+    package = module.partition(".")[0]
+    is_known = package in sys.stdlib_module_names or package in LIBRARIES or package == "dask"
+    return not (is_known or any(each.startswith(package + ".") for each in _NO_ROWS))
+
+
+def _reads(code: CodeType) -> Iterator[tuple[str, bool]]:
+    for step, after in itertools.pairwise(dis.get_instructions(code)):
+        if isinstance(step.argval, CodeType):
+            yield from _reads(step.argval)
+        elif step.opname.startswith(("LOAD_", "IMPORT_")) and "FAST" not in step.opname:
+            is_tested = after.opname.startswith(("POP_JUMP", "TO_BOOL"))
+            if isinstance(step.argval, str):  # a constant may be for getattr
+                is_used = not (is_tested or after.argval in _RELEASES or "CONST" in step.opname)
+                yield step.argval, is_used
+
+
+def _look_into(value: Any) -> tuple[Any, list[Any]]:
+    """What it shows of itself, and its members."""
+    kind = type(value)
+    if kind in (int, float, str, bool):
+        return None, [value]
+    if value is sys.modules.get("logging", kind) or _is(value, "logging.Logger."):
+        handlers = (each() for each in sys.modules["logging"]._handlerList)
+        idle = "logging.StreamHandler.", "logging.NullHandler."
+        return None, [each for each in handlers if each and not _is(each, idle)]
+    if issubclass(kind, _CODE) or kind is _Barred or _holds_no_rows(kind):
+        return None, []
+    if issubclass(kind, bytes | bytearray) or _is(value, ("numpy.ndarray.", "array.array.")):
+        size = getattr(value, "nbytes", None) or len(value)
+        content = value.tobytes() if hasattr(value, "tobytes") and size <= _MOST_BYTES else b""
+        return (size, xxh3_64_intdigest(content)), []
+    if _is(value, "pandas.core.generic.NDFrame."):  # reading fills its other members
+        return value.shape, [each.values for each in value._mgr.blocks]
+    if issubclass(kind, io.StringIO | io.BytesIO) or _is(value, "pyarrow.lib.BufferOutputStream."):
+        return value.closed or value.tell(), []
+    if _is(value, "sqlite3.Connection."):
+        return _unsaved_changes(value), []
+    if kind is queue.SimpleQueue:
+        return value.qsize(), []
+    if base := next((each for each in _CONTAINERS if issubclass(kind, each)), None):
+        size = base.__len__(value)
+        return size, gc.get_referents(value) if size <= _MOST else []
+    if not kind.__dictoffset__:
+        return kind, gc.get_referents(value)
+    state = object.__getattribute__(value, "__dict__")
+    members = [each for name, each in list(state.items()) if "cache" not in str(name).lower()]
+    return kind, members + [each for each in gc.get_referents(value) if each is not state]
+
+
+def _unsaved_changes(database: Any) -> int:
+    try:
+        is_in_memory = not database.execute("pragma database_list").fetchone()[2]
+        return int(database.total_changes if is_in_memory else database.in_transaction)
+    except Exception:  # it is closed, or another thread's
+        return 0
+
+
+def _is_sealed(value: Any) -> bool:
+    """Whether a library keeps its state in native code."""
+    kind = type(value)
+    is_native = not (kind.__dictoffset__ or hasattr(kind, "__slots__"))
+    is_pythons = kind.__module__.partition(".")[0] in sys.stdlib_module_names
+    is_seen = _is(value, ("numpy.", "pandas.", "pyarrow.")) or _holds_no_rows(kind)
+    return is_native and not (is_pythons or is_seen or callable(value))
+
+
+def _is(value: Any, names: str | tuple[str, ...]) -> bool:
+    return _descends(type(value), names)  # type: ignore[arg-type]
+
+
+def _holds_no_rows(kind: type) -> bool:
+    """A user's subclass of a library's class may."""
+    is_file_system = _descends(kind, ("fsspec.spec.AbstractFileSystem.", "pyarrow._fs."))
+    return is_file_system or _name(kind).startswith(_NO_ROWS)
+
+
+@functools.lru_cache(4096)
+def _descends(kind: type, names: str | tuple[str, ...]) -> bool:
+    return any(_name(each).startswith(names) for each in kind.__mro__)
+
+
+def _name(kind: type) -> str:
+    return f"{kind.__module__}.{kind.__name__}."
