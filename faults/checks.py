@@ -43,7 +43,7 @@ def judge(outcome: Outcome, allowed: set[str]) -> Violation | None:
         return Violation("unchecked", f"{name} ended, but its answer was never checked")
     if outcome.got != outcome.expected:
         return Violation("wrong-answer", f"{name} gave {outcome.got}, not {outcome.expected}")
-    cause = outcome.text.strip().rpartition("\n")[2]
+    cause = outcome.cause
     named = "unseeded_" in cause or "original-" in cause
     if outcome.error in UNREPEATABLE and not (outcome.kind in MAY_DIVERGE and named):
         return Violation("error", f"{name}: {cause}")

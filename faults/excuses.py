@@ -65,7 +65,7 @@ def _may_have_no_original(record: Record, outcome: Outcome, before: list[Injecte
     damaged = {fault.victim for fault in losses if fault.kind == "damage-spill"}
     if (outcome.copies or 1) > len(damaged) + sum(f.kind != "damage-spill" for f in losses):
         return False
-    words = set(re.findall(r"[\w-]+", outcome.text.strip().rpartition("\n")[2]))
+    words = set(re.findall(r"[\w-]+", outcome.cause))
     submits = (said.message for said in record.said if isinstance(said.message, Submit))
     named = {task.key for each in submits for task in each.tasks if task.name in words}
     return not any(could_return(record, key, outcome.ended or math.inf) for key in named)

@@ -111,6 +111,12 @@ class Outcome(msgspec.Struct):
     calls: list[Call] = []
     copies: int = 0  # that were asked for, of the original that it reads
 
+    @property
+    def cause(self) -> str:
+        """The exception's own line, which notes may follow."""
+        lines = self.text.strip().split("\n")
+        return next((line for line in reversed(lines) if f"{self.error}: " in line), lines[-1])
+
 
 @dataclass
 class Record:

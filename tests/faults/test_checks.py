@@ -573,7 +573,10 @@ def test_a_result_may_diverge_only_if_its_own_holder_was_destroyed(kind, victim,
     story = Story()
     story.tell(story.b, workers.Run(SOURCE, 0, b"", [], 1, 0, 0, False, 0))
     story.record.injected.append(Injected(Fault(0, kind, victim, "", 1), 0, ended))
-    error = {"error": "ResultDiverged", "text": "ResultDiverged: source, an unseeded_fit, was lost"}
+    error = {
+        "error": "ResultDiverged",
+        "text": "ResultDiverged: source, an unseeded_fit, was lost\nA note",
+    }
     story.record.outcomes.append(Outcome("j", "seen_fit", 0, 0.1, 1, **error))
     assert story.broken() == expected
 
