@@ -226,7 +226,7 @@ class Client(Peer):
 
     def greet(self) -> None:
         assert self.socket is not None
-        self.socket.send([link.ClientHello(self.session, self.name)])
+        self.socket.send([link.ClientHello(self.session, self.name, sent=self._seq)])
 
     def heartbeat(self) -> None:
         self._send([Ping()])

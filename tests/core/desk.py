@@ -66,8 +66,8 @@ class Desk:
         for message in [*pages, msgspec.structs.replace(hello, **fields)]:
             self.handle(events.WorkerSpoke(name, [message]))
 
-    def client(self, number, user="ann", ticket=0):
-        return Client(self, number, user, ticket)
+    def client(self, number, user="ann", ticket=0, sent=0):
+        return Client(self, number, user, ticket, sent)
 
 
 class FollowedDesk(Desk):
@@ -84,10 +84,11 @@ class FollowedDesk(Desk):
 
 
 class Client:
-    def __init__(self, desk, number, user, ticket):
+    def __init__(self, desk, number, user, ticket, sent=0):
         self.desk, self.number, self.link = desk, number, f"client {number} at {desk.now}"
         self._keys, self._requests = count(number << COUNTER_BITS), count(1)
-        desk.handle(events.ClientSpoke(self.link, [clients.ClientHello(number, user)], ticket))
+        hello = clients.ClientHello(number, user, sent=sent)
+        desk.handle(events.ClientSpoke(self.link, [hello], ticket))
         self.seq = next((each.seq for each in self.heard(clients.ClientWelcome)), None)
 
     def heard(self, kind):

@@ -26,6 +26,7 @@ class Rig(graph_rig.Rig):
 
 
 def leased_run(rig):
+    rig.pass_time(0.25)  # in which its worker is journalled
     result = rig.submit()
     rig.say(first := result.task.worker, Renew(0.0))
     rig.join("other")
@@ -221,6 +222,7 @@ def test_a_restarted_scheduler_knows_which_workers_were_given_up(was_given_up):
     desk = Desk()
     desk.worker("a")
     key = desk.client(1).submit()
+    desk.wait(0.5)
     desk.handle(WorkerSpoke("a", [Renew(0.0)]))
     if was_given_up:
         desk.handle(Closed("a"))
@@ -237,6 +239,7 @@ def test_a_worker_that_was_given_up_gets_no_lease_before_its_runs_are_judged(was
     desk = Desk()
     desk.worker("a")
     key = desk.client(1).submit()
+    desk.wait(0.5)
     desk.handle(WorkerSpoke("a", [Renew(0.0)]))
     if was_given_up:
         desk.handle(Closed("a"))
@@ -246,6 +249,16 @@ def test_a_worker_that_was_given_up_gets_no_lease_before_its_runs_are_judged(was
     later.machine.engine.worker_said(later.cluster.workers["a"], [Renew(0.0)])
     later.wait(2)
     assert not later.cluster.recovering and bool(later.heard("a", Lease)) != was_given_up
+
+
+def test_a_worker_gets_no_lease_until_a_later_scheduler_would_know_of_it():
+    desk = Desk()
+    desk.worker("a")
+    desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [Renew(0.0)]))
+    while not desk.heard("a", Lease):
+        desk.wait(0.25)
+    assert desk.restarted().machine.durable.roster == ["a"]
 
 
 def test_each_run_has_a_number_of_its_own_which_a_later_scheduler_adopts():

@@ -264,6 +264,32 @@ def test_a_task_that_its_client_sends_again_waits_for_the_worker_that_had_it():
     assert node.was_killed and court.has_moved(node)
 
 
+def test_so_does_one_that_is_sent_again_only_after_the_recovery():
+    court = Court(3, busy=1)
+    court.unlinked.add((node := court.busy[0]).name)
+    court.desk.journal.commit(
+        [(Shelf.BATCH, node.keys[0], None), (Shelf.FACTS, node.keys[0], None)]
+    )
+    court.restart()
+    while court.desk.cluster.recovering:
+        court.wait(STEP)
+    client = court.desk.client(1, sent=court.client.seq + 1)
+    client.batch(client.spec())
+    court.wait(10)
+    assert node.was_killed and court.has_moved(node)
+
+
+def test_a_worker_that_is_away_is_remembered_through_a_second_restart():
+    court = Court(12)
+    node = next(each for each in court.busy if each not in court.jurors)
+    court.unlinked.add(node.name)
+    court.restart()
+    while court.desk.cluster.recovering:
+        court.wait(STEP)
+    court.wait(0.5)
+    assert node.is_running and node.name in court.desk.restarted().machine.durable.roster
+
+
 def test_a_link_whose_delay_has_lapsed_a_lease_gets_longer_ones_for_a_while():
     store = SimpleNamespace(now=0.0, connected=True, outbox=[], effects=[])
     leasing = Leasing(store)

@@ -20,6 +20,12 @@ def test_the_world_is_left_as_one_machine_would_leave_it(first):
     assert checked > 20
 
 
+@pytest.mark.parametrize("seed", [4132, 4276])
+def test_a_run_that_began_just_before_the_schedulers_crash_is_not_doubled(seed):
+    chaos.run(world := weathers.build(seed))
+    assert world.work.finishes > 0
+
+
 def test_no_scheduler_leads_from_the_past():
     for seed in range(300):
         Story(seed).run()

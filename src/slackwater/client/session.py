@@ -287,7 +287,9 @@ class Session:
 
     def hello(self, user: str, superseded: list[int], process: Process) -> ClientHello:
         held = [*self.unsettled], self.leases.copy()
-        return ClientHello(self.number, user, superseded, process, self._former, *held)
+        return ClientHello(
+            self.number, user, superseded, process, self._former, *held, sent=self._seq
+        )
 
     def successor(self, was_known: bool) -> Session:
         """Takes over its locks. Unless it `was_known`, its number is another client's."""

@@ -33,6 +33,7 @@ class ClientHello(Message):
     unsettled: list[int] = []  # the receipts that it still has a use for, such as its leases
     leases: dict[int, HeldLease] = {}  # by receipt
     met: int = 0  # the instance of the scheduler that last welcomed it
+    sent: int = 0  # its last Change so far. An earlier scheduler may have begun on any of those
 
 
 class ClientWelcome(Message):

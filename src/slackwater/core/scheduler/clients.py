@@ -31,6 +31,7 @@ HEARING_SECONDS = 2.5  # after a client's last word; an idle one pings more ofte
 class _Connection:
     ticket: int  # of the user's token, or 0 for the cluster's own
     parent: Session | None  # whose task this client is in
+    sent: int  # as in its hello
     inbox: deque[link.FromClient] = field(default_factory=deque)
     parts: Joiner = field(default_factory=Joiner)
     finished: set[int] = field(default_factory=set)  # as it heard before it reconnected
@@ -97,7 +98,7 @@ class Clients:
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
         session.operator = not ticket
         session.outbox.clear()
-        self._connections[session] = _Connection(ticket, parent)
+        self._connections[session] = _Connection(ticket, parent, hello.sent)
         if parent and hello.process:
             self._in_tasks[session] = hello.process
         for former in filter(None, map(self._cluster.sessions.get, hello.former)):
@@ -250,6 +251,8 @@ class Clients:
             case link.Change():
                 if isinstance(message, link.Cancel) and connection.finished:
                     self._spare_finished(session, connection, message)
+                if isinstance(message, link.Submit) and message.seq <= connection.sent:
+                    self._engine.recovery.resent(message)
                 self._intake.take(session, message)
                 if isinstance(message, link.Submit) and connection.finished:
                     keys = connection.finished.intersection([*message.want, *message.hold])

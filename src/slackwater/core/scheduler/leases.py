@@ -11,7 +11,7 @@ from slackwater.core.scheduler.juries import MOST_JURORS, Juries, rank
 from slackwater.core.scheduler.tuning import LEASE_SHARE, LONGEST_LEASE_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
-from slackwater.core.state.stored import StoredWorker
+from slackwater.core.state.stored import PRESENT, Shelf, StoredWorker
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Lease, Renew
 from slackwater.protocol.truces import Fence, Heeded
@@ -56,6 +56,8 @@ class Leases:
         self._terms: dict[Worker, _Terms] = {}
         self._away: dict[str, Missing] = {}  # an earlier scheduler's workers, by address
         self._lost: dict[Missing, Worker] = {}  # and this one's, past the leases that it granted
+        self._roster: dict[str, int] = {}  # each name, with the write from which it has been there
+        self._unlisted: dict[Worker, Renew] = {}  # that wait for that write
         self._stuck_since = inf  # as too few of a jury are here
         self._has_warned = False
         self._reviewed = -inf
@@ -66,8 +68,14 @@ class Leases:
         """Whether a worker that has not come back since the restart may still be running tasks."""
         return bool(self._away)
 
+    @property
+    def away(self) -> list[str]:
+        """Those workers, as far as the roster names them."""
+        return [each.name for each in self._away.values() if each.name in self._roster]
+
     def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
-        """The roster is written less promptly than juries are, and has only names."""
+        """The roster has only names, and may lack a juror that has had no lease."""
+        self._roster = dict.fromkeys(roster, 0)
         if not (juries := self.juries.inherited):
             return
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
@@ -77,6 +85,12 @@ class Leases:
                 unknown.discard(each.name)
                 away[each.address] = Missing(each.name, each.address, each.process, fences)
         self._away = away | {name: Missing(name, "", None, fences) for name in sorted(unknown)}
+
+    def list_workers(self, names: Iterable[str]) -> None:
+        """Journals every worker that may have a lease, so that a later scheduler waits for it."""
+        history, roster = self._cluster.history, self._roster
+        self._roster = {name: roster.get(name, history.taken + 1) for name in names}
+        history.replace(Shelf.WORKERS, PRESENT, list(self._roster))
 
     def stopping(self) -> None:
         """No task is sent after this. If none is out, the next scheduler has no one to fence."""
@@ -109,6 +123,11 @@ class Leases:
         """A worker that was given up must first be told which of its runs may begin."""
         cluster = self._cluster
         if cluster.recovering and worker.name in cluster.given_up:
+            return
+        history, listed_in = cluster.history, self._roster.get(worker.name, inf)
+        if listed_in > history.written and not history.error:
+            self._unlisted[worker] = renew
+            history.urgent |= listed_in == history.taken + 1
             return
         usual = LEASE_SHARE * cluster.settings.worker_timeout
         seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
@@ -196,8 +215,12 @@ class Leases:
 
     def tick(self) -> None:
         cluster, juries = self._cluster, self.juries
+        unlisted, self._unlisted = self._unlisted, {}
+        for worker, renew in unlisted.items():
+            if worker.alive:
+                self.renew(worker, renew)
         self._lost = {each: worker for each, worker in self._lost.items() if worker.strays}
-        if not (cluster.recovering or cluster.tasks):  # not even any that clients have resent
+        if self._away and not (cluster.recovering or cluster.tasks or self._may_be_resent()):
             self._away = {}
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
@@ -209,6 +232,11 @@ class Leases:
         if cluster.now >= self._reviewed + REST_SECONDS_A_WORKER * len(self._terms):
             self._review()
         self._warn_if_stuck()
+
+    def _may_be_resent(self) -> bool:
+        """Whether a client may yet bring tasks that only an earlier scheduler had heard of."""
+        settled = self._cluster.now - self._cluster.settings.worker_timeout
+        return any(not e.connected or e.joined > settled for e in self._cluster.sessions.values())
 
     def _review(self) -> None:
         self._reviewed = self._cluster.now
@@ -258,7 +286,7 @@ class Leases:
 
     def _warn_if_stuck(self) -> None:
         cluster = self._cluster
-        if not (stuck := self._out_of_reach()):
+        if not (cluster.tasks and (stuck := self._out_of_reach())):
             self._stuck_since, self._has_warned = inf, False
             return
         self._stuck_since = min(self._stuck_since, cluster.now)

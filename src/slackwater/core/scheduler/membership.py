@@ -21,7 +21,7 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
-from slackwater.core.state.stored import DRAINED, PRESENT, Shelf
+from slackwater.core.state.stored import DRAINED, Shelf
 from slackwater.protocol import workers as link
 from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
@@ -297,9 +297,10 @@ class Membership:
             return
         self._strays.tick()
         fenced = [worker.name for worker in self._strays.lost()]
+        fenced += self._strays.leases.away
         if self._roster_changed or fenced != self._fenced:
             self._roster_changed, self._fenced = False, fenced
-            cluster.history.replace(Shelf.WORKERS, PRESENT, [*cluster.workers, *fenced])
+            self._strays.leases.list_workers([*cluster.workers, *fenced])
 
     def _end_incarnation(self, worker: Worker) -> None:
         """Ends an incarnation: from here on it neither counts nor vouches."""

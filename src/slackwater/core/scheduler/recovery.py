@@ -25,6 +25,7 @@ from slackwater.core.scheduler.waits import Waits
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task
 from slackwater.protocol import workers as link
+from slackwater.protocol.clients import Submit
 
 
 class Recovery:
@@ -138,6 +139,11 @@ class Recovery:
         self._claims.settle_tasks()
         if self._strays.leases.are_any_inherited:
             cluster.inherited = set(cluster.tasks)
+
+    def resent(self, submit: Submit) -> None:
+        """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
+        if self._strays.leases.are_any_inherited and not self._cluster.recovering:
+            self._cluster.inherited.update(spec.key for spec in submit.tasks)
 
     def tick(self) -> None:
         """A worker that is not back may be running any task, until its lease has run out."""
