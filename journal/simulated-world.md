@@ -51,6 +51,7 @@ deed. Five of those rules now have a short story each, which is run with and wit
 | 91 | `once` alone did not count as a mark |
 | 179 | The fence on a second run was set only in the real driver |
 | 1,091 | Writers that came out differently were refused, but a result made from their first runs was still handed over |
+| 4,132 and 4,276 | A task that was sent just before the scheduler's crash ran twice at once, its first run under a truce. In one, the client sent its batch again only after the recovery. In the other, the worker had a lease before the roster named it. A first lease now waits for that write |
 | 3% with standbys | The facts of a batch that died in the same write were left out, so a standby's sessions held forgotten results |
 
 The roll calls found nothing but a limit: a leader whose own folder and etcd both go back to backups.
