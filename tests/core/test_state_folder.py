@@ -205,10 +205,7 @@ def test_a_revoked_token_is_shut_out_at_once_and_after_a_restart(desk):
     assert desk.client(2, ticket=1).heard(Rejected) and desk.cluster.users["ann"].weight == 3
 
 
-UNSTAMPED = pytest.mark.xfail(strict=True, reason="work is stamped only every 2 s")
-
-
-@pytest.mark.parametrize("seconds", [3, pytest.param(0.5, marks=UNSTAMPED)])
+@pytest.mark.parametrize("seconds", [3, 0.5, 0])
 def test_a_folder_is_known_to_lack_work_that_came_just_before_a_crash(desk, seconds):
     (ann := desk.client(1)).submit()
     desk.wait(0.2)
@@ -217,3 +214,22 @@ def test_a_folder_is_known_to_lack_work_that_came_just_before_a_crash(desk, seco
     desk.wait(seconds)
     welcome = rejoined(desk, backup).heard("a", workers.WorkerWelcome)[0]
     assert welcome.strangers == [desk.instance]
+
+
+def test_a_worker_hears_of_new_work_with_its_first_mail_but_never_ahead_of_the_disk(desk):
+    def newest(name):
+        return max(news.newest for news in desk.heard(name, Stamps))
+
+    desk.worker("b")
+    (ann := desk.client(1)).submit(options=clients.Options(workers=["a"]))
+    desk.wait(0.1)
+    ann.submit(options=clients.Options(workers=["a"]))
+    desk.wait(0.1)
+    before, desk.syncing = newest("a"), False
+    ann.submit(options=clients.Options(workers=["a"]))
+    assert len(desk.heard("a", Run)) == 3 and newest("a") == before
+    desk.syncing = True
+    desk.wait(0.1)
+    assert newest("b") < before < newest("a"), "a worker without that work gets no frame for it"
+    desk.wait(3)
+    assert newest("b") == newest("a")

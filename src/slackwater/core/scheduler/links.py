@@ -110,6 +110,7 @@ class Links:
         cluster, link_of = self._cluster, self._link_of
         mail: list[tuple[Link, list[Any]]] = self._greetings
         worker_mail, cluster.worker_mail = cluster.worker_mail, {}
+        self._names.mailing(worker_mail)
         for worker in worker_mail:
             messages, worker.outbox = worker.outbox, []
             if struck := worker.struck:

@@ -6,6 +6,7 @@ which workers remember, and a name whose stamp the folder lacks stops giving its
 
 from __future__ import annotations
 
+from collections.abc import Collection
 from functools import partial
 from itertools import islice
 from math import inf
@@ -42,7 +43,10 @@ class Names:
         self._instance = 0
         self._last_inherited = 0  # the row of the last item that an earlier scheduler wrote
         self._untold, self._told_at = Stamps(), cluster.now
-        self._has_new_work, self._work_stamped_at = False, -inf
+        self._work_write = 0  # the number of the latest write that has new work
+        self._work: Stamps | None = None  # the latest work on disk, until all are told of it
+        self._told_of_work: set[Worker] = set()
+        self._mailed_early: dict[Worker, None] = {}
         self._found = 0  # the newest stamp in the folder at this start
         self._is_restart = self._has_witness = self._lacks_leases = False
 
@@ -125,18 +129,34 @@ class Names:
 
     def work_accepted(self) -> None:
         """It has no name, but workers must keep its results from a folder that lacks it."""
-        self._has_new_work = self._cluster.now < self._work_stamped_at + RETELL_SECONDS
-        if not self._has_new_work:
-            self._work_stamped_at = self._cluster.now
+        history = self._cluster.history
+        if self._work_write <= history.taken:
+            self._work_write = history.taken + 1
             news = Stamps({_digest(Shelf.FOLDER, ""): self._next_stamp()})
-            self._note(news, self._durable.folder.instances)
+            self._note(news, self._durable.folder.instances, witnesses=0)
+            history.after_disk(partial(self._work_stored, news))
+
+    def mailing(self, workers: Collection[Worker]) -> None:
+        """Any mail may bring a worker that work or its results, so the stamp goes with the first.
+        If that is not yet on disk, it follows as soon as it is."""
+        if self._cluster.history.written < self._work_write:
+            self._mailed_early.update(dict.fromkeys(workers))
+        if self._work is not None:
+            for worker in workers:
+                if worker not in self._told_of_work:
+                    self._told_of_work.add(worker)
+                    worker.outbox.append(self._work)
+
+    def _work_stored(self, news: Stamps) -> None:
+        self._work, self._told_of_work = news, set()
+        self._cluster.worker_mail.update(self._mailed_early)
+        self._mailed_early = {}
 
     def cycle(self) -> None:
-        if self._has_new_work:
-            self.work_accepted()
         if self._untold.newest and self._cluster.now - self._told_at >= RETELL_SECONDS:
             untold, self._untold, self._told_at = self._untold, Stamps(), self._cluster.now
             self._announce(untold, self._on_disk, None)
+            self._work, self._told_of_work = None, set()
 
     def strangers(self, met: list[int]) -> list[int]:
         """Those of these schedulers whose work this state folder may lack."""
