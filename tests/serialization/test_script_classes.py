@@ -361,6 +361,105 @@ class Model:
 model = client.submit(Model().fit).result()
 SCALE = 2
 assert client.submit(model.look).result() == model.look() == (1, 2)
+SCALE = 3
+assert (CALLS, model.look()) == (1, (1, 3))
+CALLS = 0
+assert model.look() == (0, 3)
+""",
+    "a sentinel is one object in every result": """
+MISSING = object()
+class Cell:
+    EMPTY = object()
+    def __init__(self, _): self.value, self.state = MISSING, Cell.EMPTY
+    def look(self): return self.value is MISSING and self.state is Cell.EMPTY
+own, futures = Cell(0), client.map(Cell, range(3))
+assert client.submit(lambda cells: all(map(Cell.look, cells)), [own, *futures]).result()
+assert all(map(Cell.look, [own, *client.gather(futures)]))
+def find(key): return {}.get(key, MISSING)
+assert client.submit(find, 1).result() is MISSING
+assert client.submit(lambda found: found is MISSING, client.submit(find, 2)).result()
+""",
+    "a global list that a task added to can be emptied": """
+ROWS = []
+class Model:
+    def fit(self):
+        ROWS.append(1)
+        return self
+    def look(self): return len(ROWS)
+model = client.submit(Model().fit).result()
+assert model.look() == len(ROWS) == 1
+ROWS.clear()
+assert model.look() == 0
+look(model)
+""",
+    "copies of methods see the script's changes at once": """
+import contextlib, types
+MISSING, SCALE, SETTINGS, NOTES = object(), 1, {"add": 0}, []
+STATE = types.SimpleNamespace(fits=0)
+def scale(): return SCALE
+class Model:
+    def __init__(self): self.cell = MISSING
+    def fit(self):
+        STATE.fits += 1
+        return self
+    @property
+    def scale(self): return scale()
+    @contextlib.contextmanager
+    def opened(self): yield SCALE
+    @classmethod
+    def note(cls, *, text="a"): NOTES.append(text)
+    def look(self):
+        with self.opened() as again:
+            return self.cell is MISSING, self.scale + again + SETTINGS["add"], STATE.fits
+model = client.submit(Model().fit).result()
+SCALE, SETTINGS["add"] = 2, 10
+assert model.look() == (True, 14, 1)
+model = client.submit(model.fit).result()
+SCALE = 3
+assert model.look() == (True, 16, 2)
+STATE.fits = 7
+model.note()
+assert (model.look(), NOTES) == ((True, 16, 7), ["a"])
+look(model)
+""",
+    "an earlier result sees an edit to large data": """
+class Model:
+    table = list(range(1_000_000))
+earlier = sent(Model())
+def first(model): return model.table[0]
+assert (before := client.submit(first, earlier)).result() == 0
+Model.table[0] = 5
+assert client.submit(first, earlier).result() == 5
+""",
+    "settings and caches that tasks assign side by side can be read": """
+class Model:
+    width, cache, names = 0, {}, []
+    def fit(self, width):
+        Model.width, Model.names = width, [width]
+        Model.cache.update({width: Model.width + 1})
+        self.total = Model.width * 2
+        self.total += Model.width
+        return self
+client.gather(client.map(Model().fit, [1, 2]))
+assert (Model.width, Model.names, Model.cache) == (2, [2], {1: 2, 2: 3})
+""",
+    "an estimator that counts its fits is searched over": """
+from sklearn.base import BaseEstimator, RegressorMixin, clone
+class Mean(RegressorMixin, BaseEstimator):
+    fits = 0
+    def __init__(self, shift=0): self.shift = shift
+    def fit(self, X, y):
+        Mean.fits += 1
+        self.mean_ = sum(y) / len(y) + self.shift
+        return self
+    def predict(self, X): return [self.mean_] * len(X)
+from sklearn.model_selection import GridSearchCV
+X, y = [[at] for at in range(6)], [1.0, 2.0] * 3
+for _ in range(2):
+    models = client.gather(client.map(lambda at: Mean(at).fit(X, y), range(3), pure=False))
+    search = GridSearchCV(clone(models[2]), {"shift": [0, 1]}, cv=3)
+    assert client.submit(search.fit, X, y).result().best_params_ == {"shift": 0}
+    assert repr(search.fit(X, y).best_estimator_) == "Mean()"
 """,
     "counters and a cell that is run again fail nothing": """
 results = []
@@ -406,14 +505,64 @@ assert Unit.known == {unit, later}
     run(cluster, script)
 
 
-def test_tasks_that_run_side_by_side_count_in_their_own_copies(cluster):
-    script = """
+TALLIES = {
+    "a count": ("0", "Node.seen += 1", "3"),
+    "a sum": ("0.0", "Node.seen = Node.seen + item + 1", "6"),
+    "a list": ("[]", "self.seen.append(item)", "[0, 1, 2]"),
+    "a set": ("set()", "type(self).seen.update([item])", "{0, 1, 2}"),
+    "a counter": ("collections.Counter()", "Node.seen['all'] += 1", "{'all': 3}"),
+    "a table": ("{}", "Node.seen['all'] = Node.seen.get('all', 0) + 1", "{'all': 3}"),
+    "groups": ("{}", "Node.seen.setdefault(0, []).append(item)", "{0: [0, 1, 2]}"),
+}
+
+
+@pytest.mark.parametrize("case", TALLIES)
+def test_what_tasks_add_to_is_whole_or_can_not_be_read(cluster, case):
+    start, addition, total = TALLIES[case]
+    script = f"""
+import inspect
 class Node:
-    count = 0
-    def __init__(self, _): Node.count += 1
-client.gather(client.map(Node, range(4)))
-assert Node.count == 1
+    seen = {start}
+    def __init__(self, item, _=None):
+        {addition}
+        self.before = str(Node.seen)
+def is_short(*nodes):
+    try: type(nodes[0]).seen
+    except RuntimeError as error: return "Node.seen is incomplete" in str(error)
+def in_turn():
+    node = None
+    for item in range(3): node = client.submit(Node, item, node, pure=False)
+    return node.result().seen
+
+futures = client.map(Node, range(3))
+assert client.submit(is_short, *futures).result()
+assert is_short(*client.gather(futures))
+assert is_short(Node(3), client.submit(Node, 4).result(), inspect.getmembers(Node))
+assert client.submit(is_short, futures[0]).result()
+Node.seen = {start}
+assert in_turn() == {total}
+Node.seen = {start}
+assert [client.submit(Node, at, pure=False).result() for at in range(3)][0].seen == {total}
+future = client.submit(Node, 5)
+Node(6)
+assert is_short(future.result())
 """
+    run(cluster, script)
+
+
+def test_what_comes_back_in_no_result_is_lost_as_on_distributed(cluster):
+    script = """
+import distributed
+class Log:
+    rows = []
+def note(item): Log.rows.append(item)
+client.gather(client.map(note, range(4)))
+assert Log.rows == []
+with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as other:
+    other.gather(other.map(note, range(4)))
+assert Log.rows == []
+"""
+    pytest.importorskip("distributed")
     run(cluster, script)
 
 
@@ -446,9 +595,3 @@ plain = subprocess.run(load, input=cloudpickle.dumps(value), capture_output=True
 assert kind.__name__ in plain.stderr.decode()
 """
     run(cluster, UNLOADABLE[case] + script)
-
-
-@pytest.mark.xfail(strict=True, reason="see copied-methods-miss-a-global")
-def test_methods_that_a_task_has_changed_see_a_global_before_the_next_submit(cluster):
-    script = CASES["methods that a task has changed follow the script again"]
-    run(cluster, script + "SCALE = 3\nassert model.look() == (1, 3)")

@@ -27,7 +27,7 @@ from slackwater.client.naming import call_token, shared_token, unique_token
 from slackwater.dask_compat.marks import current_mark
 from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
-from slackwater.serialization.class_news import Bulletin
+from slackwater.serialization.class_news import Bulletin, already_read
 from slackwater.system.collector import collector_paused
 
 T = TypeVar("T")
@@ -56,9 +56,13 @@ class Calling(Connection):
         options = task_options(workers, allow_other_workers, retries, priority, resources)
         if options is not None and options.workers:
             options = self._gangs.options_for(func, kwargs, options)
-        if key is None:
-            key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
-        return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+        reading = already_read.set(set())
+        try:
+            if key is None:
+                key = next(self._call_keys(funcname(func), func, [args], kwargs, pure))
+            return work.submit_calls(self, func, [(key, args, kwargs)], options)[0]
+        finally:
+            already_read.reset(reading)
 
     def map(
         self,

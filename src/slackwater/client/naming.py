@@ -15,7 +15,6 @@ import xxhash
 
 from slackwater.dask_compat.names import mark_for, token_for, unmarked
 from slackwater.graph import Handle
-from slackwater.serialization import class_data
 from slackwater.serialization.class_news import Bulletin
 from slackwater.serialization.values import goes_by_name
 
@@ -53,7 +52,6 @@ def unique_token() -> str:
 
 def token_of(value: Any, bulletin: Bulletin | None = None) -> str:
     """With a `bulletin`, a future counts as another once a class in its result has been changed."""
-    class_data.follow_scripts()
     digest = _Digest()
     pickler = _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer)
     pickler.ids = []

@@ -12,6 +12,7 @@ import contextlib
 import dis
 import functools
 import itertools
+import time
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -20,7 +21,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from slackwater.protocol.base import COUNTER_BITS
-from slackwater.serialization import contents, registries
+from slackwater.serialization import class_globals, contents, registries, tallies
 from slackwater.serialization.class_parts import (
     METHODS,
     Parts,
@@ -33,6 +34,9 @@ from slackwater.serialization.tables import SCALARS
 
 Setter = Callable[[type, Any], Any]
 
+MOST_SEARCHED = 1_000  # of the objects in a global, for one that a result shares
+CHEAP_SECONDS = 0.001  # to digest a global
+
 task: int | None = None  # in a task process: the running task's number in its session
 has_run = False  # some of that task's code
 met: set[type] = set()  # the classes that it has loaded
@@ -41,7 +45,6 @@ sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
 _arrivals: ContextVar[dict[type, Arrival]] = ContextVar("arrivals")
-_scripts: weakref.WeakKeyDictionary[type, dict[str, Any]] = weakref.WeakKeyDictionary()
 
 
 def begin_task(key: int) -> None:
@@ -55,16 +58,13 @@ def is_client() -> bool:
 
 
 def parts_of(kind: type) -> Parts:
-    parts = Parts(kind, dict(vars(kind)))
-    _follow_script(kind, parts)
-    return parts
+    return Parts(kind, dict(vars(kind)))
 
 
 def setter(usual: Setter, kind: type) -> Setter:
     """What is to set the attributes as the class is loaded, in place of cloudpickle's `usual`."""
     if is_client():
         ledgers.setdefault(kind, Ledger({}))
-        parts_of(kind)  # before its globals are pickled
     elif kind in _unversioned:
         return functools.partial(set_attributes, usual, _unversioned[kind])
     if kind not in ledgers:
@@ -150,6 +150,7 @@ class Arrival:
                 _unversioned.pop(kind, None)
         self._earlier = {n for n, own in self._own.items() if stamp.get(n, NEVER).order < own.order}
         self._later = {n for n, new in stamp.items() if new.order > self._own.get(n, NEVER).order}
+        self._rivals = [n for n, own in self._own.items() if own.rivals(stamp.get(n, NEVER))]
         self._grown = {
             name
             for name, own in self._own.items()
@@ -164,8 +165,7 @@ class Arrival:
         have copies of its globals.
         """
         unset = self._earlier.intersection(attributes)
-        code = {name for name in self._later - self._grown if name == METHODS or is_global(name)}
-        if METHODS in self._earlier or (is_client() and self._own and not code):
+        if METHODS in self._earlier or (is_client() and self._own and METHODS not in self._later):
             unset.update(methods_of(attributes))
         self._attributes = attributes
         self.unset = {name: attributes[name] for name in unset}
@@ -180,10 +180,47 @@ class Arrival:
         """Copies that have not been set, and are as good as the originals."""
         return {} if METHODS in self._earlier else methods_of(self.unset)
 
+    @property
+    def has_copies(self) -> bool:
+        methods = methods_of(self._attributes).items()
+        return all(vars(self.kind).get(name) is each for name, each in methods)
+
+    @functools.cached_property
+    def _loaded(self) -> Parts:
+        return Parts(self.kind, self._attributes)
+
+    def needs_copies(self) -> bool:
+        """A task has changed a global in a way that the script's own can't follow."""
+        own = self._present.values if self._present else {}
+        return any(
+            not class_globals.can_take(own[name], self._loaded.values.get(name))
+            for name in own.keys() & self._later - self._grown
+            if is_global(name)
+        )
+
+    def namespaces(self, held: Callable[[], set[int]]) -> Iterator[tuple[Any, Any, str]]:
+        """Of the copies and of the methods that they replace, with each global that must differ.
+
+        The others become the script's again. `held` gives the ids of what has been loaded.
+        """
+        if self._present is None or not self.has_copies:
+            return
+        present, loaded = self._present, self._loaded
+        for module in present.modules.keys() & loaded.modules.keys():
+            pair = loaded.modules[module], present.modules[module]
+            yield *pair, ""
+            for name, new in list(pair[0].items()):
+                own = present.values.get(part := f"{module} {name}", new)
+                if own is new or type(own) in SCALARS:
+                    continue
+                if part in self._later - self._grown or _is_shared(new, held):
+                    yield *pair, name
+                else:
+                    loaded.set_global(part, own)
+
     def finish(self) -> None:
         kind, present, ledger = self.kind, self._present, ledgers[self.kind]
         if present is not None:
-            self._mend(present)
             for name in self._later:  # a task may lack one only as a base has the same
                 if self._stamp[name].digest == NEVER.digest and not self._stamp[name].by_task:
                     remove(kind, name)
@@ -195,29 +232,45 @@ class Arrival:
             ledger.note_loaded(parts, [*new, *self._grown])
         else:
             ledger.ids = _ids_of_dicts(kind)
+        for name in self._rivals:
+            if name in vars(kind) and tallies.is_added_to(kind, name):
+                _mark_short(kind, name)
 
-    def _mend(self, present: Parts) -> None:
+    def mend(self) -> None:
         """Sees to the dicts that have grown, and to the globals."""
-        methods = methods_of(self._attributes).items()
-        has_copies = all(vars(self.kind).get(name) is each for name, each in methods)
-        if not (self._earlier or self._later or self._grown or (has_copies and is_client())):
+        if (present := self._present) is None or not (self._earlier or self._later or self._grown):
             return
-        loaded = Parts(self.kind, self._attributes)
+        loaded, has_copies = self._loaded, self.has_copies
         for name in present.values.keys() & loaded.values.keys() - {METHODS}:
             own, new = present.values[name], loaded.values[name]
             keeps_own = name in self._earlier or (is_global(name) and not has_copies)
             if name in self._grown and isinstance(own, dict) and isinstance(new, dict):
                 if not keeps_own:
                     add_missing(new, own)
-                elif self._stamp[name].by_task:  # or else it has nothing that this one lacks
-                    add_missing(own, new)
-            if is_global(name) and has_copies:
-                if name in self._earlier:
-                    loaded.set_global(name, own)
-                if is_client():
-                    _note_script(self.kind, present, name)
-            elif is_global(name) and name in self._later - self._grown and not is_client():
-                present.set_global(name, new)
+                if (keeps_own or (is_global(name) and is_client())) and self._stamp[name].by_task:
+                    add_missing(own, new)  # without a task's change, it has nothing new
+            if is_global(name) and has_copies and name in self._earlier:
+                loaded.set_global(name, own)
+            elif is_global(name) and name in self._later - self._grown:
+                if is_client() and class_globals.can_take(own, new):
+                    present.set_global(name, class_globals.taken(own, new))
+                elif not (is_client() or has_copies):
+                    present.set_global(name, new)
+
+
+def _mark_short(kind: type, name: str) -> None:
+    if not isinstance(value := vars(kind)[name], tallies.Tally):
+        type.__setattr__(kind, name, tallies.Tally(name, value))
+        ledgers[kind].note_changes(parts_of(kind), task, [name])
+
+
+def _is_shared(value: Any, held: Callable[[], set[int]]) -> bool:
+    """With what has been loaded. Data that is slow to compare at each use is taken not to be."""
+    started = time.thread_time()
+    if contents.digest(value) is None or time.thread_time() - started > CHEAP_SECONDS:
+        return False
+    objects = itertools.islice(contents.within([value]), MOST_SEARCHED)
+    return any(type(each) not in SCALARS and id(each) in held() for each in objects)
 
 
 def remove(kind: type, name: str) -> None:
@@ -244,30 +297,6 @@ def _ids_of_dicts(kind: type) -> dict[str, int]:
     return ids
 
 
-def _note_script(kind: type, originals: Parts, name: str) -> None:
-    """The class has been given copies of its methods, which no longer see that global."""
-    followed, value = _scripts.setdefault(kind, {}), originals.values[name]
-    if name not in followed:
-        followed[name] = originals.namespace_of(name), id(value), contents.digest(value)
-
-
-def _follow_script(kind: type, parts: Parts) -> None:
-    """Gives such copies the globals that the script has changed since."""
-    for name, (namespace, identity, digest) in list(_scripts.get(kind, {}).items()):
-        value = namespace.get(name.rpartition(" ")[2], own := parts.values.get(name))
-        if value is not own and (identity, digest) != (now := (id(value), contents.digest(value))):
-            _scripts[kind][name] = namespace, *now
-            parts.set_global(name, value)
-
-
-def follow_scripts() -> None:
-    """Comes before pickling, in which a method may be met before its class."""
-    for kind, followed in list(_scripts.items()) if _scripts else ():
-        for name, (namespace, identity, _) in list(followed.items()):
-            if id(namespace.get(name.rpartition(" ")[2])) != identity:
-                parts_of(kind)
-
-
 @contextlib.contextmanager
 def loading() -> Iterator[dict[type, Arrival]]:
     """Gives the arrivals for `settle`."""
@@ -285,7 +314,24 @@ def settle(arrivals: list[Arrival], value: Any) -> None:
         _settle_methods(arrivals, roots)
         _settle_data(arrivals, roots)
     for each in arrivals:
+        each.mend()
+    if is_client():
+        _follow_script(arrivals, roots)
+    for each in arrivals:
         each.finish()
+
+
+def _follow_script(arrivals: list[Arrival], roots: list[Any]) -> None:
+    """Gives the copies of methods globals that see the script's later changes."""
+    held = functools.cache(lambda: set(map(id, contents.within(roots))))
+    found: dict[int, tuple[Any, Any, set[str]]] = {}
+    for copies, present, name in (each for one in arrivals for each in one.namespaces(held)):
+        found.setdefault(id(copies), (copies, present, set()))[2].add(name)
+    if found:
+        mover = class_globals.Mover({at: class_globals.Following(*e) for at, e in found.items()})
+        for kind in [each.kind for each in arrivals if each.has_copies]:
+            for name, method in methods_of(vars(kind)).items():
+                type.__setattr__(kind, name, mover.move(method))
 
 
 def _settle_data(arrivals: list[Arrival], roots: list[Any]) -> None:
@@ -303,15 +349,19 @@ def _settle_data(arrivals: list[Arrival], roots: list[Any]) -> None:
 
 def _settle_methods(arrivals: list[Arrival], roots: list[Any]) -> None:
     """Sets the copies of methods after all if they share an object, such as a sentinel, with what
-    was loaded. The originals would not know it."""
+    was loaded, or need a task's global. The originals would not know it."""
     spare = [(one.kind, *each) for one in arrivals for each in one.spare_methods.items()]
-    if not (brought := _objects_in([method for _, _, method in spare])):
-        return
-    originals = [vars(kind).get(name) for kind, name, _ in spare]
-    shared = brought.keys() - map(id, contents.within(originals))
-    if shared and not shared.isdisjoint(map(id, contents.within(roots))):
+    if any(each.needs_copies() for each in arrivals) or _share_objects(spare, roots):
         for kind, name, method in spare:
             setattr(kind, name, method)
+
+
+def _share_objects(spare: list[tuple[type, str, Any]], roots: list[Any]) -> bool:
+    if not (brought := _objects_in([method for _, _, method in spare])):
+        return False
+    originals = [vars(kind).get(name) for kind, name, _ in spare]
+    shared = brought.keys() - map(id, contents.within(originals))
+    return bool(shared) and not shared.isdisjoint(map(id, contents.within(roots)))
 
 
 def _objects_in(methods: list[Any]) -> dict[int, Any]:

@@ -6,6 +6,7 @@ import contextlib
 import sys
 import weakref
 from collections.abc import Collection, Sequence
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -29,6 +30,8 @@ class _Reach:
     outdated: dict[str, int] = field(default_factory=dict)  # the last key before its latest edit
 
 
+# Set for a submission that has two bulletins, as a class's data may take long to digest.
+already_read: ContextVar[set[type]] = ContextVar("already_read")
 _reaches: weakref.WeakKeyDictionary[type, dict[int, _Reach]] = weakref.WeakKeyDictionary()
 
 
@@ -45,6 +48,7 @@ class Bulletin:
         self._earlier = [(kind, dict(reaches)) for kind, reaches in list(_reaches.items())]
         self._lasts = {id(each): each.last for _, all in self._earlier for each in all.values()}
         self._taken: set[type] = set()
+        self._read = already_read.get(set())
         self._news: dict[tuple[Any, ...], tuple[News, ...]] = {}
 
     def __bool__(self) -> bool:
@@ -67,16 +71,11 @@ class Bulletin:
         return self._news[key]
 
     def _take(self, kind: type, reach: _Reach) -> None:
-        """A large part is not read again, or a future would be as costly to pass as its value."""
         if kind not in self._taken:
             self._taken.add(kind)
-            ledger, parts = ledgers[kind], class_data.parts_of(kind)
-            same = {
-                name for name in ledger.costly if id(parts.values.get(name)) == ledger.ids.get(name)
-            }
-            ledger.note_changes(
-                parts, class_data.task, {*parts.values, *ledger.stamp} - same | {METHODS}
-            )
+            if kind not in self._read:
+                self._read.add(kind)
+                ledgers[kind].note_changes(class_data.parts_of(kind), class_data.task)
             _note_edits(kind, reach)
 
     def note_keys(self, tasks: Sequence[TaskSpec]) -> None:

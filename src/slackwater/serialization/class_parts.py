@@ -13,6 +13,7 @@ from typing import Any
 
 from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
+from slackwater.serialization.tallies import Tally
 
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
 
@@ -23,6 +24,7 @@ class Parts:
     def __init__(self, kind: type, attributes: Mapping[str, Any]) -> None:
         self.values = {n: each for n, each in attributes.items() if is_data(kind, n, each)}
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
+        self.modules: dict[str, dict[str, Any]] = {}  # its methods' globals
         code: list[Any] = []
         met: set[int] = set()
         methods = sorted(methods_of(attributes).items())
@@ -42,6 +44,7 @@ class Parts:
     def _add_globals(self, function: FunctionType) -> list[Any]:
         """Gives those that are code."""
         namespace, code = function.__globals__, []
+        self.modules.setdefault(str(namespace.get("__name__")), namespace)
         for name in sorted(contents.names_in(function)):
             if type(value := namespace[name]) is FunctionType or contents.has_name(value):
                 code.append(value)
@@ -50,9 +53,6 @@ class Parts:
                 self.values.setdefault(part, value)
                 self._namespaces.setdefault(part, []).append(namespace)
         return code
-
-    def namespace_of(self, part: str) -> dict[str, Any]:
-        return self._namespaces[part][0]
 
     def set_global(self, part: str, value: Any) -> None:
         for namespace in self._namespaces.get(part, ()):
@@ -70,7 +70,8 @@ def methods_of(attributes: Mapping[str, Any]) -> dict[str, Any]:
 def is_data(kind: type, name: str, value: Any) -> bool:
     if isinstance(kind, enum.EnumMeta) and name.startswith("_") and name.endswith("_"):
         return False
-    return not (is_declaration(name) or is_global(name) or hasattr(type(value), "__get__"))
+    is_descriptor = hasattr(type(value), "__get__") and type(value) is not Tally
+    return not (is_declaration(name) or is_global(name) or is_descriptor)
 
 
 def is_declaration(name: str) -> bool:

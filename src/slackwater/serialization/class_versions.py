@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import itertools
 import marshal
-import time
 import weakref
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -16,7 +15,7 @@ from typing import Any, NamedTuple
 from slackwater.serialization import contents
 from slackwater.serialization.class_parts import Parts
 
-COSTLY_SECONDS = 0.002  # to digest a part
+MOST_REMEMBERED = 32  # of the versions that one has come from
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
 _ABSENT = object()
 
@@ -27,10 +26,19 @@ class Version(NamedTuple):
     digest: bytes | None  # None if it has none, and then no change is noticed
     root: bytes | None  # dicts that have the same differ only in the entries that each has gained
     size: int  # of a dict
+    past: tuple[tuple[int, int], ...] = ()  # the orders of those that it has come from
 
     @property
     def order(self) -> tuple[int, int]:
         return self.by_client, self.by_task
+
+    def rivals(self, other: Version) -> bool:
+        """Whether each has a change that the other lacks."""
+        if self.order == other.order:
+            return False
+        earlier, later = (self, other) if self.order < other.order else (other, self)
+        is_forgotten = len(later.past) == MOST_REMEMBERED and earlier.order < later.past[0]
+        return bool(earlier.by_task) and earlier.order not in later.past and not is_forgotten
 
 
 Stamp = dict[str, Version]
@@ -52,16 +60,12 @@ class Ledger:
     def __init__(self, stamp: Stamp) -> None:
         self.stamp = stamp
         self.ids: dict[str, int] = {}  # of its parts
-        self.costly: set[str] = set()
 
     def note_changes(self, parts: Parts, task: int | None, names: Iterable[str] = ()) -> None:
         """They are that task's, or else a client's. With `names`, only those parts are read."""
         for name in names or parts.values.keys() | self.stamp.keys():
             value, old = parts.values.get(name, _ABSENT), self.stamp.get(name, NEVER)
-            started = time.thread_time()
             digest = b"" if value is _ABSENT else contents.digest(value)
-            if time.thread_time() - started > COSTLY_SECONDS:
-                self.costly.add(name)
             is_new_dict = isinstance(value, dict) and self.ids.get(name, id(value)) != id(value)
             self.ids[name] = id(value)
             if digest == old.digest and not is_new_dict:
@@ -72,7 +76,8 @@ class Ledger:
             root = old.root
             if is_new_dict or not _has_grown(value, old):
                 root = str(order).encode() + (digest or b"")
-            self.stamp[name] = Version(*order, digest, root, _size(value))
+            past = (*old.past, old.order)[-MOST_REMEMBERED:]
+            self.stamp[name] = Version(*order, digest, root, _size(value), past)
 
     def note_loaded(self, parts: Parts, names: Iterable[str]) -> None:
         """A load has changed them, and a copy's digest need not be its original's."""

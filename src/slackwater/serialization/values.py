@@ -26,10 +26,10 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     bytecode,
     canonical,
-    class_data,
     classes,
     masks,
     nans,
+    sentinels,
     set_tables,
     sets,
     tables,
@@ -355,6 +355,8 @@ class _Storing(Output):
         if self._first is not None and (reduced := self._first(value)) is not NotImplemented:
             return reduced
         kind: Any = type(value)
+        if kind is object:
+            return sentinels.reduce(value)
         self.kinds.add(kind)
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
         if self._is_former and reducer is masks.reduce:
@@ -450,5 +452,4 @@ def dump(value: Any, start: Callable[[], _Output], sort: bool = False) -> _Outpu
             raise
         except Exception:
             pass
-    class_data.follow_scripts()
     return attempt(_cloud_pickler())
