@@ -71,3 +71,21 @@ def test_a_second_run_that_lacks_a_download_names_the_way_out(fleet, is_repeatab
     else:
         with pytest.raises(FileNotFoundError, match=r"ran again.*repeatable=True"):
             size.result(60)
+
+
+@pytest.mark.parametrize("victims", [["w0"], ["scheduler", "w0"]], ids="-".join)
+def test_a_writer_that_is_said_to_have_finished_does_not_run_again(fleet, victims):
+    """Its result is too large for its report, so the scheduler has to fetch it."""
+    client, rows = fleet.start(1, slots=2), fleet.folder / "rows"
+
+    def append(number):
+        with rows.open("a") as file:
+            file.write(f"{number}\n")
+        return bytes(5_000)
+
+    wait(futures := client.map(append, range(300)), timeout=120)
+    for end in fleet.kill, fleet.restart:
+        for name in victims:
+            end(name)
+    client.gather(futures)
+    assert sorted(map(int, rows.read_text().split())) == list(range(300))

@@ -132,14 +132,20 @@ class Delivery:
                 latest.keys.append(result.key)
             else:
                 self._cluster.reply(session, link.Failed([result.key], error))
-        elif not has_waited and self._good_news.postpones(
-            [result], partial(self._tell_stored, session, result)
-        ):
+        elif not has_waited and self._postpones(session, result):
             return
         elif isinstance(latest, link.Finished):
             latest.keys.append(result.key)
         else:
             self._cluster.reply(session, link.Finished([result.key]))
+
+    def _postpones(self, session: Session, result: Result) -> bool:
+        """A finish is told only once no crash can take it back."""
+        if result.task.has_effect and self._saving.postpones(
+            result, partial(self._report_if_wanted, session, result)
+        ):
+            return True
+        return self._good_news.postpones([result], partial(self._tell_stored, session, result))
 
     def _tell_error(self, session: Session, result: Result) -> None:
         """One that has been revived since is reported for that reason."""

@@ -8,6 +8,7 @@ So does one with futures in it, since a second run would give others, and one th
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -100,6 +101,7 @@ class Saving:
         self._resting: dict[Session, float] = {}  # until when
         self._with_futures: dict[Result, None] = {}  # that have just ended
         self._unique: set[Result] = set()  # that are held, and whose tasks must not run again
+        self._awaited: dict[Result, list[Callable[[], object]]] = {}  # of those
         self._chosen: deque[Result] = deque()
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, int] = {}  # checksums, by key
@@ -119,6 +121,12 @@ class Saving:
     def is_due(self, result: Result) -> bool:
         """Whether it is yet to be saved, and can't be had from a second run."""
         return result in self._with_futures or result in self._unique
+
+    def postpones(self, result: Result, attempt: Callable[[], object]) -> bool:
+        """Whether a loss would still repeat its effect. If so, `attempt` is called later."""
+        if is_unsafe := result in self._unique:
+            self._awaited.setdefault(result, []).append(attempt)
+        return is_unsafe
 
     def tick(self) -> None:
         now = self._cluster.now
@@ -152,6 +160,8 @@ class Saving:
         result, checksum = self._cluster.result(key), self._copying.pop(key)
         assert result is not None
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
+        if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
+            result.batch.made_in = self._cluster.history.taken + 1
         self._let_go(result)
         if not counts:
             self._strays.add(key)
@@ -201,6 +211,8 @@ class Saving:
         self._held.remove(result)
         self._unique.discard(result)
         self._lifecycle.let_go(result)
+        for attempt in self._awaited.pop(result, ()):
+            attempt()
 
 
 def _least_lineage(user: User) -> int:

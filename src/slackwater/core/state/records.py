@@ -242,7 +242,7 @@ class Batch:
     kept: int = 0  # bytes of its tasks' results in the journal
     saved: int = 0  # and what those count for that were saved for their marks
     stored_in: int = 0  # the number of the write that has it,
-    made_in: int = 0  # and of the one that has its latest checksum
+    made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     facts: list[tuple[int, int, int | Failure | bytes]] = field(
         default_factory=list
