@@ -57,6 +57,9 @@ and each cancel would cost one. Workers tell the scheduler, and `unregister_work
 `close` raised at first for any lost teardown. That would fail a finished script whose plugin only
 closes a connection, whenever a spot machine had gone. So it raises if tasks were seen to add, and else warns.
 
+A worker's last teardowns outlast its link: keeping that open would hold its tasks up for 30 s. It opens
+a second link, says what is at stake, and then what was lost. If that link just closes, it was killed.
+
 The first test with a hot value lost 9 rows of 40: a process that could not become a holder was killed
 while it waited for the answer. It now leaves its task first. Five users who replaced their plugins at
 random then showed about one teardown in 200 missing: a process that was ending had a fixed loan of
@@ -82,5 +85,8 @@ empty mark, which reaches a worker that was away.
 
 Lines are evicted like results. Judging by time whether one was wanted made three tables that
 did not fit together take 53 s and then fail a task; looking at the queue takes 3 s. A call of
-`client.run` is never repeated to rebuild a line, as it may have had an effect. So a line with calls
-misses an operator's later call, but for its variables, and its callers' tasks fail if it is evicted.
+`client.run` is never repeated to rebuild a line, as it may have had an effect, so its callers' tasks
+fail if it is evicted. A line that can't begin again makes an operator's later call for itself, if the
+first call was seen to keep to its process. The mark of effects alone would not do, as it misses a
+database driver's `INSERT`: so any `connect`, or a connection left open, rules a call out. So does its
+size, or a table would be held once for each user.

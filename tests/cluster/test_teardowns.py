@@ -304,6 +304,53 @@ def test_the_owner_hears_of_a_teardown_that_raises_and_can_begin_afresh(fleet):
     assert noted(fleet.folder, "rows") == ["b"]
 
 
+def fail_with_rows(self, _):
+    return self.rows and 1 / 0
+
+
+@pytest.mark.parametrize("end", ["stop", "retire", "interrupt"])
+def test_the_owner_hears_of_a_teardown_that_fails_as_its_worker_exits(fleet, end):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, end=fail_with_rows))
+    client.submit(add, "a").result(60)
+    if end == "stop":
+        fleet.stop("w0")
+    elif end == "retire":
+        client.retire_workers(["w0"])
+    else:
+        fleet.processes["w0"].send_signal(signal.SIGINT)
+    fleet.processes["w0"].wait(60)
+    with pytest.raises(TeardownError, match="w0: its teardown raised ZeroDivisionError"):
+        client.close()
+
+
+def test_the_owner_hears_of_a_worker_that_is_killed_as_it_tears_down(fleet):
+    def upload(self, _):
+        self.note("uploading")
+        time.sleep(600)
+
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, end=upload))
+    client.submit(add, "a").result(60)
+    fleet.processes["w0"].send_signal(signal.SIGINT)
+    eventually((fleet.folder / "uploading").exists)
+    assert not client.ask("status")["plugins"][0]["lost_teardowns"]
+    fleet.kill("w0")
+    eventually(lambda: client.ask("status")["plugins"][0]["lost_teardowns"])
+    with pytest.raises(TeardownError, match="w0: the worker was killed as it tore down"):
+        client.close()
+
+
+def test_closing_a_cluster_raises_if_a_teardown_loses_rows(tmp_path):
+    with LocalCluster(n_workers=1, threads_per_worker=1, memory_limit="256MiB") as cluster:
+        with Client(cluster, set_as_default=False) as client:
+            client.register_plugin(Rows(tmp_path, end=fail_with_rows))
+            client.submit(add, "a").result(60)
+        with pytest.raises(TeardownError, match=r"the plugin rows .* raised ZeroDivisionError"):
+            cluster.close()
+    assert cluster.status == "closed"
+
+
 def test_rows_are_written_once_beside_a_hot_value(fleet):
     client = fleet.start(1, cap="1GiB", slots=3)
     client.register_plugin(Rows(fleet.folder))

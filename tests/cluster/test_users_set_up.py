@@ -1,6 +1,7 @@
 """A user's set-up reaches only their own tasks, and an operator's reaches everyone's."""
 
 import os
+import socket
 import sys
 import threading
 
@@ -75,10 +76,46 @@ def test_an_operators_call_reaches_users_who_have_set_up_of_their_own(fleet):
     set_up(operator, "run", "REGION", "north")
     assert (seen(ann, "BUCKET"), seen(ann, "REGION")) == ("anns", "north")
     set_up(bob, "run", "BUCKET", "bobs")
-    with pytest.warns(UserWarning, match="is not seen, but for its environment variables"):
-        set_up(operator, "run", "REGION", "south")
-    assert bob.submit(os.getenv, "REGION").result(60) == seen(ann, "REGION") == "south"
+    for region in "south", "west":
+        set_up(operator, "run", "REGION", region)
+        assert seen(bob, "REGION") == seen(ann, "REGION") == region
     assert seen(bob, "BUCKET") == "bobs"
+    operator.run(lambda: os.environ.update(BUCKET="everyones"))
+    assert seen(bob, "BUCKET") == "bobs"
+
+
+def test_an_operators_call_reaches_a_user_whose_plugin_is_in_use(fleet):
+    operator, begun, gate = fleet.start(1, slots=2), fleet.folder / "begun", fleet.folder / "gate"
+    ann = add_user(fleet, operator, "ann")
+    set_up(ann, Setting, "BUCKET", "anns")
+    busy = ann.submit(lambda: begun.touch() or eventually(gate.exists))
+    eventually(begun.exists)
+    set_up(operator, "run", "REGION", "north")
+    assert (seen(ann, "BUCKET"), seen(ann, "REGION")) == ("anns", "north")
+    gate.touch()
+    busy.result(60)
+
+
+@pytest.mark.parametrize("way", ["file", "server", "table"])
+def test_an_operators_call_with_an_effect_or_a_table_is_made_only_once(fleet, way):
+    def call():
+        os.environ["REGION"] = sys.REGION = "south"
+        if way == "file":
+            (fleet_folder / "row").write_text("row")
+        elif way == "server":
+            socket.create_connection(address).close()
+        else:
+            sys.table = np.ones(120 << 17)
+
+    operator, fleet_folder = fleet.start(1, cap="512MiB"), fleet.folder
+    bob = add_user(fleet, operator, "bob")
+    set_up(bob, "run", "BUCKET", "bobs")
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        with pytest.warns(UserWarning, match="not made again for users.*A WorkerPlugin"):
+            operator.run(call)
+        look = bob.submit(lambda: (os.getenv("REGION"), hasattr(sys, "REGION")))
+        assert look.result(60) == ("south", False)
 
 
 def test_a_users_set_up_is_listed_and_ends_when_they_are_revoked(fleet):

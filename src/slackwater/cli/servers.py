@@ -21,6 +21,7 @@ from slackwater.net.addresses import contact_of
 from slackwater.net.interfaces import listening_host
 from slackwater.net.schedulers import NoScheduler
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token
+from slackwater.protocol.plugins import PluginState
 from slackwater.runtime import StartError
 
 
@@ -78,13 +79,18 @@ def worker(options: argparse.Namespace) -> None:
     if options.address:  # the file may be another cluster's
         settings = replace(settings, scheduler_file="")
     address, token = find_scheduler(options, settings)
+
+    def note_losses(lost: list[PluginState]) -> None:
+        if options.outcome_file:
+            Outcome(lost_teardowns=lost).write(options.outcome_file)
+
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:
             from slackwater.deploy.scratch import scratch_folder
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            if run_worker(address, settings, token):
+            if run_worker(address, settings, token, note_losses):
                 raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import copy
+import warnings
+from collections.abc import Iterable
 from concurrent.futures import CancelledError
 
 from slackwater.protocol.base import Cause, Failure
@@ -37,6 +39,25 @@ class DataLost(ClusterError):
 
 class TeardownError(ClusterError):
     """A plugin's teardown has failed, or a process was killed before it could run."""
+
+    @classmethod
+    def of(cls, plugin: str, losses: dict[str, str]) -> TeardownError:
+        where = "; ".join(f"{worker}: {why}" for worker, why in losses.items())
+        return cls(
+            f"a teardown of the plugin {plugin} did not run to its end, so any rows that tasks "
+            f"had gathered for it are lost ({where}). Tasks should write rows that must last"
+        )
+
+
+def complain_of_losses(plugins: Iterable[tuple[str, dict[str, str], bool]]) -> None:
+    """Takes each one's name, its losses by worker, and whether tasks were seen to add to it.
+
+    If not, it only warns: most teardowns let go of something, which a process's end does too.
+    """
+    for name, losses, has_rows in sorted(plugins, key=lambda each: each[2]):
+        if has_rows:
+            raise TeardownError.of(name, losses)
+        warnings.warn(str(TeardownError.of(name, losses)), RuntimeWarning, stacklevel=1)
 
 
 class LimitExceeded(ClusterError, ValueError):

@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any, Self
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.connection import Connection
+from slackwater.client.errors import complain_of_losses
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.adaptive import Adaptive
@@ -26,6 +27,7 @@ from slackwater.deploy.supervisor import Process, Supervisor
 from slackwater.net.addresses import contact_of, parse_address
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token, ticket_of, token_path
 from slackwater.observe.access import dashboard_link
+from slackwater.protocol.plugins import plugin_name
 from slackwater.runtime import StartError
 
 if TYPE_CHECKING:
@@ -213,6 +215,12 @@ class LocalCluster:
         self._supervisor.close()
         self.status = "closed"
         atexit.unregister(self.close)
+        outcomes, self._supervisor.last_outcomes = self._supervisor.last_outcomes, {}
+        complain_of_losses(
+            (plugin_name(each.name), {worker: each.loss}, each.has_rows)
+            for worker, outcome in outcomes.items()
+            for each in outcome.lost_teardowns
+        )
 
     def __enter__(self) -> Self:
         return self

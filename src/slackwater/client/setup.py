@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import inspect
 import os
-import warnings
 from collections.abc import Callable
 from typing import Any
 
@@ -15,7 +14,7 @@ from msgspec import convert
 from slackwater.client import work
 from slackwater.client.arguments import Workers, refuse
 from slackwater.client.asynchronous import start_thread
-from slackwater.client.errors import ClusterError, LimitExceeded, TeardownError
+from slackwater.client.errors import ClusterError, LimitExceeded, TeardownError, complain_of_losses
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
@@ -130,11 +129,10 @@ class SettingUp(Operations):
         self._with_teardown -= {name}
         for plugin in self._with_losses(owner):
             if plugin.name == name and not plugin.is_registered:
-                raise TeardownError(_describe_loss(plugin))
+                raise TeardownError.of(name, plugin.lost_teardowns)
         return outcomes
 
     def _before_closing(self) -> None:
-        """Most teardowns only let go of something, which a process's end does too."""
         names, self._with_teardown = self._with_teardown, frozenset()
         if not (names and self.status == "running" and os.getpid() == self.link.pid):
             return
@@ -142,11 +140,8 @@ class SettingUp(Operations):
             plugins = start_thread(self._with_losses).result(CLOSING_SECONDS)
         except Exception:  # the scheduler is away
             return
-        for plugin in sorted(plugins, key=lambda each: each.has_rows):
-            if plugin.name in names and plugin.has_rows:
-                raise TeardownError(_describe_loss(plugin))
-            if plugin.name in names:
-                warnings.warn(_describe_loss(plugin), RuntimeWarning, stacklevel=1)
+        own = (each for each in plugins if each.name in names)
+        complain_of_losses((each.name, each.lost_teardowns, each.has_rows) for each in own)
 
     def _with_losses(self, owner: str = "") -> list[PluginView]:
         plugins = convert(self.ask("status")["plugins"], list[PluginView])
@@ -175,14 +170,6 @@ def _takes_worker(function: Callable[..., Any]) -> bool:
         return "dask_worker" in inspect.signature(function).parameters
     except (TypeError, ValueError):  # some builtins have no signature
         return False
-
-
-def _describe_loss(plugin: PluginView) -> str:
-    where = "; ".join(f"{worker}: {why}" for worker, why in plugin.lost_teardowns.items())
-    return (
-        f"a teardown of the plugin {plugin.name} did not run to its end, so any rows that tasks "
-        f"had gathered for it are lost ({where}). Tasks should write rows that must last"
-    )
 
 
 def _has_teardown(plugin: Any) -> bool:

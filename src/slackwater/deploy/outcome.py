@@ -6,6 +6,8 @@ from pathlib import Path
 
 import msgspec
 
+from slackwater.protocol.plugins import PluginState
+
 RESULTS_LEFT = 3  # the exit status of a worker that was stopped, and could not hand everything over
 
 
@@ -13,6 +15,7 @@ class Outcome(msgspec.Struct):
     port: int = 0
     dashboard_port: int = 0
     error: str = ""
+    lost_teardowns: list[PluginState] = []  # as a worker exited
 
     def write(self, path: Path) -> None:
         path.write_bytes(msgspec.json.encode(self))

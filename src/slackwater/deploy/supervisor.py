@@ -53,6 +53,7 @@ class Supervisor:
     def __init__(self, parent_folder: str = "") -> None:
         self._children: dict[str, Child] = {}
         self._failure = ""
+        self.last_outcomes: dict[str, Outcome] = {}  # by name, of those that `close` has ended
         self.any_left_results = False
         self._lock = threading.RLock()
         self._closed = threading.Event()
@@ -141,6 +142,9 @@ class Supervisor:
             janitor.end_groups(by_pid, lambda pid: by_pid[pid].poll() is not None)
             for process in by_pid.values():
                 process.wait()
+            self.last_outcomes = {
+                n: Outcome.read(it.outcome_file) for n, it in self._children.items()
+            }
             self._children.clear()
             self._cleanup.close()
 

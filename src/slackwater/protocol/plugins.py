@@ -30,6 +30,16 @@ class PluginState(Message):
     loss: str = ""  # why one did not
 
 
+class LastWords(Message):
+    """The teardowns that a worker has lost as it exited, on a link of their own.
+
+    It first sends those that are at stake, which stand if it is killed before it sends the truth.
+    """
+
+    worker: str
+    states: list[PluginState]
+
+
 def plugin_file(name: str, owner: str = "") -> str:
     """Its name as an upload. With no `name`, that of a mark which ends a user's set-up."""
     return f"{owner}/" * bool(owner) + name.replace("%", "%25").replace("/", "%2F") + PLUGIN_SUFFIX

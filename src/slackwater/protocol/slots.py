@@ -63,6 +63,7 @@ class Execute(Message):
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
+    is_missed: bool = False  # likewise: some users' lines will not inherit it
     repeatable: bool = False  # as in Run
     fenced: bool = False  # as in Run
     repeats: bool = False  # as in Run
@@ -101,6 +102,7 @@ class Prepare(Message):
     """Has a parent set up or tear down plugins, and answer with Idle."""
 
     context: Context
+    calls: tuple[bytes, ...] = ()  # to make as well: see Prepared.again
 
 
 class Fork(Message):
@@ -127,6 +129,7 @@ class Prepared(Message):
     sizes: dict[str, int] = {}  # the memory that each new plugin holds
     repeated: list[str] = []  # as in Context, of those plugins
     once: list[str] = []
+    again: bytes = b""  # the call that was made, if another parent can make it harmlessly
 
 
 class Idle(Message):

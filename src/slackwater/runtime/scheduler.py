@@ -29,6 +29,7 @@ from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
 from slackwater.protocol.trunk import Mail, Setup
 from slackwater.runtime import StartError
@@ -61,7 +62,8 @@ FEW_TASKS = 20_000  # with which a full garbage collection is quick
 MOST_UNSENT = 16 * MIB  # to one client, past which tasks' prints are dropped
 
 _EPOCH = time.time() - time.monotonic()
-_HELLO = Decoder(tuple[workers.Inventory | workers.Register | clients.ClientHello])
+_HELLO = Decoder(tuple[workers.Inventory | workers.Register | clients.ClientHello | LastWords])
+_LAST_WORDS = Decoder(tuple[LastWords])
 
 
 def now() -> float:
@@ -194,6 +196,10 @@ class Scheduler:
                 await self._serve_client(channel, hello)
             elif channel.ticket:
                 channel.send([Rejected("a worker needs the cluster's own token, not a user's")])
+            elif isinstance(hello, LastWords):
+                with contextlib.suppress(OSError):
+                    (hello,) = await channel.receive(_LAST_WORDS)
+                self._handle(events.WorkerExited(hello))
             else:
                 await self._workers.board.serve(channel, hello)
         except Exception as error:

@@ -9,7 +9,7 @@ import os
 import shutil
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -104,7 +104,7 @@ class SlotDriver:
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
 
-    async def close(self) -> None:
+    async def close(self, before_teardowns: Awaitable[object] | None) -> None:
         self._closed = True
         if tears_down := self._machine.slots.setup.tears_down:
             with contextlib.suppress(OSError):
@@ -115,7 +115,8 @@ class SlotDriver:
             if not (tears_down or process.is_writing):
                 process.kill()
         await asyncio.gather(*(each.finish_task(CLOSING_SECONDS) for each in processes))
-        if tears_down:
+        if before_teardowns:
+            await before_teardowns
             await self._tear_down()
         for process in processes:
             process.kill()

@@ -37,6 +37,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
+from slackwater.protocol.plugins import LastWords, PluginState
 from slackwater.protocol.tasks import Erred
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
@@ -59,6 +60,7 @@ TICK_SECONDS = 0.1
 SILENT_TICKS = 150  # from the scheduler, before the link is given up for a new one
 CONNECT_SECONDS = 15.0
 RECONNECT_SECONDS = 0.1
+LAST_WORDS_SECONDS = 2.0
 LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
 COPY_LINKS = 64  # that are accepted, beyond those of exchanges
@@ -66,8 +68,11 @@ MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
 
-def run_worker(address: str, settings: WorkerSettings, token: str) -> int:
-    """Returns how many results it could not hand over."""
+OnLosses = Callable[[list[PluginState]], None]
+
+
+def run_worker(address: str, settings: WorkerSettings, token: str, on_losses: OnLosses) -> int:
+    """Returns how many results it could not hand over. `on_losses` hears of its last teardowns."""
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
         raise StartError(
@@ -76,7 +81,7 @@ def run_worker(address: str, settings: WorkerSettings, token: str) -> int:
         )
 
     async def main() -> int:
-        await (worker := Worker(address, settings, token)).run()
+        await (worker := Worker(address, settings, token, on_losses)).run()
         return worker.left
 
     try:
@@ -89,7 +94,10 @@ def run_worker(address: str, settings: WorkerSettings, token: str) -> int:
 class Worker:
     """Reports what happens to the machine, and carries out what it decides. It decides nothing."""
 
-    def __init__(self, scheduler: str, settings: WorkerSettings, token: str) -> None:
+    def __init__(
+        self, scheduler: str, settings: WorkerSettings, token: str, on_losses: OnLosses
+    ) -> None:
+        self._on_losses = on_losses
         self._schedulers = schedulers = Schedulers(
             scheduler, as_worker=True, file=settings.scheduler_file
         )
@@ -156,9 +164,30 @@ class Worker:
         finally:
             self._spill.catalogue.recorders = self._machine.recorders
             self._spill.close()
-            await self._slots.close()
-            self._send_later(Farewell())
-            self._send()
+            await self._close_slots()
+
+    async def _close_slots(self) -> None:
+        """Teardowns may outlast its link, so it tells of them on another: see LastWords."""
+        setup, name = self._machine.slots.setup, self._settings.name
+
+        async def connect(at_stake: list[PluginState]) -> Channel | None:
+            with contextlib.suppress(OSError, links.WrongToken, links.WrongVersion):
+                async with asyncio.timeout(LAST_WORDS_SECONDS):
+                    channel = await self._schedulers.connect(self._token, LAST_WORDS_SECONDS)
+                channel.send([LastWords(name, at_stake)])
+                return channel
+            return None
+
+        connecting = asyncio.create_task(connect(setup.at_stake())) if setup.tears_down else None
+        await self._slots.close(connecting)
+        self._send_later(Farewell())
+        self._send()
+        if lost := setup.last_losses():
+            self._on_losses(lost)
+        if connecting and (channel := await connecting):
+            channel.send([LastWords(name, lost)])
+            with contextlib.suppress(TimeoutError):  # the scheduler hangs up once it has read them
+                await asyncio.wait_for(channel.watch(lambda: None), LAST_WORDS_SECONDS)
 
     def _terminate(self, how: events.Signal) -> None:
         self._spill.catalogue.note_leaving()

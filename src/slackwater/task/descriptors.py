@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import fcntl
 import os
 import socket
@@ -31,6 +32,11 @@ def connections() -> set[int]:
                 if peer.type == socket.SOCK_STREAM and peer.getpeername():
                     found.add(descriptor)
     return found.union(*(ends for ends in pipes.values() if len(set(ends.values())) == 1))
+
+
+def connects() -> int:
+    """How many connections this process and its ancestors have asked for, as the gate counts."""
+    return ctypes.c_int64.in_dll(ctypes.PyDLL(None), "slackwater_connections").value
 
 
 def disconnect(descriptors: set[int]) -> None:

@@ -47,22 +47,22 @@ def watching() -> Iterator[Remains]:
     def load_uncounted(*arguments: Any) -> Any:
         if not importing.acquire(blocking=False):
             return load(*arguments)
-        before = _resident()
+        before = resident()
         try:
             return load(*arguments)
         finally:
-            remains.size -= _resident() - before
+            remains.size -= resident() - before
             importing.release()
 
     trim_heap()
     uses = folder.uses
-    remains.size, bootstrap._find_and_load = -_resident(), load_uncounted
+    remains.size, bootstrap._find_and_load = -resident(), load_uncounted
     try:
         yield remains
     finally:
         bootstrap._find_and_load = load
         trim_heap()
-        remains.size = max(remains.size + _resident(), 0)
+        remains.size = max(remains.size + resident(), 0)
         remains.connections = descriptors.connections() - connections - file_systems.connections()
         remains.uses_folder = folder.uses > uses
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
@@ -84,6 +84,6 @@ def _does_work(thread: threading.Thread) -> bool:
     return not modules <= {*_IDLE, "time"}
 
 
-def _resident() -> int:
-    _, resident, shared, *_ = map(int, Path("/proc/self/statm").read_text().split())
-    return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
+def resident() -> int:
+    _, pages, shared, *_ = map(int, Path("/proc/self/statm").read_text().split())
+    return (pages - shared) * os.sysconf("SC_PAGE_SIZE")

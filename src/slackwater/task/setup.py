@@ -13,11 +13,11 @@ from typing import Any
 
 from slackwater import program
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.plugins import PLUGIN_SUFFIX, Applied
+from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied
 from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
-from slackwater.task import descriptors, file_systems, forking, inherited_files
+from slackwater.task import descriptors, file_systems, forking, inherited_files, scopes
 from slackwater.task import worker as current_worker
 from slackwater.task.code import Code
 from slackwater.task.plugins import Plugins, attempt, awaited, current, errors
@@ -29,6 +29,10 @@ _GONE = re.compile("(?i)no such|does(n't| not) exist|refused")
 _RECONNECT = (
     "Set-up that ran once for this worker left a connection open, which task processes find "
     "closed. If this task used that, open it in a small plugin of its own"
+)
+_MISSED = (
+    "may have had an effect, or holds much, so it is not made again for users whose own set-up is "
+    "in use or came from client.run. Their tasks see only its environment variables"
 )
 
 _has_called = False  # since set-up began, it has run a function given to `client.run`
@@ -58,6 +62,8 @@ class SetUp:
         self._connections: set[int] = set()  # that set-up opened
         self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
+        self._connects_before = self._size_before = 0
+        self._own_connections = descriptors.connections()  # the link, and any pipes to logs
         self._environment_before: dict[bytes, bytes] = {}
 
     def use(self, context: Context) -> bool:
@@ -79,6 +85,15 @@ class SetUp:
         self._context = context
         program.keep_class_attributes()
         return self._report()
+
+    def follow(self, calls: tuple[bytes, ...]) -> None:
+        """Makes an operator's calls in a user's base. Their variables come with its context."""
+        variables = dict(os.environb)
+        for each in calls:
+            attempt("client.run", partial(_repeat, each))
+        for name in os.environb.keys() - variables.keys():
+            del os.environb[name]
+        os.environb.update(variables.items() - os.environb.items())
 
     def _report(self) -> bool:
         if news := self.plugins.news():
@@ -128,9 +143,12 @@ class SetUp:
         _has_called = False
         self.seeds.before_set_up()
         self._connected_before = descriptors.connections()
+        self._connects_before, self._size_before = descriptors.connects(), scopes.resident()
         self._environment_before = dict(os.environb)
 
-    def finish(self, call: Callable[[], bytes] | None) -> Prepared:
+    def finish(
+        self, call: Callable[[], bytes] | None, is_missed: bool = False, had_effect: bool = False
+    ) -> Prepared:
         """Comes after it. `call` gives the call that it made, for processes to repeat."""
         program.keep_class_attributes()
         self.seeds.after_set_up()
@@ -161,9 +179,20 @@ class SetUp:
             )
             if call:
                 _warn(f"started threads ({pool}) that can't be forked, so {what}")
+        if call and report.has_called:  # a user's line may have begun meanwhile
+            is_harmless = report.is_forkable and not had_effect and self._kept_to_itself()
+            report.again = call() if is_harmless else b""
+            if is_missed and not report.again:
+                _warn(_MISSED)
         self.plugins.describe(report)
         self._report()
         return report
+
+    def _kept_to_itself(self) -> bool:
+        """Whether this set-up can have reached no server, and holds little."""
+        has_connected = descriptors.connects() > self._connects_before
+        is_large = scopes.resident() - self._size_before > LARGE_SET_UP
+        return not (has_connected or is_large or self._connected_before - self._own_connections)
 
     def after_fork(self, in_child: bool) -> None:
         self.seeds.after_fork(in_child)
@@ -202,8 +231,7 @@ def call(function: Callable[..., Any], with_worker: bool, /, *args: Any, **kwarg
     if task and task.has_elders and _has_called:
         _warn(
             "is not seen, but for its environment variables, by tasks that take a result that "
-            "can't be pickled, by other users' tasks on a large value that is loaded already, or "
-            "by users whose own set-up is in use or came from client.run"
+            "can't be pickled, or by other users' tasks on a large value that is loaded already"
         )
     return awaited(function(*args, **kwargs))
 

@@ -108,6 +108,7 @@ class Slot:
 
     def _prepare(self, order: Prepare) -> None:
         self._setup.begin()
+        self._setup.follow(order.calls)
         self._setup.use(order.context)
         cancel_timers()
         self._link.send(self._setup.finish(None))
@@ -202,7 +203,8 @@ class Slot:
         task.end()
         self._prefaulter.in_task = False
         if order.sets_up:
-            link.send(self._setup.finish(partial(self._repeatable, order)))
+            call = partial(self._repeatable, order)
+            link.send(self._setup.finish(call, order.is_missed, had_effect))
         if isinstance(outcome, Raised) and len(outcome.failure.exception) > LARGE_EXCEPTION:
             whole = outcome.failure.exception
             link.exchange(Raising(replace(outcome.failure, exception=shorten_exception(whole))))

@@ -12,6 +12,7 @@ from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.history import JobRecord
+from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.views import Standbys
 
 T = TypeVar("T")
@@ -49,6 +50,11 @@ class Lead(Event[None]):
 class WorkerSpoke(Event[None]):
     link: Link
     messages: list[workers.FromWorker]
+
+
+@dataclass(slots=True)
+class WorkerExited(Event[None]):
+    words: LastWords
 
 
 @dataclass(slots=True)

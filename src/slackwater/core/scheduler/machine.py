@@ -65,6 +65,7 @@ class SchedulerMachine:
         self.links = links = Links(engine, durable, names, self.clients, coordination)
         self._handlers: dict[type, Callable[[Any], Any]] = {
             events.WorkerSpoke: links.worker_spoke,
+            events.WorkerExited: lambda event: cluster.plugins.heard_last(event.words),
             events.ClientSpoke: links.client_spoke,
             events.Closed: links.closed,
             events.Tick: self._tick,

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.protocol.plugins import PluginState
+from slackwater.protocol.plugins import LastWords, PluginState
 
 MOST_LOSSES = 100  # that are remembered of one plugin
 
@@ -44,6 +44,13 @@ class PluginRecords(dict[str, PluginRecord]):
             del record.missing[worker], record.losses[worker]
         if state.loss:
             record.note_loss(worker, state.loss)
+
+    def heard_last(self, words: LastWords) -> None:
+        for state in words.states:
+            if (record := self.get(state.name)) and state.version >= record.since:
+                record.has_rows |= state.has_rows
+                record.missing.pop(words.worker, None)
+                record.note_loss(words.worker, state.loss)
 
     def left(self, worker: str, process: int, is_lost: bool) -> None:
         for record in self.values():

@@ -84,6 +84,7 @@ class Slots(Pool):
             slot.context = order.context = context
         if task.run.sets_up and (line := self.setup.line_at(slot)):
             order.sets_up, order.has_elders = True, self.has_elders(task.run.user, line)
+            order.is_missed = not line.parent and bool(self.setup.lasting_lines())
             line.began(context)
         else:
             self.sharing.place(slot, task, order.inputs or [])

@@ -66,11 +66,14 @@ class Line:
         self.repeats: tuple[bytes, ...] = parent.repeats if parent else ()  # see Prepared
         self.environment: Environment = {}  # all that its own set-up has changed
         self.callers: set[int] = set()  # the sessions whose calls the base has made
+        self.again = b""  # of the call that the base is finishing: see Prepared
+        self.calls_due: tuple[bytes, ...] = ()  # everyone's, that its base is to make too
         self.began_after = common.files.ended.get(owner, 0)
         self.used_at = self.ready_at = common.store.now
         self.is_parting = False  # task processes are tearing down what the base is to remove
         self._common, self._tree, self._files = common, common.tree, common.files
         self._step: Import | Context | None = None  # that the base is taking
+        self._is_following = False  # it is making those calls
         self._spoilt = False  # a fork of it would not work afterwards
         self._held_before = 0  # by the base, when that began
         self._giving: tuple[str, ...] = ()  # the plugins that are settled after that step
@@ -118,6 +121,10 @@ class Line:
             return {}
         return {n: v for n, v in self.parent.environment.items() if n not in self.environment}
 
+    @property
+    def _owes_calls(self) -> bool:
+        return bool(self.calls_due or (self._step and self._is_following))
+
     def idle_base(self) -> Process | None:
         self.base = self.base or self._fork(self.origin)
         return self.base if self.base.is_idle else None
@@ -125,13 +132,13 @@ class Line:
     def holds_up_tasks(self) -> bool:
         """While it is behind."""
         changed = set(self.plugins) ^ set(self.settled)
-        is_awaited = not self._awaited.isdisjoint(changed)
+        is_awaited = self._owes_calls or not self._awaited.isdisjoint(changed)
         return self.is_parting or is_awaited or any(map(self._files.is_awaited, changed))
 
     def catch_up(self) -> bool:
-        """Gives the base its next step. True while it is behind with the plugins."""
+        """Gives the base its next step. True while it is behind with the plugins or calls."""
         plugins = self.plugins
-        if not ((is_behind := plugins != self.settled) or self._lacks):
+        if not ((is_behind := plugins != self.settled or self._owes_calls) or self._lacks):
             return False
         if self._step or self._common.store.now < self._rests_until:
             return is_behind
@@ -146,9 +153,9 @@ class Line:
                 missing = [each for each in plugins if each not in self.settled]
                 giving = tuple(each for each in plugins if each not in missing[1:])
                 base.context = self.base_context(code, giving)
-                self._tree.order(base, Prepare(base.context))
+                self._tree.order(base, Prepare(base.context, self.calls_due))
                 self.began(base.context)
-                self._giving = giving
+                self._giving, self._is_following, self.calls_due = giving, bool(self.calls_due), ()
         return is_behind
 
     def _awaits_teardowns(self, leaving: set[str]) -> bool:
@@ -194,6 +201,7 @@ class Line:
         if report.has_called and self.base and self.base.task:
             common.bereft.discard(session := session_of(self.base.task.run.key))
             self._calling = None if self._spoilt and not report.repeat else session
+        self.again = report.again
         self.repeats += (report.repeat,) if report.repeat else ()
         self.environment = self.environment | report.environment
         common.sizes.update(report.sizes)
@@ -226,6 +234,7 @@ class Line:
                 self._tree.end(self.template)
             self.template = self._fork(base)
         self._step = self._calling = None
+        self.again, self._is_following = b"", False
 
     def end(self, process: Process) -> None:
         """Gives up the base or the template."""

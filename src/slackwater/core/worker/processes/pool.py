@@ -157,7 +157,7 @@ class Pool:
             return any(c.stays for each in self.all if each.keeps_for == user for c in each.kept)
         loaded = [each.process for each in self.holders.sound()] + [p for p in self.all if p.values]
         keeps = any(copy.stays for each in self.all for copy in each.kept)
-        return keeps or self.setup.misses_calls() or any(each.users - {user} for each in loaded)
+        return keeps or any(each.users - {user} for each in loaded)
 
     def _after_set_up(self, user: int | None) -> None:
         """The base has taken a step. What only this user had loaded must be loaded again."""

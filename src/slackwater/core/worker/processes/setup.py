@@ -133,9 +133,9 @@ class SetUp:
         line = self.lines.get(process.line)
         return line is not None and process.epoch == line.epoch
 
-    def misses_calls(self) -> bool:
-        """Whether some user's line will not begin again, to inherit a call of everyone's."""
-        return any(each.callers or not self._is_free(each) for each in self._of_users.values())
+    def lasting_lines(self) -> list[Line]:
+        """Those of users that will not begin again, to inherit a call of everyone's."""
+        return [each for each in self._of_users.values() if each.callers or not self._is_free(each)]
 
     def is_full(self, line: Line) -> bool:
         """Whether one more process that repeated this line's set-up would leave tasks no room."""
@@ -165,7 +165,9 @@ class SetUp:
 
     def finished(self, line: Line, base: Process, user: int | None) -> None:
         """Its base is idle. `user` is the one whose call it has just made."""
-        before = line.settled
+        before, again = line.settled, line.again
+        for each in self.lasting_lines() if again and not line.parent else ():
+            each.calls_due += (again,)
         line.finished(base)
         self._note_once(set(line.settled).difference(before))
         if user is not None and line is self.present_line(user):
@@ -195,9 +197,24 @@ class SetUp:
         self._store.outbox.extend(self._states.values())
 
     def stopping(self) -> None:
-        """The worker will tear down after its link has closed, and logs what fails."""
-        if not any(each.task and each.owes for each in self._tree.leaves):
-            self._store.outbox.extend(replace(it, is_owed=False) for it in self._states.values())
+        """The worker is about to tear down, and will say in its LastWords what fails."""
+        for name, state in self._states.items():
+            self._store.outbox.append(replace(state, is_owed=False))
+            self._states[name] = replace(state, is_owed=False, loss="")
+
+    def at_stake(self) -> list[PluginState]:
+        """What will be lost if the worker is killed now."""
+        used = (each for each in self._tree.by_index.values() if each.is_used or each.task)
+        files = (self._files.upload_of(source) for each in used for source in each.owes)
+        names, why = {file.name for file in files if file}, "the worker was killed as it tore down"
+        return [replace(each, loss=why) for each in self._states.values() if each.name in names]
+
+    def last_losses(self) -> list[PluginState]:
+        """Once all its processes have gone: the teardowns that were lost since `stopping`."""
+        for each in self._tree.by_index.values():
+            each.is_used |= each.task is not None
+            self.ended(each)
+        return [each for each in self._states.values() if each.loss]
 
     def tick(self, now: float) -> None:
         for line in list(self.lines.values()):

@@ -11,6 +11,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -87,6 +88,13 @@ EXPORT FILE *fopen(const char *path, const char *mode) {
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
 EXPORT extern __typeof__(openat) openat64 __attribute__((alias("openat")));
 EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));
+
+/* A call of `client.run` that has connected may have changed a database, so it is not made again. */
+EXPORT _Atomic int64_t slackwater_connections;
+
+EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    return slackwater_connections++, NEXT(connect)(socket, address, size);
+}
 
 /* How much of that size is new since the task found the file, or was last charged for it. */
 static int64_t uncharged(struct file file, int64_t size) {
