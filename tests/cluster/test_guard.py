@@ -1,6 +1,7 @@
 """Memory that the gate can't hold up is kept under the cap by the guard."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import time
@@ -44,6 +45,7 @@ def test_one_long_system_call_cannot_pass_the_cap_even_after_the_guard_was_kille
 def test_shared_memory_from_set_up_is_charged_once_and_what_tasks_add_is_charged_too():
     def set_up():
         os.kept = memfd_create("kept")
+        fcntl.fcntl(os.kept, fcntl.F_SETFL, os.O_APPEND)  # or tasks may not write to it
         os.write(os.kept, bytes(120 * MIB))
 
     def append(mib):
