@@ -17,6 +17,7 @@ import weakref
 from os import getpid
 from pathlib import Path
 
+import dask
 import numpy as np
 import partd
 import pytest
@@ -470,6 +471,24 @@ def test_a_clients_copy_deletes_nothing(client, tmp_path):
     copy = scratch.result(60)
     del copy
     assert client.submit(lambda it: os.path.exists(it.path), scratch).result(60)
+
+
+@pytest.mark.parametrize("is_computed", [False, True])
+def test_a_clients_copy_keeps_its_folder_until_it_is_dropped(fleet, tmp_path_factory, is_computed):
+    client, parent = fleet.start(1), tmp_path_factory.mktemp("parent")
+
+    def make():
+        return [tempfile.TemporaryDirectory(dir=parent)]
+
+    if is_computed:
+        [copy] = dask.delayed(make)().compute(scheduler=client)
+    else:
+        [copy] = client.submit(make).result(60)
+    assert len(client.futures) == 1
+    assert any(client.has_what().values())
+    assert client.submit(os.path.isdir, copy.name).result(60)
+    del copy
+    eventually(lambda: not os.listdir(parent))
 
 
 def test_a_folder_that_its_task_left_as_garbage_is_not_the_results(client, tmp_path):

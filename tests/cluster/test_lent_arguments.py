@@ -98,6 +98,13 @@ def test_a_task_may_still_close_it(client, tmp_path, is_named):
     assert not os.listdir(tmp_path)
 
 
+def test_one_that_comes_back_keeps_its_original(client, tmp_path):
+    [copy] = client.submit(list, [scratch_in(tmp_path)]).result(60)
+    assert not is_emptied(tmp_path)
+    del copy
+    eventually(lambda: is_emptied(tmp_path))
+
+
 def test_a_copy_still_writes_its_rows_and_removes_what_it_made(client, tmp_path):
     class Writer:
         def __init__(self):

@@ -1,10 +1,12 @@
 """A second run of a task that takes a file, an iterator or a connection."""
 
 import gzip
+import inspect
 import io
 import os
 import sqlite3
 import subprocess
+import sys
 import tarfile
 import tempfile
 
@@ -544,3 +546,30 @@ def test_a_lost_file_is_not_emptied(fleet):
     fleet.restart("w0")
     assert isinstance(client.submit(write, file, "b").exception(60), ResultDiverged)
     assert path.read_text() == "a\n"
+
+
+def test_distributed_goes_on_with_a_shared_stream_and_so_loses_a_row(client, tmp_path):
+    """It has no way to tell this from a connection either, so it can let a retry use those."""
+
+    def take(rows):
+        row = next(rows)
+        if row == 1 and not failed.exists():
+            failed.touch()
+            raise ConnectionError
+        return row
+
+    def read(client):
+        rows = client.submit(lambda: (each for each in range(9)))
+        first = client.submit(take, rows, pure=False)
+        assert first.result(60) == 0
+        return client.submit(take, rows, retries=1, pure=False)
+
+    distributed, failed = pytest.importorskip("distributed"), tmp_path / "failed"
+    assert is_refused(read(client))
+    script = "import pickle, sys, distributed\n" + inspect.cleandoc("""
+        with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as client:
+            print(pickle.load(sys.stdin.buffer)(client).result(60))
+        """)
+    failed.unlink()
+    command, sent = [sys.executable, "-c", script], distributed.protocol.pickle.dumps(read)
+    assert subprocess.run(command, input=sent, capture_output=True, check=True).stdout == b"2\n"

@@ -550,7 +550,7 @@ assert is_short(future.result())
     run(cluster, script)
 
 
-def test_what_comes_back_in_no_result_is_lost_as_on_distributed(cluster):
+def test_tasks_do_not_share_a_class_as_they_do_not_on_distributed(cluster):
     script = """
 import distributed
 class Log:
@@ -558,8 +558,15 @@ class Log:
 def note(item): Log.rows.append(item)
 client.gather(client.map(note, range(4)))
 assert Log.rows == []
-with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as other:
+class Node:
+    ids = itertools.count()
+    def __init__(self, _): self.id = next(Node.ids)
+assert {each.id for each in client.gather(client.map(Node, range(8)))} == {0}
+Node.ids = itertools.count()
+with distributed.Client(n_workers=2, host="127.0.0.1", dashboard_address=None) as other:
     other.gather(other.map(note, range(4)))
+    futures = [other.submit(Node, at, workers=[each]) for at, each in enumerate(other.nthreads())]
+    assert [each.id for each in other.gather(futures)] == [0, 0]
 assert Log.rows == []
 """
     pytest.importorskip("distributed")

@@ -1,4 +1,4 @@
-"""Keeps alive the arguments whose finalisers might delete files, while tasks may need those."""
+"""Keeps alive the arguments and results whose finalisers might delete files that are in use."""
 
 from __future__ import annotations
 
@@ -7,13 +7,13 @@ from collections.abc import Iterable
 from functools import partial
 from typing import Any
 
-from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
+from slackwater.client.session import Session
 
 _owners: weakref.WeakKeyDictionary[Lease, list[Any]] = weakref.WeakKeyDictionary()
 
 
-def keep(futures: Iterable[Future[Any]], own: list[Any], inputs: Iterable[Lease]) -> None:
+def keep(futures: Iterable[Any], own: list[Any], inputs: Iterable[Lease]) -> None:
     """A future keeps its `own` while it is held, and those of its `inputs` until it is done."""
     if not (own or _owners):
         return
@@ -26,6 +26,14 @@ def keep(futures: Iterable[Future[Any]], own: list[Any], inputs: Iterable[Lease]
             future.session.holds.watch(
                 future.lease.hold, done, partial(future.client.call_back, done)
             )
+
+
+def hold(session: Session, key: int, copies: list[Any]) -> None:
+    """Holds a result for as long as any of the objects that were fetched from it is alive."""
+    lease = session.holds.with_id(key) or session.want([(f"fetched-{key}", key)])[0]
+    for each in copies:
+        if type(each).__weakrefoffset__:
+            weakref.finalize(each, id, lease).atexit = False
 
 
 def _keep_only(own: list[Any], reference: weakref.ref[Lease]) -> None:

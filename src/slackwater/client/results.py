@@ -10,6 +10,7 @@ from itertools import accumulate
 from math import inf
 from typing import Any
 
+from slackwater.client import lenders
 from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import ClusterError, as_exception
 from slackwater.client.link import Link
@@ -17,7 +18,7 @@ from slackwater.client.session import Session
 from slackwater.client.transfers import Fetched
 from slackwater.protocol.base import Failure, basis_of
 from slackwater.protocol.clients import Collected, Value
-from slackwater.serialization import deserialize
+from slackwater.serialization import deserialize, loans
 from slackwater.system.collector import collector_paused
 
 FIRST_RETRY_SECONDS = 0.05
@@ -81,14 +82,26 @@ def collect(
             in_hand = basis_of(value.checksum for value in values)
             continue
         with collector_paused(), fetched_through(link):
-            return {
-                value.key: deserialize(
-                    fetched.pop((value.key, value.checksum))
-                    if value.data is None
-                    else memoryview(bytearray(value.data))
-                )
-                for value in values
-            }
+            return _loaded(session, values, fetched)
+
+
+def _loaded(session: Session, values: list[Value], fetched: Fetched) -> dict[int, Any]:
+    """A copy of a result that owns files holds that result, so that they last as long as it."""
+    loaded = {}
+    token = loans.fetched.set(copies := list[Any]())
+    try:
+        for value in values:
+            loaded[value.key] = deserialize(
+                fetched.pop((value.key, value.checksum))
+                if value.data is None
+                else memoryview(bytearray(value.data))
+            )
+            if copies:
+                lenders.hold(session, value.key, copies)
+                copies.clear()
+    finally:
+        loans.fetched.reset(token)
+    return loaded
 
 
 def _missing(values: list[Value], fetched: Fetched) -> list[Value]:

@@ -134,7 +134,8 @@ class Job:
     def __exit__(self, *_: object) -> None:
         REDUCE_HANDLE.reset(self._pickling)
         if self._held:
-            self.session.release(list(self._held))
+            with_id = self.session.holds.with_id  # see `lenders.hold`
+            self.session.release([id for id in self._held if with_id(id) is None])
         self._borrowed.clear()
 
 

@@ -40,7 +40,7 @@ CHEAP_SECONDS = 0.001  # to digest a global
 task: int | None = None  # in a task process: the running task's number in its session
 has_run = False  # some of that task's code
 met: set[type] = set()  # the classes that it has loaded
-sendings = itertools.count(1)
+sendings = 0  # of classes, so far
 sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
@@ -63,13 +63,14 @@ def parts_of(kind: type) -> Parts:
 
 def setter(usual: Setter, kind: type) -> Setter:
     """What is to set the attributes as the class is loaded, in place of cloudpickle's `usual`."""
+    global sendings
     if is_client():
         ledgers.setdefault(kind, Ledger({}))
     elif kind in _unversioned:
         return functools.partial(set_attributes, usual, _unversioned[kind])
     if kind not in ledgers:
         return usual
-    sent_at[kind] = next(sendings)
+    sent_at[kind] = sendings = sendings + 1
     return _Stamping(usual, kind)
 
 

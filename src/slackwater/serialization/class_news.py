@@ -39,15 +39,18 @@ class Bulletin:
     """For one submission."""
 
     _task: int | None = None
+    _earlier: Sequence[tuple[type, dict[int, _Reach]]] = ()
 
     def __init__(self) -> None:
         if Bulletin._task != class_data.task:  # a task's client is its own
             Bulletin._task = class_data.task
             _reaches.clear()
-        self._began = next(class_data.sendings)
+        self._began = class_data.sendings
+        self._taken: set[type] = set()
+        if not class_data.sendings:
+            return
         self._earlier = [(kind, dict(reaches)) for kind, reaches in list(_reaches.items())]
         self._lasts = {id(each): each.last for _, all in self._earlier for each in all.values()}
-        self._taken: set[type] = set()
         self._read = already_read.get(set())
         self._news: dict[tuple[Any, ...], tuple[News, ...]] = {}
 
@@ -56,6 +59,8 @@ class Bulletin:
 
     def news_for(self, inputs: Collection[int]) -> tuple[News, ...]:
         """What a task must be told if it takes these keys. Equal news is one object."""
+        if not self._earlier:
+            return ()
         edited: list[tuple[Any, ...]] = []
         for kind, reaches in self._earlier:
             names: set[str] = set()
@@ -80,6 +85,8 @@ class Bulletin:
 
     def note_keys(self, tasks: Sequence[TaskSpec]) -> None:
         """Their results may hold the classes that the submission has sent or taken so far."""
+        if not self._taken and class_data.sendings == self._began:
+            return
         sent = [kind for kind, at in list(class_data.sent_at.items()) if at > self._began]
         for kind in self._taken.union(sent) if tasks else ():
             keys, reaches = [task.key for task in tasks], _reaches.setdefault(kind, {})

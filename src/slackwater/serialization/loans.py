@@ -14,6 +14,7 @@ import os
 import sys
 import weakref
 from collections.abc import Callable, Collection
+from contextvars import ContextVar
 from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
@@ -44,6 +45,8 @@ class _Loan(NamedTuple):
     reference: Any
 
 
+# While a client loads a result: the copies in it whose files last only while the result is held.
+fetched: ContextVar[list[Any]] = ContextVar("fetched")
 _copies: dict[int, _Loan] = {}  # by their ids
 _collected: list[int] | None = None  # while the collector runs
 
@@ -112,6 +115,7 @@ def borrow(value: Any, copies: dict[int, Any]) -> Any:
     for each in copies.values():
         if (code := _code_of(each)) and ((paths := named_paths([each])) or class_data.task):
             _listen()
+            fetched.get([]).extend([each] if paths else [])
             forget = functools.partial(_forget, id(each))
             reference = weakref.ref(each, forget) if type(each).__weakrefoffset__ else None
             _copies[id(each)] = _Loan(code, paths, set(), reference)

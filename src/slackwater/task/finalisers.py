@@ -219,8 +219,10 @@ def let_go(holder: list[Any], stored: Serialized, taken: list[Any]) -> list[Any]
 
 def disarm(copy: Any) -> None:
     """Sees that the `__del__` methods in a copy of a result that stays are never called."""
-    for each in _objects(copy, set(filter(loans.has_del, serialize(copy).kinds))):
-        if gc.is_tracked(each):  # its header has the bit that `gc.is_finalized` reads
+    objects = _objects(copy, set(filter(loans.may_own, serialize(copy).kinds)))
+    loans.fetched.get([]).extend(each for each in objects if not contents.has_name(each))
+    for each in objects:
+        if loans.has_del(type(each)) and gc.is_tracked(each):  # sets what `gc.is_finalized` reads
             ctypes.c_size_t.from_address(id(each) - ctypes.sizeof(ctypes.c_size_t)).value |= 1
 
 
