@@ -44,6 +44,15 @@ The price is that a retry on a shared connection now fails, until its maker is m
 can tell that case from a shared stream, so the user has to. The count is kept in the task process, which
 knows whether a run really loaded the value; the worker also counted runs that never began.
 
+Three ways to spare such a retry were weighed again, since `compute(retries=2)` on a shared session, and the loss of its
+worker after some of a `map` had finished, both gave the right answer in 0.4. A kill or a restart for memory within one `compute` still does.
+
+| Option | Why it is wrong |
+|---|---|
+| Go on with the used value | A shared generator loses the row that the failed run took. `distributed` does that: its retry gives row 2 for row 1 |
+| Give the second run a new value of its own | The generator repeats its first row, and a database in memory lacks its rows |
+| Make a new value and replay its takers | Repeats their effects, which can't all be seen |
+
 The first version failed a held result that had been read from a returned file and was then lost, since no two
 stubs are equal. A value that is made again for its only taker now counts as equal, and the taker's result is compared instead.
 
@@ -66,6 +75,23 @@ the object holds are checked afterwards.
 
 An audit hook can't be removed. Even an empty one took `id` from 22 to 144 ns, and `copy.deepcopy` 1.8 times as long. So it is added
 only in a process that has made a result with a finaliser, or with a pickle of its own design.
+
+Failing a task for any native removal was rejected: closing a SQLite connection removes its log in just that way.
+
+## Arguments that have finalisers
+
+Each task's copy of an argument ran its `__del__`, so the second task of a `map` found the folder empty.
+
+| Option | Result |
+|---|---|
+| Never finalise a copy | Leaks each copy of an XGBoost model, and loses rows that a copy writes at its end. Not built |
+| Hold the copies, and drop them under the watch as the task ends | Loaded values outlive tasks, and cycles would need a collection each time. Not built |
+| Protect the paths that the original held | Misses a path that is computed, or else stops other instances' own removals. Not built |
+| Note each copy as it is loaded, and stop its `__del__` at a removal of what it did not make | Built |
+
+Requests go ahead, unlike a result's: that one is put off, whereas a copy's would be lost, and `insert` looks like `drop table`.
+An argument that has a `__del__` is pickled twice. The client keeps the original alive, or `submit(f, TemporaryDirectory())` would find nothing.
+For the same reason a fetched copy holds its result.
 
 ## Amounts of a resource
 

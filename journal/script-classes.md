@@ -14,7 +14,7 @@ still found four wrong answers:
 | Keep the present class, and warn | A warning leaves the answer wrong. Not built |
 | Fail when two copies differ | Every class with a cache or a counter would fail. Not built |
 | Replace a disputed attribute by one that raises when it is read | A counter is read by `+=`, and a cache by its methods. Not built |
-| Write a task's changes into the script's globals | A digest that differs only by the copying, as a pickle with addresses in it does, would swap a script's model for a copy. Only new entries of a dict are written |
+| Write a task's changes into the script's globals | A digest that differs only by the copying, as a pickle with addresses in it does, would swap a script's model for a copy. Built only where the change is certain: see below |
 | Give each attribute and global a version | All four give one machine's answer. Built |
 
 A version is a pair: how often a client has changed the part, and the key of the last task that has since.
@@ -22,14 +22,43 @@ For assignments, that is the order of a run on one machine in which each task ru
 merged only if each is the same object as before and begins with the same entries, so a cache that was
 emptied, or a dict that was assigned, gets nothing back. The first try began task numbers at 0, and two tasks' changes then looked like one.
 
-Sums and lists that parallel tasks add to are not merged. `count = 3` and `count += 2` leave the same class
-behind, so no merge can be right for both, and an error would fail every job that keeps a tally.
-
 For the fourth case a client notes the range of keys whose results may hold each class. A task that takes
 one of those brings the parts that have changed since, and applies them only if it has met the class.
 Sending every class with every task would have tied unrelated jobs to a notebook's large globals.
 
 The settling of sentinels and registries was to go, but stays: without it, `x is MISSING` is false for a fetched object.
+
+## Tallies
+
+With versions alone, a count or a list that four tasks added to came back with one task's additions.
+
+| Option | Result |
+|---|---|
+| Add up the differences | `count = 3` and `count += 2` leave the same class behind, and the sum would lack every task whose result was not loaded. Not built |
+| Fail the task or the load | Fails every class that counts its instances. Not built |
+| Put a descriptor in its place, which code that adds to it may use, and which raises for any other | Counters and caches go on, and `print(Node.count)` names the cause. Built |
+
+A version lists the last 32 that it came from, so a chain of tasks is told from tasks side by side, and is still right.
+Bytecode tells a tally from a setting: an attribute that is only ever assigned is right as the last task left it.
+The descriptor lets `inspect.getmembers` and the like through, as libraries list a class's attributes.
+
+Two things stay limits. A task that returns no instance brings nothing back, and to fail it would fail every counter
+that nobody reads. And ids from a counter repeat unless tasks run one at a time. Two workers of `distributed` do the same in both.
+
+## Globals
+
+A script whose class had copies of its methods had two sets of globals. Bringing the copies up to date at each submit
+missed calls in between, and `CALLS = 0` could never be noticed if the script's own `CALLS` had stayed 0.
+So a task's change is now made to the script's global where it can't be an accident of copying: to a scalar, or to a list, set or dict of scalars or of another length.
+Copies are needed only for other objects, and their globals are a `dict` subclass that looks at the script's on each use.
+
+Each fetch also brought its own copy of a sentinel, so of three gathered instances only the last had `cell is MISSING`.
+A client's `object()` now has a name, and a process has one object for each name.
+
+## Large data
+
+The first version did not hash a part again for a call on a future if that had taken over 2 ms. An edit in place was then
+missed, and whether it was depended on the machine's load. It is now always hashed, once for each `submit`.
 
 ## Cost
 

@@ -10,6 +10,6 @@ Status: fixed
   holds a copy of an object in a registry that the client has changed since, if a set, a dict's keys or
   another entry holds that object, or one of the objects that they share has changed.
 - **Cause:** A class that goes by value is a copy in each pickle, and each load sets the one class again.
-- **Fix:** Each part of a class [has a version](../script-classes.md), and no load replaces one by an earlier one. Tallies of parallel tasks, and the identity of a copy, are stated limits. [One case is left](copied-methods-miss-a-global.md).
+- **Fix:** Each part of a class [has a version](../script-classes.md), and no load replaces one by an earlier one. The identity of a copy is a stated limit.
 - **Cost:** About 0.3 ms for each submit on a future that may hold such a class, and for each such result that is fetched.
 - **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`
