@@ -60,7 +60,10 @@ With an unseeded source, a user could get a mix of two versions and no error.
 
 Unfinished tasks use today's code, which reads both layouts. 0.2's code can't read later blocks, and
 a folder that 0.3 or 0.4 has opened does not say who made each. There today's code runs, and a
-result of 0.2's counts as different: it is redone, or gives `ResultDiverged`.
+result of 0.2's counts as different: it is redone, or gives `ResultDiverged`. Tried by way of 0.3, of
+0.4 and of both: the shuffled frame was refused, and the other three kinds were made again. A batch
+does show that 0.2 accepted it, but not that 0.3 never finished or redid its blocks, and a wrong guess
+would have 0.2's code read a layout that it does not know.
 
 ## Effects
 
@@ -68,4 +71,7 @@ Old formats kept no results and marked no writers, so an upgrade that lost the s
 clear a half-written folder again, and append rows twice. The upgrade marks Dask's writers by the
 names in their payloads, and keeps each result whose checksum is that of `None`. In `jobs-4.tar.xz`
 without its spill folders, the clear is not repeated, and `to_sql` fails with each row there once.
+Large functions and expressions are literals, as is the writer of a Parquet file with 200 columns, so
+those are searched too. No old folder says what was running, so an unfinished append whose inputs
+were made fails until its user retries it: see [the bug](bugs/upgrade-repeats-a-cut-append.md).
 A user's own writer that returned anything else runs again, as it would have under its release.

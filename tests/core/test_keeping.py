@@ -1,5 +1,7 @@
 """Finished tasks with small results never run again, and those marked `once` never start again."""
 
+import copy
+
 import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
@@ -7,6 +9,7 @@ from slackwater.core.scheduler import quota
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.tasks import Renew
 
 from .desk import Desk, FollowedDesk
@@ -224,6 +227,37 @@ def test_after_a_restart_its_worker_says_whether_it_began(has_begun):
     desk.worker("a", begun=[key] * has_begun)
     desk.wait(3)
     assert runs(desk, "a") == [key] * (not has_begun)
+
+
+@pytest.mark.parametrize("options", [ONCE, clients.Options(writes=True, opens=True)])
+@pytest.mark.parametrize("witness", ["running", "restarted", "of the latest folder"])
+def test_a_backup_does_not_repeat_it_unasked(options, witness):
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    key = client.submit([first := client.submit()], options=options)
+    say(desk, "a", Renew(0.0))
+    desk.wait(3)
+    backup = copy.deepcopy(desk.journal)
+    if witness != "of the latest folder":
+        say(desk, "a", report(first, data=SMALL))
+        say(desk, "a", report(key, first, data=SMALL))
+        desk.wait(3)
+    remembered = Stamps()
+    for news in desk.heard("a", Stamps):
+        remembered.merge(news)
+
+    old = desk.restarted(backup)
+    client = old.client(1)
+    stamps = None if witness == "restarted" else remembered
+    old.worker("a", stamps=stamps, heard={desk.instance: remembered.newest})
+    old.wait(10)
+    say(old, "a", report(first, data=SMALL))
+    if witness != "of the latest folder":
+        assert "since the copy" in old.cluster.result(key).error.text and runs(old, "a") == [first]
+        client.change(clients.Retry, [key])
+    old.wait(1)
+    assert runs(old, "a") == [first, key]
 
 
 def test_one_that_is_given_back_unbegun_is_sent_again():

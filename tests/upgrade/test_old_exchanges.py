@@ -1,5 +1,7 @@
 """What 0.2 exchanged is judged by its checksums, though blocks are now laid out otherwise."""
 
+import contextlib
+import sqlite3
 import tarfile
 from pathlib import Path
 
@@ -10,11 +12,28 @@ from slackwater import ResultDiverged
 from tests.upgrade import old_exchanges
 
 
-def test_it_is_made_again_the_same_or_else_refused(fleet):
+def without_results(fleet, version=2):
     with tarfile.open(Path(__file__).with_name("exchanges-2.tar.xz")) as files:
         files.extractall(fleet.folder, filter="data")
+    with contextlib.closing(sqlite3.connect(fleet.state / "journal.sqlite")) as database:
+        database.execute(f"PRAGMA user_version = {version}")  # 0.3 and 0.4 left old rows alone
     client = fleet.start(1, "--recovery-wait=0.1", cap="512MiB")
     client.ask("give_up", workers=["0"])
+    return client
+
+
+def test_after_a_release_between_a_shuffled_frame_is_refused(fleet):
+    """Nothing says which release made its blocks."""
+    client = without_results(fleet, 4)
+    for name in ("staged", "drawn"):
+        with pytest.raises(ResultDiverged, match="Compute the whole job again"):
+            client.compute(client.get_dataset(name)).result(120)
+    rechunked = client.compute(client.get_dataset("rechunked")).result(120)
+    assert rechunked.ravel().tolist() == list(range(3600))
+
+
+def test_it_is_made_again_the_same_or_else_refused(fleet):
+    client = without_results(fleet)
 
     def read(name):
         return client.compute(client.get_dataset(name)).result(120)

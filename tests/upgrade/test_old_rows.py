@@ -33,7 +33,7 @@ def tile(key, sources, takes, uses=1):
 
 def opened(rows):
     old = [(shelf, name, encode(value)) for shelf, name, value in rows]
-    (journal := Journal()).commit(list(state.upgraded(3, lambda: old)))
+    (journal := Journal()).commit(list(state.upgraded(3, lambda: old, lambda key: b"")))
     return Desk(journal)
 
 

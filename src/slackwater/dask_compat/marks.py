@@ -35,6 +35,7 @@ class Mark(IntFlag):
     REPEATABLE = 2
     WRITES = 4
     ADDS = 8  # to what is there, so no one may call it repeatable
+    OPENS = 16  # see Options.opens
 
 
 class Marked:

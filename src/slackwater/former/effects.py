@@ -7,11 +7,12 @@ and a checksum shows a result that was None, which is what most tasks with an ef
 from __future__ import annotations
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from slackwater.core.state.facts import Fact
+from slackwater.config.limits import MIB
+from slackwater.core.state.facts import Begun, Fact
 from slackwater.former.tiles import Told
 from slackwater.protocol.clients import Options, TaskSpec
 from slackwater.serialization import serialize
@@ -29,24 +30,48 @@ _WRITES = _pickled(
     "dask.dataframe.io.orc.arrow",
 )
 _APPENDS = _pickled("_to_sql_chunk", "_pd_to_hdf")
-_CSV, _APPENDING_MODE = _pickled("_write_csv"), _pickled("at", "ab")
+_CSV = _pickled("_write_csv")
+# An OpenFile's mode comes just before its compression.
+_APPENDING_MODE = re.compile(
+    b"(?:%b)\x94(?:N|%b)"
+    % (
+        _pickled("a", "at", "ta", "ab", "ba", "a+").pattern,
+        _pickled("gzip", "bz2", "xz", "lzma", "zip", "zstd", "lz4", "snappy").pattern,
+    )
+)
+_SIGNS = _WRITES, _APPENDS, _CSV, _APPENDING_MODE
+SEARCHED_BYTES = 16 * MIB  # of a literal; any arrays follow its pickle
 _NONE = serialize(None)
 _NONE_CHECKSUM = _NONE.checksum()
 
 
+Signs = set[re.Pattern[bytes]]
+
+
+def _signs(data: bytes) -> Signs:
+    return {sign for sign in _SIGNS if sign.search(data)}
+
+
 class Effects:
-    """Is given a folder's tasks and facts in their order."""
+    """Is given a folder's tasks and facts in their order. `read` gives an uploaded literal."""
 
-    def __init__(self) -> None:
+    def __init__(self, read: Callable[[int], bytes]) -> None:
+        self._read = read
         self._writers: set[int] = set()
+        self._lifted: dict[int, Signs] = {}  # in functions and arguments too large for a payload
+        self._unfinished: dict[int, int] = {}  # the batch of each task that appends
 
-    def mark(self, task: TaskSpec) -> None:
+    def mark(self, task: TaskSpec, group: str, batch: int) -> None:
         if task.literal is not None:
+            if group == "literal" and (signs := _signs(task.payload or self._read(task.key))):
+                self._lifted[task.key] = signs
             return
-        options, payload = task.options or Options(), task.payload
-        if _APPENDS.search(payload) or (_CSV.search(payload) and _APPENDING_MODE.search(payload)):
+        options, signs = task.options or Options(), _signs(task.payload)
+        signs.update(*(self._lifted[key] for key in task.deps if key in self._lifted))
+        if _APPENDS in signs or {_CSV, _APPENDING_MODE} <= signs:
             task.options = replace(options, writes=True, once=True, retries=0)
-        elif _WRITES.search(payload):
+            self._unfinished[task.key] = batch
+        elif _WRITES in signs:
             task.options = replace(options, writes=True)
         else:
             return
@@ -56,6 +81,14 @@ class Effects:
         for fact, key, value in told:
             yield fact, key, value
             if fact == Fact.CHECKSUM and value and key in self._writers:
+                self._unfinished.pop(key, None)
                 yield Fact.EFFECT, key, 0
             if fact == Fact.CHECKSUM and value == _NONE_CHECKSUM:
                 yield Fact.KEPT, key, _NONE.tobytes()
+
+    def last_facts(self) -> Iterator[tuple[int, list[Told]]]:
+        """By batch. No old folder says which tasks were running when it was left."""
+        facts: dict[int, list[Told]] = {}
+        for key, batch in self._unfinished.items():
+            facts.setdefault(batch, []).append((Fact.BEGUN, key, Begun.BEFORE_UPGRADE))
+        yield from facts.items()

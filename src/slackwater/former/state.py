@@ -37,13 +37,15 @@ _QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""
 _NUMPY_NAME = re.compile(rf"({_QUOTED})|\bnp\.(?:u?int\d+|str_)\(({_QUOTED}|-?\d+)\)")
 
 
-def upgraded(version: int, load: Callable[[], Iterable[Stored]]) -> Iterator[Stored]:
-    """`load` gives the folder's rows in order, as often as it is called.
+def upgraded(
+    version: int, load: Callable[[], Iterable[Stored]], read: Callable[[int], bytes]
+) -> Iterator[Stored]:
+    """`load` gives the folder's rows in order, as often as it is called, and `read` a literal.
 
     A later release left the rows of an earlier one as they were, so `version` says little of each.
     """
     tiles, exchanged = Tiles(), _exchanged(load()) if version <= 2 else set()
-    effects, plugins = Effects(), _plugins_of_users(load())
+    effects, plugins = Effects(read), _plugins_of_users(load())
     last: list[Stored] = []
     names: list[str] = []
     knows_workers = False
@@ -70,7 +72,7 @@ def upgraded(version: int, load: Callable[[], Iterable[Stored]]) -> Iterator[Sto
             knows_workers = bool(decode(shelf, name, blob).value.stamps.starts)
         yield shelf, name, blob
     yield from last
-    for name, facts in tiles.last_facts():
+    for name, facts in (*tiles.last_facts(), *effects.last_facts()):
         yield Shelf.FACTS, name, encode(facts)
     for worker in () if knows_workers else names:  # a name is an address by default
         yield Shelf.WORKER, row_of_worker(worker), encode(StoredWorker(worker, worker, None))
@@ -88,7 +90,7 @@ def _tasks(
                 task.payload = payloads.of_task(old.payload, old.key in exchanged)
         for task, group in named:
             tiles.note_inputs(task)
-            effects.mark(task)
+            effects.mark(task, group, name)
             yield task, group
 
 

@@ -10,7 +10,6 @@ from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import DataNode
 from dask.utils import ensure_dict
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from slackwater.config.limits import MAX_SESSION_TASKS
 from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
@@ -124,7 +123,7 @@ class Compiled:
         keys: Sequence[Hashable],
         choices: list[Options | None],
         kinds: Numbers | None,
-        writers: NDArray[np.bool_] | None,
+        writers: dict[int, bool],
         reserve: Reserve,
         gathering: Gathering | None,
         exchanges: Layout,
@@ -152,7 +151,7 @@ class Compiled:
         apart = exchanges.apart(kinds)
         alone = np.array([bool(each and (each.retries or each.once)) for each in choices])
         alone = alone.repeat(len(topology.live)) if kinds is None else alone[kinds]
-        self._writers = frozenset(() if writers is None else np.flatnonzero(writers).tolist())
+        self._writers = writers
         effects = np.array([*self._writers, *procedures(topology)], np.int32)
         ends = np.concatenate([topology.outputs, effects])
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
@@ -262,7 +261,7 @@ class Compiled:
         steps = self._steps(place, members, encoder, scope)
         options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
         if members[-1] in self._writers:
-            options = replace(options or Options(), writes=True)
+            options = replace(options or Options(), writes=True, opens=self._writers[members[-1]])
         if team := self._homes.get(members[-1]):
             options = replace(options or Options(), team=team)
         elif self._teams:

@@ -11,7 +11,6 @@ import numpy as np
 from dask.task_spec import DataNode, GraphNode, Task, TaskRef
 from dask.utils import apply
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from slackwater.dask_compat.expansion.templates import Template
 from slackwater.dask_compat.marks import Mark, Marked
@@ -48,21 +47,22 @@ def with_mark(options: Options | None, mark: int, name: Hashable) -> Options | N
 
 def assign_marks(
     topology: Topology, everywhere: Mark, choices: Choices, kinds: Numbers | None
-) -> tuple[Choices, Numbers | None, NDArray[np.bool_] | None]:
-    """Refines `assign_options`. Also returns which nodes are writers that may start again.
+) -> tuple[Choices, Numbers | None, dict[int, bool]]:
+    """Refines `assign_options`. Also returns the writers that may start again, and which `opens`.
 
     Those keep their options, so that the steps before them can still join their chains.
     """
     search = _Search()
     if not (everywhere or Marked.alive or any(map(search.may_write, topology.functions))):
-        return choices, kinds, None
+        return choices, kinds, {}
     marks = np.zeros(len(topology.keys), np.int64)
     live = np.flatnonzero(topology.live).tolist()
     marks[live] = [search.task(topology.nodes[number]) for number in live]
     # A task's own mark holds. But a writer that appends is not to be called repeatable.
     is_open = (marks & (_ONCE | _REPEATABLE) == 0) | (marks & _ADDS != 0)
     marks[is_open & topology.live] |= int(everywhere)
-    writers = marks & (_ONCE | _REPEATABLE | _WRITES) == _WRITES
+    found = np.flatnonzero(marks & (_ONCE | _REPEATABLE | _WRITES) == _WRITES)
+    writers = dict(zip(found.tolist(), (marks[found] & int(Mark.OPENS) != 0).tolist(), strict=True))
     marks[marks & (_ONCE | _REPEATABLE) == 0] = 0
     if not marks.any():
         return choices, kinds, writers

@@ -66,6 +66,7 @@ class Options(Record):
     once: bool = False  # never started again once it may have begun: it fails instead
     repeatable: bool = False  # may be run again at will, whatever it is seen to do
     writes: bool = False  # has an effect: not repeated once finished, but may start again before
+    opens: bool = False  # the notes by which a write adds each row once, and clears at its end
 
 
 class Literal(Record):

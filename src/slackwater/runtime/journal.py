@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import errno
 import fcntl
+import io
 import logging
 import os
 import queue
@@ -25,6 +26,7 @@ import xxhash
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.stored import EXPENDABLE
 from slackwater.former import state as former_state
+from slackwater.former.effects import SEARCHED_BYTES
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
@@ -111,9 +113,9 @@ class Journal:
             self._database = resources.enter_context(self._connect())
             version = self._prepare_database()
             self._commits = self._commits_synced = self._count_commits()
+            self.literals = Literals(self._folder / "blobs", self.disk)
             if version < FORMAT_VERSION:
                 self._upgrade(version)
-            self.literals = Literals(self._folder / "blobs", self.disk)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
             for parent in self._folder.parents:  # any may be new
@@ -215,7 +217,12 @@ class Journal:
 
     def _upgrade(self, version: int) -> None:
         """In one transaction. Until that ends, `load` still reads the rows that it replaces."""
-        rows = former_state.upgraded(version, self.load)
+
+        def read(key: int) -> bytes:
+            with self.literals.open(key) or io.BytesIO() as file:
+                return file.read(SEARCHED_BYTES)
+
+        rows = former_state.upgraded(version, self.load, read)
         with self._database as database:
             database.execute("BEGIN IMMEDIATE")
             database.execute("DELETE FROM entries WHERE shelf >= 0")

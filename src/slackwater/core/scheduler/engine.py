@@ -106,6 +106,7 @@ class Engine:
             states.waits,
             draws,
             keeping,
+            states.once,
         )
         self.membership = members = Membership(
             cluster,

@@ -40,6 +40,7 @@ class Keeping:
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:
+            self._cluster.history.has_effects |= options is not None and options.opens
             self._mark(task, done.size, data is None and not done.stays)
         if result.kept or (options and options.repeatable):
             return

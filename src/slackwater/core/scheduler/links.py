@@ -154,9 +154,12 @@ class Links:
             if newcomer.waited < self._cluster.settings.worker_timeout:
                 return
         del self._newcomers[link]
+        times_old = self._names.times_old
         if hello.stamps is not None:
             self._names.compare(hello.stamps, hello.plugins)
         self._names.compare_newest(hello.heard)
+        if self._names.times_old > times_old:
+            self._engine.states.once.folder_is_old()
         identity, strangers = self.identity, self._names.strangers(hello.met)
         plugins = self._durable.files.plugins()
         welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)

@@ -186,6 +186,8 @@ class SchedulerMachine:
         if not (history.urgent or overdue or now >= self._write_at):
             return None
         self._wrote, self._write_at = now, inf
+        if history.has_effects:
+            self.names.work_accepted()
         if literals := self.durable.settle():
             history.after_disk(lambda: self._dead_literals.extend(literals))
         rows = history.take()

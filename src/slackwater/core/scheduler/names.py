@@ -35,6 +35,7 @@ _OUTDATED_MODULE = f"raise ImportError(__name__ + ' must be uploaded again: {OLD
 
 class Names:
     def __init__(self, cluster: Cluster, durable: Durable) -> None:
+        self.times_old = 0  # that workers have shown the folder to lack something
         self.last_write = 0  # the number of the write that has the latest change
         self._cluster = cluster
         self._durable = durable
@@ -187,6 +188,7 @@ class Names:
             if heard.get(each, 0) > ends.get(each, inf)
         ]
         if cut_short:
+            self.times_old += 1
             whole = folder.instances[cut_short[-1] :]
             self._durable.commit(Shelf.FOLDER, 0, StoredFolder(whole, folder.stamps))
 
@@ -204,6 +206,7 @@ class Names:
             is_same = digest in versions and current.get(digest) == versions[digest]
             return digest in news.latest or (too_old_to_tell and not is_same)
 
+        self.times_old += 1
         self._note(news, [self._instance])
         self.last_write = self._cluster.history.taken + 1
         self._lacks_leases |= has_changed(Shelf.RECEIPT, "")

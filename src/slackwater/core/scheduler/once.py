@@ -3,10 +3,19 @@
 from __future__ import annotations
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact, Facts, process_mark
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.facts import Begun, Fact, Facts, process_mark
+from slackwater.core.state.records import RUNNING, Result, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.workers import Register
+
+_ON_LOST_WORKER = (
+    "is marked once, and may have begun on a worker that was lost, or in a run that was stopped"
+)
+_UNRECORDED: dict[int, str] = {
+    Begun.BEFORE_UPGRADE: "adds rows, and may have begun before the cluster was upgraded",
+    Begun.SINCE_BACKUP: "must not be repeated, and may have run since the copy of the state folder "
+    "that the scheduler was started from",
+}
 
 
 class Once:
@@ -25,26 +34,38 @@ class Once:
                 "Have it return less, or `replicate` its result"
             )
             return Failure(Cause.LOST, text)
-        if task.key in self._cluster.begun:
-            text = (
-                "is marked once, and may have begun on a worker that was lost, or in a run that "
-                "was stopped. Check whether it had its effect, and call `retry` to start it again"
-            )
-            return Failure(Cause.CRASHED, text)
+        if where := self._cluster.begun.get(task.key):
+            advice = "Check whether it had its effect, and call `retry` to start it again"
+            return Failure(Cause.CRASHED, f"{_UNRECORDED.get(where, _ON_LOST_WORKER)}. {advice}")
         return None
 
     def sending(self, task: Task, worker: Worker) -> None:
         self._facts.record(task.result, Fact.BEGUN, process_mark(worker.process))
-        self._cluster.history.urgent = True
+        self._cluster.history.urgent = self._cluster.history.has_effects = True
 
     def clear(self, task: Task) -> None:
         if task.key in self._cluster.begun:
-            self._facts.record(task.result, Fact.BEGUN, 0)
+            self._facts.record(task.result, Fact.BEGUN, Begun.NOT)
 
     def returned(self, worker: Worker, key: int) -> None:
         """Only a run that was told to stop is given back after it has begun."""
         if (attempt := worker.attempt(key)) and attempt.task and not attempt.stopped:
             self.clear(attempt.task)
+
+    def folder_is_old(self) -> None:
+        """Whatever it has as unfinished may have run since, unless a worker shows how it ended."""
+        for task in self._cluster.tasks.values():
+            if (options := task.options) and (options.once or options.opens) and not task.made:
+                is_inherited = not task.batch.stored_in
+                if is_inherited and task.state != RUNNING:
+                    self._facts.record(task.result, Fact.BEGUN, Begun.SINCE_BACKUP)
+
+    def recovered(self) -> None:
+        """An upgrade doubts every unfinished append. Only now is it known which had its inputs."""
+        for key, where in list(self._cluster.begun.items()):
+            task = self._cluster.tasks[key]
+            if where == Begun.BEFORE_UPGRADE and not all(map(_was_made, task.deps)):
+                self.clear(task)
 
     def joining(self, hello: Register) -> None:
         """What was sent to it may have been lost on the way, or given back on a broken link."""
@@ -54,3 +75,7 @@ class Once:
                 task = self._cluster.tasks[key]
                 if process == mark and key not in known and task.failure is None:
                     self.clear(task)
+
+
+def _was_made(result: Result) -> bool:
+    return bool(result.checksum or result.task.made)

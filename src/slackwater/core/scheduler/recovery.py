@@ -13,6 +13,7 @@ from slackwater.core.scheduler.forgetting import Forgetting
 from slackwater.core.scheduler.generations import Generations
 from slackwater.core.scheduler.keeping import Keeping
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.once import Once
 from slackwater.core.scheduler.strays import Strays
 from slackwater.core.scheduler.tuning import (
     CLIENT_WAIT_SECONDS,
@@ -47,6 +48,7 @@ class Recovery:
         waits: Waits,
         draws: Draws,
         keeping: Keeping,
+        once: Once,
     ) -> None:
         self._cluster = cluster
         self._lifecycle = lifecycle
@@ -58,6 +60,7 @@ class Recovery:
         self._waits = waits
         self._draws = draws
         self._keeping = keeping
+        self._once = once
         self._awaited: set[str] = set()
         self._on_record = 0  # workers
         self._seconds_left = 0.0
@@ -125,6 +128,7 @@ class Recovery:
         cluster, marked = self._cluster, self._marked()
         exchanges = [task for task in marked if task.exchange is not None]
         self._learn_missed_checksums(exchanges, refused)
+        self._once.recovered()
         self.end_detached()
         cluster.recovering = False
         self._failures.await_any_return()

@@ -85,7 +85,7 @@ class SecondRuns:
             self._lifecycle.requeue(task)
 
     def _objection(self, task: Task) -> Failure | None:
-        if task.is_once:
+        if task.is_once or task.key in self._cluster.begun:
             return self._states.once.objection(task)
         result = task.result
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)

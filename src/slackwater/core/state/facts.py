@@ -36,7 +36,7 @@ class Fact(IntEnum):
     REMAKING = 21  # how far it is with being made again: a `Remaking`
     KEPT = 22  # its bytes
     EFFECT = 23  # its task is marked. The value is what saving it counts for, or 0
-    BEGUN = 24  # a task that runs once may have, in the process with this `process_mark`; or 0
+    BEGUN = 24  # a task that runs once may have, with this `process_mark`; or a `Begun`
     PROGRESS = 25  # where a second run of its chain goes on from: see Done.progress
 
 
@@ -46,6 +46,14 @@ class Remaking(IntEnum):
     OVER = 0
     NEEDED = 1
     SENT = 2  # a run may have begun. Its worker's process is added to this
+
+
+class Begun(IntEnum):
+    """In place of a process. These numbers are stored too."""
+
+    NOT = 0
+    BEFORE_UPGRADE = -1  # under a release that kept no record of where it was sent
+    SINCE_BACKUP = -2
 
 
 _KEPT = int(Fact.KEPT)

@@ -33,6 +33,7 @@ class History:
     def __init__(self) -> None:
         self.awaited = False  # a client's change is to be acknowledged
         self.urgent = False  # and it can't go on until then
+        self.has_effects = False  # the next write has one, so a folder without it is an old one
         self.error = ""  # why the disk takes no writes, while it doesn't
         self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
         self.unwritten_bytes = 0
@@ -118,7 +119,7 @@ class History:
         self.taken += 1
         self._batches, self._changed, self._values, self._sessions = {}, [], {}, {}
         self._next, self.dead_batches, self.dead_literals = _Waiting(), [], []
-        self.awaited = self.urgent = False
+        self.awaited = self.urgent = self.has_effects = False
         return rows
 
     def confirm(self, number: int) -> list[tuple[Session, ToClient]]:

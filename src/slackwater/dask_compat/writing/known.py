@@ -28,6 +28,10 @@ def _commits(_: Sequence[Any]) -> Mark:
     return Mark.WRITES | Mark.ADDS
 
 
+def _opens(_: Sequence[Any]) -> Mark:
+    return Mark.WRITES | Mark.ADDS | Mark.OPENS
+
+
 def _by_mode(args: Sequence[Any]) -> Mark:
     file = getattr(args[1], "value", args[1]) if len(args) > 1 else None
     return _APPENDS if "a" in getattr(file, "mode", "a") else Mark.WRITES
@@ -54,7 +58,7 @@ _RULES: dict[str, Rule] = {
     "xarray.backends.api._finalize_store": _writes,
     f"{_OURS}.writing.drafts.save_array": _writes,
     **{
-        f"{_OURS}.writing.{module}.{name}": _commits
+        f"{_OURS}.writing.{module}.{name}": _opens if name == "begin" else _commits
         for module, names in {
             "csv": ("begin", "stage_csv", "commit_csv", "end"),
             "hdf": ("begin", "stage_hdf", "commit_hdf", "end"),
