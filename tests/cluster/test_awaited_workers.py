@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from slackwater import Client, ClusterError, get_worker, wait
+from slackwater import Client, ClusterError, Variable, get_worker, wait
 from tests.cluster.fleet import given_up, worker_names
 from tests.deploy.processes import eventually, free_port
 
@@ -24,6 +24,7 @@ def test_a_lost_result_does_not_wait_for_it(fleet, restarts):
     fleet.freeze("empty")
     given_up(client, "empty")
     if restarts:
+        Variable("later", client).set(1)  # so that what went before is on disk
         fleet.restart("scheduler")
         client.wait_for_workers(2, timeout=120)
     assert client.submit(abs, -1, workers=["w0"]).result(60) == 1

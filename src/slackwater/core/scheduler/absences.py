@@ -66,9 +66,10 @@ class Absences:
         if unreadable := self._unreadable.pop(worker.name, None):
             copies |= unreadable.copies
         has_ended, now = worker.name in self._cluster.drained, self._listened
-        self._absent[worker.name] = Absence(
+        self._absent[worker.name] = absence = Absence(
             _stored(worker), copies, now, has_ended, worker.retiring, now + patience
         )
+        self._note_if_empty(absence)
 
     def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
         """Its disk may give this back. A bad sector never will, so an operator can end the wait."""
@@ -160,9 +161,13 @@ class Absences:
             is_awaited = absence.is_peer and self._listened < absence.awaited_until
             if not (copies or is_missed or is_awaited):
                 self._end(absence)
-            elif not (copies or absence.worker.is_empty):
-                absence.worker = replace(absence.worker, is_empty=True)
-                self._store(absence.worker.name, absence.worker)
+            else:
+                self._note_if_empty(absence)
+
+    def _note_if_empty(self, absence: Absence) -> None:
+        if not (absence.copies or absence.worker.is_empty):
+            absence.worker = replace(absence.worker, is_empty=True)
+            self._store(absence.worker.name, absence.worker)
 
     def _end(self, absence: Absence) -> None:
         del self._absent[absence.worker.name]
