@@ -1,3 +1,4 @@
+import gc
 import sys
 from pathlib import Path
 
@@ -22,6 +23,14 @@ def client(cluster):
 
     with Client(cluster, set_as_default=False) as client:
         yield client
+
+
+@pytest.fixture(autouse=True)
+def no_futures_left_in_cycles(request):
+    """A process that keeps one's result would let a later test's cancelled task run for 60 s."""
+    yield
+    if "client" in request.fixturenames:
+        gc.collect()
 
 
 @pytest.fixture
