@@ -52,6 +52,9 @@ deed. Five of those rules now have a short story each, which is run with and wit
 | 179 | The fence on a second run was set only in the real driver |
 | 1,091 | Writers that came out differently were refused, but a result made from their first runs was still handed over |
 | 4,132 and 4,276 | A task that was sent just before the scheduler's crash ran twice at once, its first run under a truce. In one, the client sent its batch again only after the recovery. In the other, the worker had a lease before the roster named it. A first lease now waits for that write |
+| 5,549 | A clearing that was queued on a frozen worker ran after its job had ended. That worker had had no lease, so it was not journalled as given up, and a restarted scheduler trusted it |
+| 10,799 | After a restart, a worker's list of its latest results finished a task whose second run was half way through its file |
+| 15,343 | A second clearing was not fenced, as its writers had been taken back from a cut-off worker, where they finished |
 | 3% with standbys | The facts of a batch that died in the same write were left out, so a standby's sessions held forgotten results |
 
 The roll calls found nothing but a limit: a leader whose own folder and etcd both go back to backups.

@@ -16,7 +16,7 @@ class Told:
         self._tasks = defaultdict[int, set[int]](set)  # by job
         self._wanted = defaultdict[int, set[int]](set)
         self._finished: set[int] = set()  # at any time
-        self._failed: set[int] = set()  # and not taken back since
+        self.failed: set[int] = set()  # and not taken back since
         self._unclear: set[int] = set()  # the client may have missed the latest news of these
         self._retried: set[int] = set()  # perhaps: these were still failed after a retry
 
@@ -34,11 +34,11 @@ class Told:
             self._finished.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Failed) and message.failure.cause is not Cause.CANCELLED:
-            self._failed.update(message.keys)
+            self.failed.update(message.keys)
             self._unclear.difference_update(message.keys)
         elif isinstance(message, link.Retried):
-            self._failed.difference_update(message.keys)
-            self._retried = self._failed - self._finished
+            self.failed.difference_update(message.keys)
+            self._retried = self.failed - self._finished
             self._unclear.update(message.keys)
 
     def refused_values(self, keys: list[int]) -> None:
@@ -51,9 +51,9 @@ class Told:
     def outcomes(self) -> Iterator[tuple[int, str]]:
         """Of each job whose outcome follows from what was heard."""
         for job, wanted in self._wanted.items():
-            if (wanted & self._failed) - self._finished - self._unclear:
+            if (wanted & self.failed) - self._finished - self._unclear:
                 yield job, "failed"
-            elif wanted <= self._finished - self._failed - self._unclear and self._is_whole(job):
+            elif wanted <= self._finished - self.failed - self._unclear and self._is_whole(job):
                 yield job, "finished"
 
     def _mend(self, keys: list[int]) -> None:
@@ -65,7 +65,7 @@ class Told:
             stack += found
         mended = (inputs & self._retried) - self._finished
         self._retried -= inputs
-        self._failed -= mended
+        self.failed -= mended
         self._finished |= mended
 
     def _is_whole(self, job: int) -> bool:

@@ -157,6 +157,10 @@ class Claims:
     def postponed(self) -> list[link.Made]:
         return [(h.key, h.checksum, h.basis, h.meaning) for w, h in self._postponed if w.alive]
 
+    def running(self) -> set[int]:
+        """While recovering: the keys that workers have come back with."""
+        return {key for worker, keys in self._running.items() if worker.alive for key in keys}
+
     def settle_copies(self) -> None:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []

@@ -175,7 +175,9 @@ class Recovery:
 
     def _learn_missed_checksums(self, exchanges: list[Task], refused: set[int]) -> None:
         """In the order of keys, so that each is checked against inputs that are already known."""
-        made, self.hints = self._missed(self._claims.postponed()) + self.hints, []
+        running = self._claims.running()  # a later run may have taken an earlier one's file apart
+        hints = [each for each in self.hints if each[0] not in running]
+        made, self.hints = self._missed(self._claims.postponed()) + hints, []
         for key, checksum, basis, meaning in sorted(
             made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
         ):

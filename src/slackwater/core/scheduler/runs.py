@@ -76,9 +76,11 @@ def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool = False) -> R
 
 
 def _may_be_written_from(task: Task) -> bool:
-    """What a running task does is not yet known, and a small result is a sign of an effect."""
-    users = task.result.dependents or ()
-    return task.is_built_on or any(each.state == RUNNING or each.result.kept for each in users)
+    """What an unreported run did is not known, and a small result is a sign of an effect."""
+    return task.is_built_on or any(
+        each.state == RUNNING or each.result.kept or (each.sent_to is not None and not each.made)
+        for each in task.result.dependents or ()
+    )
 
 
 def _overflow(task: Task, next_use: int, cluster: Cluster) -> float:

@@ -126,6 +126,7 @@ class Strays:
         if not worker.strays or not self.leases.has_run_out(worker):
             return
         if not self.leases.was_granted(worker):
+            self.note_given_up([worker.name])  # no wait: it is written before any other run's end
             self._end_all(worker)
         elif worker not in self._noted:
             self._noted.add(worker)
