@@ -89,7 +89,8 @@ Each task's copy of an argument ran its `__del__`, so the second task of a `map`
 | Protect the paths that the original held | Misses a path that is computed, or else stops other instances' own removals. Not built |
 | Note each copy as it is loaded, and stop its `__del__` at a removal of what it did not make | Built |
 
-Requests go ahead, unlike a result's: that one is put off, whereas a copy's would be lost, and `insert` looks like `drop table`.
+A result's request is put off, but a copy's would be lost, and `insert` looks like `drop table`. So it is stopped only
+if the copy is as it was loaded, when the original will make the same one.
 An argument that has a `__del__` is pickled twice. The client keeps the original alive, or `submit(f, TemporaryDirectory())` would find nothing.
 For the same reason a fetched copy holds its result.
 

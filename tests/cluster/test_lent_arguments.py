@@ -1,9 +1,13 @@
 """Arguments whose finalisers delete files."""
 
+import contextlib
+import ctypes
 import gc
 import os
 import shutil
+import sqlite3
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -123,6 +127,69 @@ def test_a_copy_still_writes_its_rows_and_removes_what_it_made(client, tmp_path)
 
     client.submit(Writer.add, Writer(), "row").result(60)
     eventually(lambda: os.listdir(tmp_path) == ["rows"])
+
+
+def test_a_copy_keeps_a_table_and_saves_only_rows_of_its_own(client, tmp_path):
+    def execute(statement):
+        opened = sqlite3.connect(tmp_path / "database", timeout=60, isolation_level=None)
+        with contextlib.closing(opened):
+            return opened.execute(statement).fetchall()
+
+    class Staging:
+        row = None
+
+        def __del__(self):
+            execute(f"insert into rows values ({self.row})" if self.row else "drop table rows")
+
+    execute("create table rows as select 1")
+    staging = Staging()
+    counts = client.map(lambda *_: len(execute("select * from rows")), [staging] * 20, range(20))
+    assert client.gather(counts) == [1] * 20
+    client.submit(setattr, staging, "row", 2).result(60)
+    eventually(lambda: execute("select * from rows") == [(1,), (2,)])
+    client.submit(lambda each: setattr(type(each), "row", 3), staging).result(60)
+    eventually(lambda: execute("select * from rows") == [(1,), (2,), (3,)])
+
+
+def test_a_copy_keeps_what_an_asynchronous_file_system_would_remove(client, tmp_path):
+    class Staged:
+        def __del__(self):
+            from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+            from fsspec.implementations.local import LocalFileSystem
+
+            AsyncFileSystemWrapper(LocalFileSystem(), asynchronous=False).rm_file(str(path))
+
+    (path := tmp_path / "object").touch()
+    staged = Staged()
+    assert all(client.gather(client.map(lambda *_: path.exists(), [staged] * 20, range(20))))
+    del staged
+    eventually(lambda: is_emptied(tmp_path))
+
+
+NATIVE = """
+import ctypes, gc, os, sys, distributed
+class Owner:
+    def __del__(self): ctypes.CDLL(None).unlink(self.path)
+owner = Owner()
+owner.path = sys.argv[1].encode()
+with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None) as client:
+    client.submit(id, owner).result()
+    while os.path.exists(owner.path): client.run(gc.collect)
+"""
+
+
+def test_a_copy_deletes_in_native_code_as_on_distributed(client, tmp_path):
+    class Owner:
+        def __del__(self):
+            ctypes.CDLL(None).unlink(bytes(path))
+
+    pytest.importorskip("distributed")
+    (path := tmp_path / "rows").touch()
+    client.submit(id, owner := Owner()).result(60)
+    eventually(lambda: not path.exists())
+    del owner
+    path.touch()
+    subprocess.run([sys.executable, "-c", NATIVE, path], check=True, timeout=120)
 
 
 def test_another_of_its_class_that_a_task_makes_deletes_its_own(client, tmp_path):

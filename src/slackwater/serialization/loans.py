@@ -1,7 +1,8 @@
 """Keeps the copies of an argument from deleting its files, which are the original's to delete.
 
 An object that has a `__del__` is sent as a loan. An audit hook stops a copy's `__del__` before it
-removes a file that the copy did not make. See journal/live-objects.md.
+removes a file that the copy did not make, or makes a request that the original will make too.
+See journal/live-objects.md.
 """
 
 from __future__ import annotations
@@ -22,6 +23,7 @@ from typing import Any, NamedTuple
 from slackwater.serialization import class_data, contents
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.values import Serialized, serialize
+from slackwater.system.imports import after_import
 
 MOST_SEARCHED = 10_000  # of the objects in a value, for paths
 LONGEST_PATH = 4096
@@ -31,7 +33,9 @@ _OWN_NOTHING = frozenset({"numpy", "pandas", "pyarrow", "slackwater", "_io"})
 CREATIONS = frozenset({"open", "os.mkdir"})
 _REMOVALS = frozenset({"os.remove", "os.rmdir", "shutil.rmtree"})
 _PROGRAMS = frozenset({"subprocess.Popen", "os.system"})
-_EVENTS = CREATIONS | _REMOVALS | _PROGRAMS
+_FSSPEC = "slackwater.fsspec"  # its requests are made by another thread
+_REQUESTS = frozenset({"socket.connect", "http.client.send", "sqlite3.connect", _FSSPEC})
+_EVENTS = CREATIONS | _REMOVALS | _PROGRAMS | _REQUESTS
 
 
 class _Refused(BaseException):
@@ -41,6 +45,7 @@ class _Refused(BaseException):
 class _Loan(NamedTuple):
     code: CodeType  # of its `__del__`
     paths: set[str]  # that it held as it was loaded
+    digest: bytes | None  # of it then
     made: set[str]  # by its `__del__`
     reference: Any
 
@@ -118,8 +123,14 @@ def borrow(value: Any, copies: dict[int, Any]) -> Any:
             fetched.get([]).extend([each] if paths else [])
             forget = functools.partial(_forget, id(each))
             reference = weakref.ref(each, forget) if type(each).__weakrefoffset__ else None
-            _copies[id(each)] = _Loan(code, paths, set(), reference)
+            _copies[id(each)] = _Loan(code, paths, _state_of(each), set(), reference)
     return value
+
+
+def _state_of(value: Any) -> bytes | None:
+    """Its own way of being pickled might leave out rows to save. Its class may hold some too."""
+    shared = class_data.parts_of(type(value)).values
+    return contents.digest([object.__getstate__(value), shared])
 
 
 def _code_of(value: Any) -> CodeType | None:
@@ -154,14 +165,27 @@ def _listen() -> None:
     sys.unraisablehook = lambda said: None if said.exc_type is _Refused else report(said)
     gc.callbacks.append(_note_collection)
     sys.addaudithook(guard)
+    after_import("fsspec.asyn", _announce_requests, needed_by="fsspec")
+
+
+def _announce_requests(module: Any) -> None:
+    sync = module.sync
+
+    @functools.wraps(sync)
+    def announce(*args: Any, **kwargs: Any) -> Any:
+        guard(_FSSPEC, ())
+        return sync(*args, **kwargs)
+
+    module.sync = announce
 
 
 def guard(event: str, arguments: tuple[Any, ...]) -> None:
     if event not in _EVENTS or not _copies or not (found := _dying(sys._getframe())):
         return
     copy, loan = found
-    if event in _PROGRAMS:
-        is_refused = any(path in str(arguments[:2]) for path in loan.paths)
+    if event in _PROGRAMS | _REQUESTS:  # a copy that has changed may have something to save
+        is_refused = loan.digest is not None and loan.digest == _state_of(copy)
+        is_refused |= event in _PROGRAMS and any(each in str(arguments[:2]) for each in loan.paths)
     elif isinstance(arguments[0], int):
         return
     elif event in CREATIONS:
