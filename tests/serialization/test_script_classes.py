@@ -395,12 +395,14 @@ look(model)
     "copies of methods see the script's changes at once": """
 import contextlib, types
 MISSING, SCALE, SETTINGS, NOTES = object(), 1, {"add": 0}, []
-STATE = types.SimpleNamespace(fits=0)
+STATE, FITS = types.SimpleNamespace(fits=0), 0
 def scale(): return SCALE
 class Model:
     def __init__(self): self.cell = MISSING
     def fit(self):
+        global FITS
         STATE.fits += 1
+        FITS += 1
         return self
     @property
     def scale(self): return scale()
@@ -416,7 +418,7 @@ SCALE, SETTINGS["add"] = 2, 10
 assert model.look() == (True, 14, 1)
 model = client.submit(model.fit).result()
 SCALE = 3
-assert model.look() == (True, 16, 2)
+assert (model.look(), FITS) == ((True, 16, 2), 2)
 STATE.fits = 7
 model.note()
 assert (model.look(), NOTES) == ((True, 16, 7), ["a"])

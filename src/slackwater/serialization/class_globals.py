@@ -60,8 +60,20 @@ class Following(dict[str, Any]):
         if (value := self._script.get(name, _ABSENT)) is not _ABSENT:
             seen, digest = self._seen.get(name, (_ABSENT, None))
             if value is not seen or (digest is not None and digest != contents.digest(value)):
-                self[name], self._seen[name] = value, (value, None)
+                self._share(name, value)
         return super().__getitem__(name)
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        """Takes a task's change. Python does not call this for a method's own assignment."""
+        if type(self._script.get(name)) in SCALARS:
+            self._script[name] = value
+            self._share(name, value)
+        else:
+            super().__setitem__(name, value)
+
+    def _share(self, name: str, value: Any) -> None:
+        super().__setitem__(name, value)
+        self._seen[name] = value, None
 
 
 class Mover:
