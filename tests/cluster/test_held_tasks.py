@@ -69,7 +69,7 @@ def test_a_task_with_an_event_loop_or_a_client_outlasts_a_frozen_scheduler(fleet
     ]
     eventually(lambda: rows.exists() and len(rows.read_text().split()) == 2)
     fleet.freeze("scheduler")
-    time.sleep(OUTAGE_SECONDS)
+    time.sleep(18)  # by when the worker and the task's client have both hung up
     fleet.thaw("scheduler")
     gate.touch()
     wait(futures, timeout=60)
