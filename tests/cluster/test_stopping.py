@@ -6,11 +6,21 @@ import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import CancelledError
 
 import dask
 import pytest
 
-from slackwater import KilledWorker, Lock, Semaphore, WorkerPlugin, get_client, get_worker
+from slackwater import (
+    KilledWorker,
+    Lock,
+    Semaphore,
+    Variable,
+    WorkerPlugin,
+    get_client,
+    get_worker,
+    wait,
+)
 from tests.cluster.rig import Rig, eventually
 from tests.cluster.runs import has_ended, note_process
 
@@ -152,6 +162,24 @@ def test_a_task_outlives_a_script_that_signals_its_own_group(rig):
     assert rig.client.submit(run).result(60) == -signal.SIGTERM
 
 
+@pytest.mark.parametrize("look", [lambda future: future.result(), wait], ids=["result", "wait"])
+def test_a_run_is_not_unwound_by_a_future_that_is_cancelled_with_it(rig, tmp_path, look):
+    name = tmp_path.name
+
+    def copy():
+        part = Variable(name).get()
+        with Upload(tmp_path):
+            write(tmp_path, then=lambda: look(part))
+
+    (tmp_path / "go").touch()
+    Variable(name, client=rig.client).set(part := rig.client.submit(time.sleep, 600, pure=False))
+    future = rig.client.submit(copy)
+    process = process_of(tmp_path)
+    rig.client.cancel([future, part])
+    eventually(lambda: has_ended(process) or (tmp_path / "committed").exists())
+    assert not (tmp_path / "committed").exists()
+
+
 def test_a_departed_clients_run_finishes_its_file_and_keeps_its_own_client(rig, tmp_path):
     writer, bystander = tmp_path / "writer", tmp_path / "bystander"
     writer.mkdir(), bystander.mkdir()
@@ -264,3 +292,14 @@ def test_a_cancelled_run_is_left_to_finish_for_its_plugins_sake(tmp_path):
         (tmp_path / "go").touch()
         own.client.submit(abs, -1).result()
     assert (tmp_path / "rows").read_text() == "row"
+
+
+def test_a_run_that_is_still_wanted_hears_of_a_cancellation(rig):
+    def look():
+        (child := get_client().submit(time.sleep, 600, pure=False)).cancel()
+        with pytest.raises(CancelledError):
+            child.result()
+        with pytest.raises(CancelledError):
+            wait(child)
+
+    rig.client.submit(look).result(60)

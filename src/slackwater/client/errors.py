@@ -9,6 +9,7 @@ from concurrent.futures import CancelledError
 
 from slackwater.protocol.base import Cause, Failure
 from slackwater.serialization import unpack_exception
+from slackwater.task.worker import end_if_stopped
 
 
 class ClusterError(Exception):
@@ -89,5 +90,7 @@ def as_exception(failure: Failure | Exception) -> BaseException:
         return copy.copy(failure)
     if failure.cause is Cause.RAISED:
         return unpack_exception(failure.exception, failure.text)
+    if failure.cause is Cause.CANCELLED:
+        end_if_stopped()
     named = not failure.task or failure.text.startswith(f"{failure.task}:")
     return _EXCEPTIONS[failure.cause](failure.text if named else f"{failure.task}: {failure.text}")

@@ -20,7 +20,7 @@ from slackwater.client.results import Deadline, collect
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.limits import MIB
 from slackwater.protocol.clients import Detach
-from slackwater.task.worker import seceded
+from slackwater.task.worker import end_if_stopped, seceded
 
 RETURN_WHEN = ("ALL_COMPLETED", "FIRST_COMPLETED", "FIRST_EXCEPTION")
 AHEAD_RESULTS, AHEAD_BYTES = 256, 16 * MIB  # that as_completed may fetch before they are asked for
@@ -45,6 +45,7 @@ def wait(fs: Any, timeout: Timeout = None, return_when: str = "ALL_COMPLETED") -
     def sort() -> DoneAndNotDoneFutures:
         done = {future for future in futures if future.done()}
         if cancelled := [future.key for future in done if future.cancelled()]:
+            end_if_stopped()
             raise CancelledError(cancelled)
         return DoneAndNotDoneFutures(done, set(futures) - done)
 

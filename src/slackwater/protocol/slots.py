@@ -154,6 +154,10 @@ class NeedAccess(Message):
     pass
 
 
+class MayGoOn(Message):
+    """Is answered in kind, unless the scheduler has stopped the run by now. It is then killed."""
+
+
 class Secede(Message):
     """The running task gives up its slot or, without `waits`, takes it again."""
 
@@ -189,8 +193,9 @@ class Raised(Message):
     spent: list[int] = []  # inputs that stay, and must be made again before the task can begin
 
 
-ToSlot = Execute | Granted | Hold | Shrink | Prepare | Fork | Import | Access | Forget | Close
-_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess
+_Answers = Granted | Access | MayGoOn
+ToSlot = Execute | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
+_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn
 _Ends = Result | Raising | Raised
 _Watched = Sampled | Timed
 _SetUp = Prepared | Applied

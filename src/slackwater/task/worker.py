@@ -10,7 +10,7 @@ from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from slackwater import program
-from slackwater.protocol.slots import Access, Identity, NeedAccess, Secede
+from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, Secede
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
 if TYPE_CHECKING:
@@ -145,6 +145,14 @@ _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits i
 folder = SimpleNamespace(path="", uses=0)  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
+
+
+def end_if_stopped() -> None:
+    """Comes before a cancellation is raised, which would unwind a run that was cancelled too."""
+    if (running := task) is not None:
+        with running._link.lock:
+            if task is running:
+                running._link.exchange(MayGoOn())
 
 
 def secede() -> None:

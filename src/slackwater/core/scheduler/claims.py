@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+
 from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler import unseen
@@ -33,6 +35,8 @@ class Claims:
     While the scheduler recovers, claims are only collected, so that nothing is deleted early.
     """
 
+    erred: Callable[[Worker, link.Erred], None]  # see Outcomes
+
     def __init__(
         self,
         cluster: Cluster,
@@ -51,6 +55,7 @@ class Claims:
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, dict[int, int]] = {}  # runs' numbers, by key
         self._seceded: set[int] = set()  # of those
+        self._raised: list[tuple[Worker, link.Erred]] = []  # likewise
         self._strays = states.strays
 
     def holds(self, worker: Worker, held: link.Held) -> None:
@@ -78,7 +83,12 @@ class Claims:
 
     def withdraw(self, worker: Worker, messages: list[link.FromWorker]) -> None:
         """While recovering, drops the claims that these later messages make untrue."""
-        ended = {each.key for each in messages if isinstance(each, link.Done | link.Erred)}
+        ended = set()
+        for each in messages:
+            if isinstance(each, link.Erred) and each.failure.cause is Cause.RAISED:
+                self._raised.append((worker, each))  # or its task would start again
+            elif isinstance(each, link.Done | link.Erred):
+                ended.add(each.key)
         ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
         self._running[worker] = {k: n for k, n in self._running[worker].items() if k not in ended}
         self._seceded.update(each.key for each in messages if isinstance(each, link.Seceded))
@@ -182,6 +192,9 @@ class Claims:
             for key, number in keys.items():
                 self._judge_run(worker, key, number, is_counted=True)
         self._seceded.clear()
+        raised, self._raised = self._raised, []
+        for worker, erred in raised:
+            self.erred(self._cluster.incarnation(worker), erred)
 
     def _judge_run(
         self,

@@ -141,6 +141,7 @@ class Engine:
             self.second_runs,
             self.retries,
         )
+        claims.erred = outcomes.erred
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
             workers.Erred: outcomes.erred,

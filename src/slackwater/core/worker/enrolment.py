@@ -84,7 +84,9 @@ class Enrolment:
     def greeting(
         self, link_up: Connected, health: link.Health, jury: int
     ) -> Iterator[link.Inventory | link.Register]:
-        running = self._tasks.assigned
+        running, raised = self._tasks.assigned, self._tasks.unreported
+        self._tasks.unreported = []
+        self._store.outbox += raised  # listed as running first, so that they are taken up
         inventory, settings = self._store.inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
         while following := list(islice(inventory, INVENTORY_PAGE)):
@@ -99,7 +101,7 @@ class Enrolment:
             link_up.versions,
             superseded(self._schedulers),
             page,
-            list(running),
+            [*running, *(each.key for each in raised)],
             health,
             [(e.key, e.checksum, e.basis, e.meaning) for e in reversed(self._tasks.recent)],
             self.stamps,
@@ -112,7 +114,7 @@ class Enrolment:
             heard=self.noted.stamps,
             drew=list(self._tasks.drew),
             reports=[e for e in self._tasks.recent if e.had_effect or e.data or e.progress],
-            runs=[task.run.number for task in running.values()],
+            runs=[task.run.number for task in running.values()] + [each.run for each in raised],
             begun=list(self._tasks.begun),
             jury=jury,
         )

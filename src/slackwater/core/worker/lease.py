@@ -53,6 +53,10 @@ class Leasing:
             self._store.effects.append(Leased(self._store.now))
         self._ends, self._unanswered = -inf, inf
 
+    def hurry(self) -> None:
+        """The answer comes after all that the scheduler has sent so far."""
+        self._asked = -inf
+
     def advance(self) -> None:
         """While there are tasks."""
         store = self._store

@@ -66,7 +66,7 @@ class WorkerMachine:
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
         self._leasing = leasing = Leasing(store)
-        self._tasks = tasks = Tasks(store, slots, pausing)
+        self._tasks = tasks = Tasks(store, slots, pausing, leasing.hurry)
         self.health, self.assigned = pausing.health, tasks.assigned
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)
@@ -83,7 +83,7 @@ class WorkerMachine:
         self._handlers: dict[type, Callable[[Any], object]] = {
             Run: tasks.accept,
             Recall: tasks.recall,
-            Lease: leasing.granted,
+            Lease: self._leased,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,
@@ -165,6 +165,10 @@ class WorkerMachine:
     def recorders(self) -> Recorders:
         """To be kept with the spill file."""
         return self._enrolment.noted
+
+    def _leased(self, lease: Lease) -> None:
+        self._leasing.granted(lease)
+        self._tasks.settle_doubts(lease.asked)
 
     def _acquire(self, acquire: link.Acquire) -> None:
         if acquire.recorded_by:

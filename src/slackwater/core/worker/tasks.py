@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Callable
 from itertools import zip_longest
 
 from slackwater.config.limits import MIB
@@ -42,15 +43,20 @@ def may_run_again(slot: Process) -> bool:
 class Tasks:
     """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
-    def __init__(self, store: Store, slots: Slots, pausing: Pausing) -> None:
+    def __init__(
+        self, store: Store, slots: Slots, pausing: Pausing, renew: Callable[[], None]
+    ) -> None:
         self.assigned: dict[int, Task] = {}
         self.recent: deque[link.Done] = deque(maxlen=RECENT_RESULTS)
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
+        self.unreported: list[link.Erred] = []  # raised with no scheduler to tell
         self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
         self._pausing = pausing
+        self._renew = renew
+        self._doubts: list[tuple[float, Process, Task | None]] = []  # see MayGoOn
         self._outbox = store.outbox
 
     def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
@@ -90,6 +96,20 @@ class Tasks:
                 self._slots.setup.heard(slot, message)
             case process.Secede():
                 self._slots.secede(slot, message)
+            case process.MayGoOn():
+                self._doubts.append((self._store.now, slot, slot.task))
+                self._renew()
+
+    def settle_doubts(self, asked: float) -> None:
+        """Any order to stop that the scheduler had given by then has arrived."""
+        while self._doubts and self._doubts[0][0] <= asked:
+            _, slot, task = self._doubts.pop(0)
+            if task is None or slot not in self._processes_of(task):
+                continue
+            if task.abandoned:
+                self.end(task)
+            else:
+                self._slots.tell(slot, process.MayGoOn())
 
     def tick(self) -> None:
         """Ends stopped runs in time, and keeps up with what long ones hold."""
@@ -414,7 +434,11 @@ class Tasks:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            self._outbox.append(link.Erred(key, failure, task.run.number))
+            is_kept = failure.cause is Cause.RAISED and not (
+                self._store.connected or task.run.sets_up
+            )
+            report = link.Erred(key, failure, task.run.number)
+            (self.unreported if is_kept else self._outbox).append(report)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
