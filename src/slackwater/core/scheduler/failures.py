@@ -29,6 +29,16 @@ class _Wait:
     cap: int = 0  # that it does not fit, if it waits for a worker with more
 
 
+def _unfinished_after(tasks: list[Task]) -> list[Result]:
+    found: dict[Result, None] = {}
+    stack = [result for task in tasks for result in task.results]
+    while stack:
+        if not (result := stack.pop()).ready and result not in found:
+            found[result] = None
+            stack += [each for task in result.dependents or () for each in task.results]
+    return [*found]
+
+
 def _may_run_again(task: Task, failure: Failure) -> bool:
     disputed = failure.cause is Cause.DIVERGED and task.result.checksum < 0
     orphaned = failure.cause is Cause.LOST and not task.deps
@@ -145,6 +155,8 @@ class Failures:
                 self._revive(task)
                 self._clear_dependents(task, failure)
                 retried.append(task)
+        if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
+            self.revived += _unfinished_after(retried)
         return retried
 
     def _revive(self, task: Task) -> None:

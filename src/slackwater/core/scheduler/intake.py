@@ -138,7 +138,7 @@ class Intake:
     def _retry(self, results: list[Result]) -> None:
         self._retries.retry(results)
         # The client has forgotten how these ended, so it is told again even if that stands.
-        self._failures.revived += [r for r in results if r.error or r.ready]
+        self._failures.revived += results
 
     def _reset(self, session: Session) -> None:
         """What others need, by a name or otherwise, is left to finish. The rest is stopped."""
