@@ -71,6 +71,11 @@ Old formats kept no results and marked no writers, so an upgrade that lost the s
 clear a half-written folder again, and append rows twice. The upgrade marks Dask's writers by the
 names in their payloads, and keeps each result whose checksum is that of `None`. In `jobs-4.tar.xz`
 without its spill folders, the clear is not repeated, and `to_sql` fails with each row there once.
+Keeping every `None` was wrong. If the step that emptied a table had returned a count, it ran again
+once the results were lost, and the finished inserts did not, where 0.4 would have redone them all. So a
+`None` is kept only if each step before it is kept too, or serves it alone. Others are only marked, and
+run again as they would have under their release. Dask's appends are kept regardless.
+
 Large functions and expressions are literals, as is the writer of a Parquet file with 200 columns, so
 those are searched too. No old folder says what was running, so an unfinished append whose inputs
 were made fails until its user retries it: see [the bug](bugs/upgrade-repeats-a-cut-append.md).

@@ -15,7 +15,7 @@ from slackwater.former.tiles import CUT, MEMBERS, Roster, stand_in
 from slackwater.program import CARRIED, CONSTANT, INDIRECT, INPUT, LIST
 from slackwater.protocol import workers
 from slackwater.protocol.base import COUNTER_BITS
-from slackwater.serialization import in_former_way
+from slackwater.serialization import in_former_way, serialize
 from tests.core.desk import Desk, Journal
 
 FIRST, BUNDLE, OWN = 1 << COUNTER_BITS, 999, [11, 12, 13]
@@ -105,3 +105,25 @@ def test_values_that_were_stored_under_numpy_names_are_found_under_plain_ones():
     items = (StoredItem(name, "ann", b"value", []) for name in names)
     desk = opened((Shelf.ITEM, row, item) for row, item in enumerate(items, 1))
     assert list(desk.machine.durable.shared.lists) == ["queue ('it\\'s', -3, 'x')", names[1]]
+
+
+@pytest.mark.parametrize(("cleared", "expected"), [(None, [2]), ("a table's name", [0, 1, 2])])
+def test_a_write_is_not_kept_if_the_clearing_before_it_runs_again(cleared, expected):
+    """Every result is lost. The clearing has two writers, and one had finished."""
+    inputs = [[], KEYS[:1], KEYS[:1], KEYS[1:]]
+    tasks = [
+        batches.Task(key, "name", 0, deps, b"", uses=2 if key == FIRST else 1)
+        for key, deps in enumerate(inputs, FIRST)
+    ]
+    checksums = {FIRST: serialize(cleared).checksum(), FIRST + 1: serialize(None).checksum()}
+    desk = opened(
+        [
+            (Shelf.BATCH, FIRST, batches.Batch(1, 1, "job", 4, ["group"], tasks, [])),
+            (Shelf.FACTS, FIRST, [(Fact.CHECKSUM, *each) for each in checksums.items()]),
+            (Shelf.DATASET, 1 << 32, StoredDataset(0, "total", [OUTPUT], b"")),
+        ]
+    )
+    if sent_to_run(desk, []) == [FIRST]:
+        done = workers.Done(FIRST, 1, 20, checksums[FIRST], 0, 0.1, serialize(cleared).tobytes())
+        desk.handle(events.WorkerSpoke("a", [done]))
+    assert sorted(run.key - FIRST for run in desk.heard("a", workers.Run)) == expected

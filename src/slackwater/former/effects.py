@@ -2,6 +2,9 @@
 
 Those formats neither marked Dask's writers nor kept results. But a payload names its function,
 and a checksum shows a result that was None, which is what most tasks with an effect return.
+
+That is kept only if nothing before it can run again for another task's sake. Such a step may have
+cleared the table that this one wrote to, and would clear it again.
 """
 
 from __future__ import annotations
@@ -58,18 +61,27 @@ class Effects:
     def __init__(self, read: Callable[[int], bytes]) -> None:
         self._read = read
         self._writers: set[int] = set()
+        self._appenders: set[int] = set()
+        self._inputs: dict[int, list[int]] = {}
+        self._shared: set[int] = set()
+        self._settled: set[int] = set()  # kept, or made only for one task, from others of these
         self._lifted: dict[int, Signs] = {}  # in functions and arguments too large for a payload
         self._unfinished: dict[int, int] = {}  # the batch of each task that appends
 
-    def mark(self, task: TaskSpec, group: str, batch: int) -> None:
+    def mark(self, task: TaskSpec, group: str, batch: int, is_held: bool) -> None:
         if task.literal is not None:
+            self._settled.add(task.key)
             if group == "literal" and (signs := _signs(task.payload or self._read(task.key))):
                 self._lifted[task.key] = signs
             return
+        self._inputs[task.key] = task.deps
+        if is_held or task.uses != 1:
+            self._shared.add(task.key)
         options, signs = task.options or Options(), _signs(task.payload)
         signs.update(*(self._lifted[key] for key in task.deps if key in self._lifted))
         if _APPENDS in signs or {_CSV, _APPENDING_MODE} <= signs:
             task.options = replace(options, writes=True, once=True, retries=0)
+            self._appenders.add(task.key)
             self._unfinished[task.key] = batch
         elif _WRITES in signs:
             task.options = replace(options, writes=True)
@@ -80,11 +92,19 @@ class Effects:
     def completed(self, told: Iterable[Told]) -> Iterator[Told]:
         for fact, key, value in told:
             yield fact, key, value
-            if fact == Fact.CHECKSUM and value and key in self._writers:
-                self._unfinished.pop(key, None)
-                yield Fact.EFFECT, key, 0
-            if fact == Fact.CHECKSUM and value == _NONE_CHECKSUM:
-                yield Fact.KEPT, key, _NONE.tobytes()
+            if fact == Fact.CHECKSUM and value:
+                yield from self._finished(key, value == _NONE_CHECKSUM)
+
+    def _finished(self, key: int, is_none: bool) -> Iterator[Told]:
+        self._unfinished.pop(key, None)
+        is_alone = key in self._inputs and self._settled.issuperset(self._inputs[key])
+        is_kept = is_none and (is_alone or key in self._appenders)
+        if is_kept or (is_alone and key not in self._shared):
+            self._settled.add(key)
+        if key in self._writers or (is_none and not is_kept):
+            yield Fact.EFFECT, key, 0
+        if is_kept:
+            yield Fact.KEPT, key, _NONE.tobytes()
 
     def last_facts(self) -> Iterator[tuple[int, list[Told]]]:
         """By batch. No old folder says which tasks were running when it was left."""

@@ -81,6 +81,7 @@ def upgraded(
 def _tasks(
     batch: Batch, name: int, tiles: Tiles, effects: Effects, exchanged: set[int]
 ) -> Iterator[tuple[TaskSpec, str]]:
+    held = {*batch.want, *batch.hold}
     for old in batch.tasks:
         if old.members:
             named = list(tiles.members(old, name))
@@ -90,7 +91,7 @@ def _tasks(
                 task.payload = payloads.of_task(old.payload, old.key in exchanged)
         for task, group in named:
             tiles.note_inputs(task)
-            effects.mark(task, group, name)
+            effects.mark(task, group, name, task.key in held)
             yield task, group
 
 
