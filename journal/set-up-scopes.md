@@ -43,6 +43,19 @@ of a larger container only at its length.
 | Beside a sleeping thread, 4 slots: peak | 2,060 MiB | 462 MiB |
 | Through s3fs, 8 slots: 200 tasks of 0.2 s | 37 done in 150 s | 5 to 6 s |
 
+### A repeat is not a fresh start
+
+A task process repeats a set-up on top of its parent's. With every teardown making a plugin each
+process's, a logging plugin wrote 120 lines for 60, and a patch was applied twice. Forking from before
+the set-up would cure both, but later plugins and `client.run` would then not see it. So a plugin is
+repeated only if its teardown reads something that could gather, and a repeat's handlers replace the
+inherited ones. A plugin that both patches and gathers is still applied twice.
+
+A teardown that wrote `f"{worker.name}.json"` left 0 rows of 60: each process emptied the file, the parent
+last. Files' dates could not tell that from a rewrite of an earlier run's, nor order two teardowns at
+once. So a teardown with rows claims each path that it empties, by a link. One without rows that meets a
+claim has lost nothing, which keeps a worker with one process right.
+
 ## Why the copies were not charged
 
 The first guess was that repeats ran outside the gate. They did not. A fork that loads its own table
@@ -56,6 +69,10 @@ A killed process can't tear down. Failing the owner's next task was rejected: it
 and each cancel would cost one. Workers tell the scheduler, and `unregister_worker_plugin` raises.
 `close` raised at first for any lost teardown. That would fail a finished script whose plugin only
 closes a connection, whenever a spot machine had gone. So it raises if tasks were seen to add, and else warns.
+
+What each worker's process owes is journalled, in a row that changes a few times in its life. While it
+was only in memory, killing the scheduler with its workers lost 36 rows of 40 with no error. A loss is now
+just a row whose process is not there.
 
 A worker's last teardowns outlast its link: keeping that open would hold its tasks up for 30 s. It opens
 a second link, says what is at stake, and then what was lost. If that link just closes, it was killed.

@@ -9,6 +9,7 @@ import sqlite3
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -281,6 +282,43 @@ def test_the_owner_hears_of_a_process_that_was_killed_before_its_teardown(fleet,
         client.unregister_worker_plugin("rows") if end == "unregister" else client.close()
     client.close()
     assert client.status == "closed"
+
+
+@pytest.mark.parametrize("fault", ["none", "with it", "before it"])
+def test_a_restarted_scheduler_knows_which_teardowns_were_lost(fleet, fault):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder))
+    client.submit(add, "a").result(60)
+    if fault == "before it":
+        crash(fleet, client)
+    client.publish_dataset(written=1)  # and so is all that came before
+    fleet.kill("scheduler")
+    if fault != "none":
+        fleet.kill("w0")
+        fleet.restart("w0")
+    fleet.restart("scheduler")
+    client.submit(add, "b").result(60)
+    with contextlib.nullcontext() if fault == "none" else pytest.raises(TeardownError, match="w0"):
+        client.unregister_worker_plugin("rows")
+
+
+@pytest.mark.parametrize("step", ["register", "unregister"])
+def test_a_worker_that_is_lost_meanwhile_is_no_fault_of_a_plugins(fleet, step):
+    def hang(self, worker):
+        if worker.name == "w1":
+            self.note("hanging")
+            time.sleep(600)
+
+    client = fleet.start(2)
+    plugin = Rows(fleet.folder, *((hang,) if step == "register" else (None, hang)))
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(client.register_plugin, plugin)
+        if step == "unregister":
+            outcome.result(60)
+            outcome = pool.submit(client.unregister_worker_plugin, "rows")
+        eventually((fleet.folder / "hanging").exists)
+        fleet.kill("w1")
+        assert len(outcome.result(60)) == 1
 
 
 def test_closing_only_warns_if_tasks_gave_the_lost_teardown_nothing(fleet):

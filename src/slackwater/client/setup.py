@@ -87,7 +87,7 @@ class SettingUp(Operations):
         _check(plugin)
         name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
-        if once and any(self.run(setup.has_plugin, name).values()):
+        if once and any(self._run_on_those_that_stay(setup.has_plugin, name).values()):
             return {}
         content = serialize(plugin).tobytes()
         if len(content) > MAX_FILE_BYTES:
@@ -97,18 +97,13 @@ class SettingUp(Operations):
             )
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
-            outcomes = self.run(setup.check_plugin, name, on_error="return")
-            errors = [each for each in outcomes.values() if isinstance(each, Exception)]
-            if failed := [each for each in errors if not isinstance(each, ClusterError)]:
-                raise failed[0]
+            outcomes = self._run_on_those_that_stay(setup.check_plugin, name)
         except (Exception, KeyboardInterrupt):
             with contextlib.suppress(ClusterError, ValueError):
                 self._withdraw(name)
             raise
         if _has_teardown(plugin):
             self._with_teardown |= {name}
-        if errors:  # a worker has left, which is no fault of the plugin's
-            raise errors[0]
         return outcomes
 
     def register_worker_plugin(self, plugin: Any, name: str | None = None) -> dict[str, Any]:
@@ -125,12 +120,21 @@ class SettingUp(Operations):
         An operator names the `owner` if several users have a plugin of that name.
         """
         self._withdraw(name, owner)
-        outcomes = self.run(setup.wait_for_plugins)
+        outcomes = self._run_on_those_that_stay(setup.wait_for_plugins)
         self._with_teardown -= {name}
         for plugin in self._with_losses(owner):
             if plugin.name == name and not plugin.is_registered:
                 raise TeardownError.of(name, plugin.lost_teardowns)
         return outcomes
+
+    def _run_on_those_that_stay(self, function: Callable[..., Any], *args: Any) -> dict[str, Any]:
+        """A worker that leaves meanwhile is no fault of a plugin's, which it gets if it returns."""
+        outcomes = self.run(function, *args, on_error="return")
+        errors = {url: each for url, each in outcomes.items() if isinstance(each, Exception)}
+        for error in errors.values():
+            if not isinstance(error, ClusterError):
+                raise error
+        return {url: each for url, each in outcomes.items() if url not in errors}
 
     def _before_closing(self) -> None:
         names, self._with_teardown = self._with_teardown, frozenset()

@@ -37,6 +37,7 @@ class LastWords(Message):
     """
 
     worker: str
+    process: int
     states: list[PluginState]
 
 

@@ -97,7 +97,7 @@ class Worker:
     def __init__(
         self, scheduler: str, settings: WorkerSettings, token: str, on_losses: OnLosses
     ) -> None:
-        self._on_losses = on_losses
+        self._on_losses, self._process_id = on_losses, int.from_bytes(os.urandom(7))
         self._schedulers = schedulers = Schedulers(
             scheduler, as_worker=True, file=settings.scheduler_file
         )
@@ -174,7 +174,7 @@ class Worker:
             with contextlib.suppress(OSError, links.WrongToken, links.WrongVersion):
                 async with asyncio.timeout(LAST_WORDS_SECONDS):
                     channel = await self._schedulers.connect(self._token, LAST_WORDS_SECONDS)
-                channel.send([LastWords(name, at_stake)])
+                channel.send([LastWords(name, self._process_id, at_stake)])
                 return channel
             return None
 
@@ -185,7 +185,7 @@ class Worker:
         if lost := setup.last_losses():
             self._on_losses(lost)
         if connecting and (channel := await connecting):
-            channel.send([LastWords(name, lost)])
+            channel.send([LastWords(name, self._process_id, lost)])
             with contextlib.suppress(TimeoutError):  # the scheduler hangs up once it has read them
                 await asyncio.wait_for(channel.watch(lambda: None), LAST_WORDS_SECONDS)
 
@@ -212,7 +212,7 @@ class Worker:
             self._hear([link.Stop()])
 
     async def _stay_connected(self) -> None:
-        process_id, known = int.from_bytes(os.urandom(7)), versions()
+        known = versions()
         while True:
             async with giving_up_after(self._settings.death_timeout):
                 channel = await self._connect()
@@ -220,7 +220,7 @@ class Worker:
             channel.favour()
             self._channel = channel
             self._gathering.address = address = self._address(channel)
-            self._act_on(events.Connected(address, process_id, known))
+            self._act_on(events.Connected(address, self._process_id, known))
             await channel.pump(_TO_WORKER, self._hear)
             self._channel = None
             self._act_on(events.Signal.DISCONNECTED)

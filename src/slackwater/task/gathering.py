@@ -13,10 +13,11 @@ import io
 import itertools
 import queue
 import sys
+import traceback
 import weakref
 from collections import deque
 from collections.abc import Iterator
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NoReturn
 
 from xxhash import xxh3_64_intdigest
@@ -26,13 +27,14 @@ from slackwater.protocol.libraries import LIBRARIES
 
 # By how their names start: pools of connections or threads, locks, and files, which are flushed.
 _NO_ROWS = (
-    *("aiobotocore.", "aiohttp.", "asyncio.", "boto3.session.", "botocore.", "concurrent."),
+    *("aiobotocore.", "aiohttp.", "asyncio.", "boto3.session.", "botocore."),
     *("fsspec.asyn.", "httpx.", "psycopg2.pool.", "psycopg_pool.", "requests."),
     *("redis.connection.", "sqlalchemy.engine.base.Engine.", "sqlalchemy.pool."),
-    *("socket.", "threading.", "urllib3.", "_thread.", "functools._lru_cache_wrapper."),
+    *("_asyncio.", "socket.", "threading.", "urllib3.", "_thread.", "functools._lru_cache_"),
     *("_io.FileIO.", "_io.Buffered", "_io.TextIOWrapper.", "pathlib.", "mmap.", "slackwater."),
 )
 _RELEASES = "cleanup", "clear", "close", "release", "reset", "shutdown", "stop", "terminate"
+_SCALARS = int, float, str, bool
 _CONTAINERS = dict, list, set, frozenset, tuple, deque
 _CODE = type, ModuleType, FunctionType, CodeType, weakref.ref
 _MOST = 2_000  # objects that are looked at under one name, the nearest first
@@ -55,13 +57,18 @@ class Outline:
             (self._places[at][0] for at, it in self._last.items() if it != before.get(at)), ""
         )
 
-    def bar_unseen(self, why: str) -> None:
-        """Keeps tasks from what would show no change, if the teardown does more than close it."""
+    def could_gather(self) -> bool:
+        """Whether the teardown reads anything but code, names, pools and files."""
+        return not all(_is_inert(space[name]) for name, space in self._places if name in space)
+
+    def bar_unseen(self, why: str, closing_may_write: bool) -> None:
+        """Keeps tasks from what would show no change, if the teardown does more than release it."""
         for name, space in self._places:
-            value: Any = space.get(name) if self._used[name] else None
-            if _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES:
+            value, is_used = space.get(name), self._used[name]
+            parts = (each for each, _ in self._walk(value)) if closing_may_write else ()
+            if is_used and _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES:
                 value.flags.writeable = False
-            elif _is_sealed(value):
+            elif (is_used and _is_sealed(value)) or any(map(_is_sealed, parts)):
                 barred = _Barred(f"this task used `{name}`, but {why}", value)
                 for other in (each for each in self._spaces if isinstance(each, dict)):
                     other.update({n: barred for n, each in other.items() if each is value})
@@ -72,17 +79,24 @@ class Outline:
         return {at: self._digest(space[name]) for at, (name, space) in places if name in space}
 
     def _digest(self, root: Any) -> int:
-        found, seen, facts = [root], {id(root), *self._owners}, []
+        return hash(tuple(fact for _, fact in self._walk(root)))
+
+    def _walk(self, root: Any) -> Iterator[tuple[Any, Any]]:
+        """The objects that can be reached, each with what it shows."""
+        found, seen = [root], {id(root), *self._owners}
         for value in itertools.islice(found, _MOST) if id(root) not in self._owners else ():
-            fact, members = _look_into(value)
-            facts.append(fact)
+            try:
+                fact, members = _look_into(value)
+            except Exception:  # it is half made, or a proxy
+                fact, members = None, []
+            scalars = []
             for each in members:
-                if type(each) in (int, float, str, bool):
-                    facts.append(each if each == each else None)
+                if type(each) in _SCALARS:
+                    scalars.append(each if each == each else None)
                 elif id(each) not in seen:
                     seen.add(id(each))
                     found.append(each)
-        return hash(tuple(facts))
+            yield value, (fact, *scalars)
 
 
 class _Barred:
@@ -144,7 +158,7 @@ def _reads(code: CodeType) -> Iterator[tuple[str, bool]]:
 def _look_into(value: Any) -> tuple[Any, list[Any]]:
     """What it shows of itself, and its members."""
     kind = type(value)
-    if kind in (int, float, str, bool):
+    if kind in _SCALARS:
         return None, [value]
     if value is sys.modules.get("logging", kind) or _is(value, "logging.Logger."):
         handlers = (each() for each in sys.modules["logging"]._handlerList)
@@ -162,6 +176,8 @@ def _look_into(value: Any) -> tuple[Any, list[Any]]:
         return value.closed or value.tell(), []
     if _is(value, "sqlite3.Connection."):
         return _unsaved_changes(value), []
+    if _is(value, "concurrent.futures.thread.ThreadPoolExecutor."):
+        return _has_work(value), []
     if kind is queue.SimpleQueue:
         return value.qsize(), []
     if base := next((each for each in _CONTAINERS if issubclass(kind, each)), None):
@@ -172,6 +188,22 @@ def _look_into(value: Any) -> tuple[Any, list[Any]]:
     state = object.__getattribute__(value, "__dict__")
     members = [each for name, each in list(state.items()) if "cache" not in str(name).lower()]
     return kind, members + [each for each in gc.get_referents(value) if each is not state]
+
+
+def _is_inert(value: Any) -> bool:
+    if _is(value, "logging.Logger.") or value is sys.modules.get("logging", ""):
+        return not _look_into(value)[1]
+    is_code = issubclass(type(value), (*_CODE, str, MethodType)) or (
+        callable(value) and _is_native(value)
+    )
+    return is_code or _is(value, "logging.StreamHandler.") or _holds_no_rows(type(value))
+
+
+def _has_work(pool: Any) -> bool:
+    frames = (sys._current_frames().get(each.ident) for each in list(pool._threads))
+    stacks = (frame for top in frames if top for frame, _ in traceback.walk_stack(top))
+    items = (it.f_locals.get("self") for it in stacks if it.f_code.co_qualname == "_WorkItem.run")
+    return pool._work_queue.qsize() > 0 or any(each and not each.future.done() for each in items)
 
 
 def _unsaved_changes(database: Any) -> int:
@@ -185,10 +217,13 @@ def _unsaved_changes(database: Any) -> int:
 def _is_sealed(value: Any) -> bool:
     """Whether a library keeps its state in native code."""
     kind = type(value)
-    is_native = not (kind.__dictoffset__ or hasattr(kind, "__slots__"))
     is_pythons = kind.__module__.partition(".")[0] in sys.stdlib_module_names
     is_seen = _is(value, ("numpy.", "pandas.", "pyarrow.")) or _holds_no_rows(kind)
-    return is_native and not (is_pythons or is_seen or callable(value))
+    return _is_native(value) and not (is_pythons or is_seen or callable(value))
+
+
+def _is_native(value: Any) -> bool:
+    return not (type(value).__dictoffset__ or hasattr(type(value), "__slots__"))
 
 
 def _is(value: Any, names: str | tuple[str, ...]) -> bool:

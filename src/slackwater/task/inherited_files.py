@@ -35,10 +35,11 @@ _WAY_OUT = (
     "task, or under a name of its own in a plugin with scope = 'process'"
 )
 
-_gate = ctypes.PyDLL(None)
+_gate, _libc = ctypes.PyDLL(None), ctypes.CDLL(None, use_errno=True)
 
 _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the outermost first
 _exclusive: list[weakref.ref[Any]] = []  # those that only one process can add to
+_bare: set[int] = set()  # the descriptors that have no stream, unless it is one of libc's
 _barred: set[str] = set()  # the paths that this process has lost the right to write
 
 
@@ -47,6 +48,7 @@ def note_streams() -> None:
     written = _written()
     _streams.clear()
     _exclusive.clear()
+    _bare.clear()
     if not written:
         return
     gc.unfreeze()
@@ -59,6 +61,9 @@ def note_streams() -> None:
                 is_shared = type(stream) in _PLAIN and id(stream) not in held
                 (_streams if is_shared else _exclusive).append(weakref.ref(stream))
                 stream.flush()
+    _bare.update(written.keys() - _by_descriptor(_streams + _exclusive).keys())
+    if _bare:
+        _libc.fflush(None)
 
 
 def flush() -> None:
@@ -67,6 +72,8 @@ def flush() -> None:
         with contextlib.suppress(ValueError):  # it is closed or detached
             if (stream := each()) is not None:
                 stream.flush()
+    if _bare and _libc.fflush(None):
+        raise OSError(number := ctypes.get_errno(), os.strerror(number))
 
 
 def part_offsets() -> None:
@@ -96,6 +103,11 @@ def part_offsets() -> None:
             stream.flush = lambda *_: None  # it would write a marker, though it has no rows
 
 
+def bars_any() -> bool:
+    """Whether set-up has left a file open that only its own process can write."""
+    return bool(_barred)
+
+
 def advice(failure: str) -> str:
     """For a task that has failed with these words."""
     if not (_barred and os.strerror(errno.EBADF) in failure):
@@ -116,6 +128,24 @@ def sparing_others() -> Iterator[None]:
         yield
     finally:
         _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
+
+
+@contextlib.contextmanager
+def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
+    """For a teardown. Emptying a file that another has written its rows to raises FileExistsError.
+
+    Claims are links whose paths begin with `prefix`.
+    """
+    _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
+    try:
+        yield
+    finally:
+        _gate.slackwater_claim_files(None, False)
+
+
+def met_a_claim() -> bool:
+    """Whether the last teardown did."""
+    return bool(ctypes.c_int.in_dll(_gate, "slackwater_met_claim").value)
 
 
 def _refuse(action: str, path: str, *_: object) -> int:

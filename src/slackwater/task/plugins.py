@@ -11,6 +11,7 @@ import errno
 import functools
 import importlib.util
 import os
+import re
 import signal
 import sys
 import traceback
@@ -24,10 +25,16 @@ from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import inherited_files, scopes
 from slackwater.task.gathering import Outline
+from slackwater.task.loops import Loop
 from slackwater.task.worker import Worker
 
 _SCOPES = "worker", "process"
 _ADVICE = "Each task process repeats its set-up: scope = 'worker' runs it once for a worker"
+_TAKEN = re.compile("(?i)already (exists|open|in use|registered)|duplicate")
+_OVERWRITES = (
+    "Each task process has a teardown, and this one would have overwritten another's rows. Append "
+    "to the file, or give it a name of its own, as with uuid4()"
+)
 _TOO_LATE = (
     "it is set up once for a worker, and this task must run in an older process, as with an input "
     "that can't be pickled. Register the plugin first, or make that input again"
@@ -47,9 +54,12 @@ class _Applied:
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
+    has_rows: bool = False  # tasks were seen to add to it in this process
+    loop: Loop = field(default_factory=Loop)
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
     attributes: dict[str, int] = field(default_factory=dict)  # the worker's, with their ids
+    handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
 
 
 class Plugins:
@@ -136,6 +146,7 @@ class Plugins:
             changed = outline.changed()
             if changed and applied.is_own:
                 del self._watched[applied]
+                applied.has_rows = True
                 self._gathering.append(applied.source)
             elif changed:
                 return f"this task changed `{changed}`, but {_why_unseen(applied)}"
@@ -184,7 +195,7 @@ class Plugins:
         }
         for each, outline in self._watched.items():
             if not each.is_own:
-                outline.bar_unseen(_why_unseen(each))
+                outline.bar_unseen(_why_unseen(each), inherited_files.bars_any())
 
     def _apply(self, source: str, context: Context) -> None:
         earlier, worker = self._applied.get(source), vars(self._worker)
@@ -193,8 +204,12 @@ class Plugins:
         errors.pop(source, None)
         current[plugin_name(source)] = source
         guard = inherited_files.sparing_others if self.serves_tasks else contextlib.nullcontext
-        with guard(), scopes.watching() as remains:
-            error = attempt(plugin_name(source), lambda: self._set_up(applied, context))
+        with guard(), scopes.replacing(earlier.handlers if earlier else []):
+            handlers = scopes.log_handlers()
+            with scopes.watching() as remains:
+                error = attempt(plugin_name(source), lambda: self._set_up(applied, context))
+            added = [each for each in scopes.log_handlers() if each not in handlers]
+        applied.handlers = added + (earlier.handlers if earlier else [])
         self.opened |= remains.connections
         applied.size = remains.size
         if self.serves_tasks:
@@ -203,7 +218,9 @@ class Plugins:
             inherited_files.note_streams()
         elif not error:
             remains.uses_folder |= applied.clears_folder
-            by_default = not applied.scope and remains.needs_repeats(bool(applied.teardown))
+            outline = applied.teardown and Outline(applied.plugin, applied.teardown, self._worker)
+            could_gather = bool(outline) and outline.could_gather()
+            by_default = not applied.scope and remains.needs_repeats(could_gather)
             applied.is_repeated = by_default or applied.scope == "process"
             self.shares_connections |= bool(remains.connections) and not applied.is_repeated
             self._latest.append(applied)
@@ -224,6 +241,7 @@ class Plugins:
                 f"{context.identity.memory_limit / MIB:g} MiB ({describe_exception(error)})"
             )
         is_taken = getattr(error, "errno", 0) in (errno.EEXIST, errno.EADDRINUSE)
+        is_taken = is_taken or bool(_TAKEN.search(describe_exception(error)))
         if is_taken and source in context.shareable and applied.scope != "process":
             self._taken.append(source)
             errors[source], applied.is_repeated = RuntimeError(_TOO_LATE), False
@@ -255,7 +273,7 @@ class Plugins:
                 "it starts native threads that can't be forked, so it can't have scope = 'worker'"
             )
         if set_up := getattr(plugin, prefix + "setup", None):
-            awaited(set_up(self._worker))
+            applied.loop.set_up(set_up(self._worker))
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
@@ -263,15 +281,22 @@ class Plugins:
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            with _time_limit(TEARDOWN_SECONDS):
-                awaited(applied.teardown(self._worker))
+            with _time_limit(TEARDOWN_SECONDS), inherited_files.claiming(claims, applied.has_rows):
+                applied.loop.tear_down(applied.teardown(self._worker))
             inherited_files.flush()
 
         applied = self._applied[source]
+        claims = os.path.join(self._folder, source if source.endswith(PLUGIN_SUFFIX) else "preload")
         if not applied.is_own:
             self._inherited.append(applied)
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
-            self._failed[source] = f"its teardown raised {describe_exception(error)}"
+            why = f"its teardown raised {describe_exception(error)}"
+            if not inherited_files.met_a_claim():
+                self._failed[source] = why
+            elif applied.has_rows:
+                self._failed[source] = f"{why}. {_OVERWRITES}"
+        if applied.is_own:
+            attempt(plugin_name(source), applied.loop.close)
         del self._applied[source]
         errors.pop(source, None)
         self._show(plugin_name(source))
@@ -306,14 +331,6 @@ def attempt(name: str, action: Callable[[], object]) -> Exception | None:
             return error
         return RuntimeError(f"its set-up raised {describe_exception(error)}")
     return None
-
-
-def awaited(result: Any) -> Any:
-    if not hasattr(result, "cr_frame"):
-        return result
-    import asyncio  # few processes need it
-
-    return asyncio.run(result)
 
 
 @functools.cache

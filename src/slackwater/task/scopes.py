@@ -32,9 +32,9 @@ class Remains:
     has_thread: bool = False  # whose work a fork would miss
     uses_folder: bool = False  # that all of the worker's processes share
 
-    def needs_repeats(self, has_teardown: bool) -> bool:
+    def needs_repeats(self, could_gather: bool) -> bool:
         """Whether each task process should set it up for itself, unless its plugin says."""
-        gathers = has_teardown and not self.uses_folder
+        gathers = could_gather and not self.uses_folder
         return self.has_thread or (bool(self.connections or gathers) and self.size <= LARGE_SET_UP)
 
 
@@ -66,6 +66,28 @@ def watching() -> Iterator[Remains]:
         remains.connections = descriptors.connections() - connections - file_systems.connections()
         remains.uses_folder = folder.uses > uses
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
+
+
+def log_handlers() -> list[tuple[Any, Any]]:
+    """Each with its logger."""
+    logging = sys.modules.get("logging")
+    loggers = [logging.root, *logging.root.manager.loggerDict.values()] if logging else []
+    return [(logger, each) for logger in loggers for each in getattr(logger, "handlers", ())]
+
+
+@contextlib.contextmanager
+def replacing(handlers: list[tuple[Any, Any]]) -> Iterator[None]:
+    """For a repeat, whose handlers would write each line again beside those that it inherited."""
+    for logger, handler in (present := [each for each in log_handlers() if each in handlers]):
+        logger.removeHandler(handler)
+    before = log_handlers()
+    try:
+        yield
+    finally:
+        served = [each[0] for each in log_handlers() if each not in before]
+        for logger, handler in present:
+            if logger not in served:
+                logger.addHandler(handler)
 
 
 def clears_shared_folder(plugin: Any, set_up: Any, teardown: Any) -> bool:

@@ -20,7 +20,8 @@ from slackwater.system.imports import after_import
 from slackwater.task import descriptors, file_systems, forking, inherited_files, scopes
 from slackwater.task import worker as current_worker
 from slackwater.task.code import Code
-from slackwater.task.plugins import Plugins, attempt, awaited, current, errors
+from slackwater.task.loops import awaited
+from slackwater.task.plugins import Plugins, attempt, current, errors
 from slackwater.task.seeds import Seeds
 from slackwater.task.worker import Worker, get_worker
 

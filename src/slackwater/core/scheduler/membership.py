@@ -264,7 +264,7 @@ class Membership:
     def leave(self, worker: Worker, reason: str, is_silent: bool = False) -> None:
         if worker.alive:
             self._end_incarnation(worker)
-            self._cluster.plugins.left(worker.name, worker.process, not worker.retiring)
+            self._cluster.plugins.left(worker.name, worker.process)
             if worker.held or worker.has_tasks or not worker.retiring:
                 self._cluster.totals.workers_lost += 1
                 self._cluster.note("lost", None, worker, reason)

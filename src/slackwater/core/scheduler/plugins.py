@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.plugins import LOST
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import StoredFile
 from slackwater.protocol.clients import UploadFile
@@ -50,10 +51,11 @@ def ending_set_up(files: Files, user: str) -> list[StoredFile]:
 
 def views(files: Files, cluster: Cluster) -> list[PluginView]:
     found = []
+    present = None if cluster.recovering else {each.process for each in cluster.workers.values()}
     for name, version in files.plugins().items():
         record = cluster.plugins[name]
-        gone = record.withdrawn_at
-        is_shown = gone is None or (record.losses and cluster.now < gone + SHOWN_SECONDS)
+        gone, lost = record.withdrawn_at, list(record.lost(present))
+        is_shown = gone is None or (lost and cluster.now < gone + SHOWN_SECONDS)
         if is_shown and plugin_name(name):
             states = record.states.values()
             view = PluginView(
@@ -62,8 +64,8 @@ def views(files: Files, cluster: Cluster) -> list[PluginView]:
                 not owner_of(name),
                 ("process" if any(e.is_repeated for e in states) else "worker") * bool(states),
                 max((each.size for each in states), default=0),
-                dict(record.losses),
-                record.has_rows,
+                {each.worker: each.loss or LOST for each in lost},
+                any(each.has_rows for each in record.stakes.values()),
                 gone is None,
             )
             found.append(view)

@@ -61,7 +61,6 @@ class Cluster:
         self.hosts: Counter[str] = Counter()
         self.retiring: dict[Worker, None] = {}
         self.speeds = Speeds(self)
-        self.plugins = PluginRecords()
         self.lost: dict[str, LostWorker] = {}  # lately, oldest first
         self.drained: dict[str, None] = {}  # the names and addresses of workers that were retired
         self.given_up: dict[str, None] = {}  # the names of those that were lost with tasks
@@ -96,6 +95,7 @@ class Cluster:
         self.struck: dict[Worker, None] = {}  # have copies to free, which can wait for other mail
         self.client_mail: dict[Session, None] = {}
         self.history = History()  # as mail, but for the state folder
+        self.plugins = PluginRecords(self.history)
         self._least_large = 0
 
     @property

@@ -1,12 +1,21 @@
-"""What workers have said of plugins. It is never journalled: they say it again as they connect."""
+"""What workers have said of plugins.
+
+Only what is at stake is journalled, as a worker that is lost can't say it again.
+"""
 
 from __future__ import annotations
 
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 
+import xxhash
+
+from slackwater.core.state.history import History
+from slackwater.core.state.stored import Shelf, StoredStake
 from slackwater.protocol.plugins import LastWords, PluginState
 
 MOST_LOSSES = 100  # that are remembered of one plugin
+LOST = "the worker was lost, perhaps before its teardown"
 
 
 @dataclass(slots=True)
@@ -15,46 +24,70 @@ class PluginRecord:
 
     since: int  # its first version
     states: dict[str, PluginState] = field(default_factory=dict)  # by worker
-    losses: dict[str, str] = field(default_factory=dict)  # teardowns that did not run, likewise
-    missing: dict[str, int] = field(default_factory=dict)  # the processes of those that were lost
-    has_rows: bool = False  # as in PluginState
+    processes: dict[str, int] = field(default_factory=dict)  # of those workers
+    stakes: dict[int, StoredStake] = field(default_factory=dict)  # by row
     withdrawn_at: float | None = None
 
-    def note_loss(self, worker: str, why: str) -> None:
-        if worker in self.losses or len(self.losses) < MOST_LOSSES:
-            self.losses[worker] = why
+    def lost(self, present: Container[int] | None) -> Iterator[StoredStake]:
+        """`present` has the workers' processes, or is None while they are awaited."""
+        for each in self.stakes.values():
+            if each.loss or (present is not None and each.process not in present):
+                yield each
 
 
 class PluginRecords(dict[str, PluginRecord]):
     """By stored name."""
 
+    def __init__(self, history: History) -> None:
+        self._history = history
+
     def uploaded(self, name: str, version: int, is_withdrawal: bool, now: float) -> None:
-        if name not in self or not (is_withdrawal or self[name].withdrawn_at is None):
-            self[name] = PluginRecord(version)
+        record = self.setdefault(name, PluginRecord(version))
         if is_withdrawal:
-            self[name].states, self[name].withdrawn_at = {}, now
+            for row, each in list(record.stakes.items()):
+                if record.processes.get(each.worker) == each.process and not each.loss:
+                    self._store(record, row, None)
+            record.states, record.processes, record.withdrawn_at = {}, {}, now
+        elif record.withdrawn_at is not None:
+            for row in list(record.stakes):
+                self._store(record, row, None)
+            self[name] = PluginRecord(version)
 
     def heard(self, worker: str, process: int, state: PluginState) -> None:
         if (record := self.get(state.name)) is None or state.version < record.since:
             return
-        record.has_rows |= state.has_rows
-        if record.withdrawn_at is None:
-            record.states[worker] = state
-        if record.missing.get(worker) == process:  # it was only cut off
-            del record.missing[worker], record.losses[worker]
-        if state.loss:
-            record.note_loss(worker, state.loss)
+        if is_registered := record.withdrawn_at is None:
+            record.states[worker], record.processes[worker] = state, process
+        row = xxhash.xxh3_64_intdigest(f"{state.name}/{worker}/{process}".encode()) >> 1
+        old = record.stakes.get(row)
+        loss = state.loss or (old.loss if old else "")
+        has_rows = state.has_rows or bool(old and old.has_rows)
+        is_at_stake = loss or (state.is_owed and is_registered)
+        stake = StoredStake(state.name, worker, process, has_rows, loss)
+        self._store(record, row, stake if is_at_stake else None)
 
     def heard_last(self, words: LastWords) -> None:
         for state in words.states:
-            if (record := self.get(state.name)) and state.version >= record.since:
-                record.has_rows |= state.has_rows
-                record.missing.pop(words.worker, None)
-                record.note_loss(words.worker, state.loss)
+            self.heard(words.worker, words.process, state)
+        self.left(words.worker, words.process)
 
-    def left(self, worker: str, process: int, is_lost: bool) -> None:
+    def left(self, worker: str, process: int) -> None:
         for record in self.values():
-            state = record.states.pop(worker, None)
-            if is_lost and state and state.is_owed and worker not in record.losses:
-                record.note_loss(worker, "the worker was lost, perhaps before its teardown")
-                record.missing.update({worker: process} if worker in record.losses else {})
+            if record.processes.get(worker) != process:
+                continue
+            del record.states[worker], record.processes[worker]
+            gone = [row for row, each in record.stakes.items() if each.worker not in record.states]
+            for row in sorted(gone, key=lambda at: not record.stakes[at].has_rows)[MOST_LOSSES:]:
+                self._store(record, row, None)
+
+    def apply(self, row: int, stake: StoredStake | None) -> None:
+        if stake is None:
+            for record in self.values():
+                record.stakes.pop(row, None)
+        elif stake.plugin in self:
+            self[stake.plugin].stakes[row] = stake
+
+    def _store(self, record: PluginRecord, row: int, stake: StoredStake | None) -> None:
+        if record.stakes.get(row) != stake:
+            self._history.replace(Shelf.STAKE, row, stake)
+            self.apply(row, stake)

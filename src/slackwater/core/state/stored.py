@@ -45,6 +45,7 @@ class Shelf(IntEnum):
     WANTS = 16  # name: a hash of its session and batch
     # 20 was format 4's: see `former.state`
     DRAW = 21  # name: a hash of a session and a mark; the first step that drew those numbers
+    STAKE = 22  # name: a hash of its plugin, worker and process
     JURIES = 30  # those whose truces may be extending a lease
 
 
@@ -135,6 +136,16 @@ class StoredWorker(Struct, array_like=True):
     is_empty: bool = False  # it is absent, and has no result that is needed
 
 
+class StoredStake(Struct, array_like=True):
+    """A worker's task processes owe a plugin teardowns, or have lost one."""
+
+    plugin: str
+    worker: str
+    process: int
+    has_rows: bool  # as in PluginState
+    loss: str
+
+
 class StoredJury(Struct, array_like=True):
     number: int
     processes: list[int]  # of its jurors
@@ -207,6 +218,7 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.WORKERS: Decoder(list[str]),
     Shelf.WORKER: Decoder(StoredWorker),
     Shelf.JURIES: Decoder(list[StoredJury]),
+    Shelf.STAKE: Decoder(StoredStake),
     Shelf.DRAW: Decoder(str),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),

@@ -109,6 +109,8 @@ class Durable:
                 self.roster = value
             case Shelf.WORKER:
                 self._engine.failures.absences.apply(name, value)
+            case Shelf.STAKE:
+                self._cluster.plugins.apply(name, value)
             case Shelf.DRAW:
                 self._engine.draws.apply(name, value)
             case Shelf.JURIES:

@@ -8,6 +8,8 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <inttypes.h>
+#include <limits.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
@@ -55,8 +57,30 @@ EXPORT void slackwater_spare_files(int64_t since, const struct file *open, int c
     spared.since = since, spared.open = open, spared.count = count;
 }
 
+/* Nor may a teardown empty one that the same plugin's, in another process, has put its rows in. */
+static struct { char prefix[PATH_MAX - 32]; int has_rows; } claims;
+EXPORT int slackwater_met_claim;
+
+EXPORT void slackwater_claim_files(const char *prefix, int has_rows) {
+    snprintf(claims.prefix, sizeof claims.prefix, "%s", prefix ? prefix : "");
+    claims.has_rows = has_rows;
+    if (prefix) slackwater_met_claim = 0;
+}
+
+static int is_claimed(const char *path) {
+    char link[PATH_MAX], own[16], owner[16] = "";
+    uint64_t hash = 0;
+    if (!strncmp(path, "/dev/", 5) && strncmp(path, "/dev/shm/", 9)) return 0;
+    for (const char *each = path; *each; each++) hash = (hash ^ *each) * 1099511628211; /* FNV */
+    snprintf(link, sizeof link, "%s.claim-%" PRIx64, claims.prefix, hash);
+    snprintf(own, sizeof own, "%d", getpid());
+    if (claims.has_rows) syscall(SYS_symlinkat, own, AT_FDCWD, link);
+    return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
+}
+
 static int is_spared(int folder, const char *path) {
     struct statx status;
+    if (*claims.prefix && is_claimed(path)) return errno = EEXIST, slackwater_met_claim = 1;
     if (!spared.since || statx(folder, path, 0, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
     __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
     int is_in_use = status.stx_size && nanoseconds(born.tv_sec, born.tv_nsec) < spared.since;

@@ -1,0 +1,247 @@
+"""Plugins as they are written for Dask's one process give its rows, or say what to change."""
+
+import asyncio
+import ctypes
+import logging
+import shutil
+import statistics
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from slackwater import TeardownError, WorkerPlugin, get_worker
+
+ROWS = list("abcdef")
+
+
+class Plugin(WorkerPlugin):
+    name = "plugin"
+
+    def __init__(self, path):
+        self.path = path
+
+    def add(self, row):
+        self.rows.append(row)
+
+    def write(self, mode="a"):
+        rows, self.rows = self.rows, []
+        with self.path.open(mode) as file:
+            file.writelines(f"{each}\n" for each in rows)
+
+
+class Logging(Plugin):
+    def setup(self, worker):
+        self.handler = logging.FileHandler(self.path)
+        logging.getLogger("audit").addHandler(self.handler)
+
+    def add(self, row):
+        logging.getLogger("audit").warning(row)
+
+    def teardown(self, worker):
+        logging.getLogger("audit").removeHandler(self.handler)
+        self.handler.close()
+
+
+class LoggingInEachProcess(Logging):
+    scope = "process"
+
+
+class LoggingOnlyOnce(LoggingInEachProcess):
+    def setup(self, worker):
+        if not hasattr(logging, "is_set_up"):
+            logging.is_set_up = True
+            super().setup(worker)
+
+    def teardown(self, worker):
+        pass
+
+
+class Flushing(Plugin):
+    async def setup(self, worker):
+        self.rows, self.task = [], asyncio.create_task(self.flush_often())
+
+    async def flush_often(self):
+        while True:
+            await asyncio.sleep(0.01)
+            self.flushed = True
+
+    def add(self, row):
+        self.flushed = False
+        while not self.flushed:
+            time.sleep(0.01)
+        super().add(row)
+
+    async def teardown(self, worker):
+        self.task.cancel()
+        await asyncio.wait([self.task])
+        self.write()
+
+
+class Connected(Plugin):
+    async def setup(self, worker):
+        self.rows, self.server = [], await asyncio.start_server(lambda *_: None, "127.0.0.1", 0)
+        _, self.link = await asyncio.open_connection(*self.server.sockets[0].getsockname())
+
+    async def teardown(self, worker):
+        self.link.close()
+        await self.link.wait_closed()
+        self.write()
+
+
+class Stdio(Plugin):
+    def setup(self, worker):
+        self.libc = ctypes.CDLL(None)
+        self.libc.fopen.restype = ctypes.c_void_p
+        self.file = ctypes.c_void_p(self.libc.fopen(bytes(self.path), b"a"))
+
+    def add(self, row):
+        self.libc.fputs(f"{row}\n".encode(), self.file)
+
+
+def add(row):
+    get_worker().plugins["plugin"].add(row)
+
+
+def gather(client, *batches):
+    for rows in batches:
+        client.gather(client.map(add, rows))
+        client.run(int)  # which replaces the task processes
+
+
+@pytest.mark.parametrize(
+    "kind", [Logging, LoggingInEachProcess, LoggingOnlyOnce, Flushing, Connected, Stdio]
+)
+def test_each_row_is_written_once(fleet, kind):
+    client, path = fleet.start(1, slots=2), fleet.folder / "rows"
+    client.register_plugin(kind(path))
+    gather(client, ROWS[:3], ROWS[3:])
+    client.unregister_worker_plugin("plugin")
+    assert sorted(path.read_text().split()) == ROWS
+
+
+def test_a_stream_of_cs_that_could_overwrite_fails_its_task(fleet):
+    class Overwriting(Stdio):
+        def setup(self, worker):
+            super().setup(worker)
+            self.file = ctypes.c_void_p(self.libc.fopen(bytes(self.path), b"r+"))
+
+    client, path = fleet.start(1), fleet.folder / "rows"
+    client.register_plugin(Overwriting(path))
+    assert str(path) in client.submit(add, "a").exception(60).__notes__[-1]
+
+
+def test_a_patch_is_applied_once(fleet):
+    class Doubling(WorkerPlugin):
+        def setup(self, worker):
+            self.mean = statistics.mean
+            statistics.mean = lambda numbers: 2 * self.mean(numbers)
+
+        def teardown(self, worker):
+            statistics.mean = self.mean
+
+    client = fleet.start(1)
+    client.register_plugin(Doubling())
+    assert client.submit(lambda: statistics.mean([1])).result(60) == 2
+
+
+def test_a_metric_that_can_be_registered_only_once_makes_its_plugin_the_workers(fleet):
+    class Metrics(WorkerPlugin):
+        def setup(self, worker):
+            import prometheus_client
+
+            self.count = prometheus_client.Counter("rows", "")
+
+        def teardown(self, worker):
+            print(self.count)
+
+    client = fleet.start(1)
+    client.register_plugin(Metrics())
+    assert client.submit(abs, -1).result(60) == 1
+
+
+class Saving(Plugin):
+    def setup(self, worker):
+        self.rows = []
+
+    def teardown(self, worker):
+        self.write("w")
+
+
+@pytest.mark.parametrize("end", ["unregister", "stop"])
+def test_a_teardown_replaces_an_older_file_and_one_without_rows_leaves_that(fleet, end):
+    client, path = fleet.start(1), fleet.folder / "rows"
+    path.write_text("old")
+    client.register_plugin(Saving(path))
+    gather(client, ROWS)
+    client.unregister_worker_plugin("plugin") if end == "unregister" else fleet.stop("w0")
+    assert sorted(path.read_text().split()) == ROWS
+    client.close()
+
+
+def test_no_teardown_overwrites_anothers_rows(fleet):
+    client, path = fleet.start(1), fleet.folder / "rows"
+    client.register_plugin(Saving(path))
+    gather(client, "a", "b")
+    with pytest.raises(TeardownError, match=r"rows'.*overwritten another's rows.*uuid4"):
+        client.unregister_worker_plugin("plugin")
+    assert path.read_text().split() in (["a"], ["b"])
+
+
+def test_a_folder_beside_a_working_thread_outlives_a_task_process_if_it_is_the_workers(fleet):
+    class Spool(Plugin):
+        scope = "worker"
+
+        def setup(self, worker):
+            self.path.mkdir(exist_ok=True)
+            threading.Thread(target=lambda: time.sleep(600), daemon=True).start()
+
+        def add(self, row):
+            (self.path / row).touch()
+
+        def teardown(self, worker):
+            sent.write_text(" ".join(each.name for each in self.path.iterdir()))
+            shutil.rmtree(self.path)
+
+    client, sent = fleet.start(1), fleet.folder / "sent"
+    client.register_plugin(Spool(fleet.folder / "spool"))
+    gather(client, *ROWS[:3])
+    fleet.stop("w0")
+    assert sorted(sent.read_text().split()) == ROWS[:3] and not (fleet.folder / "spool").exists()
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_work_that_a_task_leaves_in_a_workers_pool_fails_it(fleet, waits):
+    class Uploading(Plugin):
+        def setup(self, worker):
+            self.folder, self.pool = worker.local_directory, ThreadPoolExecutor()
+
+        def add(self, row):
+            self.pool.submit(int).result() if waits else self.pool.submit(time.sleep, 600)
+
+        def teardown(self, worker):
+            self.pool.shutdown()
+
+    client = fleet.start(1)
+    client.register_plugin(Uploading(None))
+    error = client.submit(add, "a").exception(60)
+    assert error is None if waits else "changed `pool`" in str(error)
+
+
+def test_a_native_librarys_file_that_only_the_teardown_would_write_fails_its_task(fleet):
+    class Dataset(Plugin):
+        def setup(self, worker):
+            import h5py
+
+            self.file = h5py.File(self.path, "w")
+
+        def add(self, row):
+            self.file.attrs[row] = 1
+
+        def teardown(self, worker):
+            self.file.close()
+
+    client = fleet.start(1, cap="512MiB")
+    client.register_plugin(Dataset(fleet.folder / "rows"))
+    assert "used `file`" in str(client.submit(add, "a").exception(60))
