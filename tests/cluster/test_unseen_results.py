@@ -80,3 +80,35 @@ def test_a_result_that_may_have_been_seen_stands(fleet, look):
     job.lose_the_first(until=lambda: fleet.status()["totals"]["workers_lost"])
     with pytest.raises(ResultDiverged, match="repeatable"):
         job.first.result(60)
+
+
+def test_as_completed_holds_back_a_result_that_is_lost_before_its_turn(fleet):
+    job = Job(fleet)
+    completed = as_completed(job.futures, timeout=60)
+    job.lose_the_first(until=lambda: job.first.lease.hold.status == "pending")
+    found = [(future.status, len(future.result(60))) for future in completed]
+    assert found == [("finished", 5_000)] * 2
+
+
+def test_an_executors_result_may_differ_until_it_is_fetched(fleet):
+    client, gate, fetch = fleet.start(1), fleet.folder / "gate", threading.Event()
+
+    def draw():
+        while not gate.exists():
+            time.sleep(0.02)
+        return os.urandom(5_000)
+
+    gate.touch()
+    with client.get_executor() as executor:
+        executor._deliveries.submit(fetch.wait, 120)
+        drawn = executor.submit(draw)
+        (hold,) = (future.lease.hold for future in client.futures.values())
+        try:
+            eventually(lambda: hold.status == "finished")
+            gate.unlink()
+            fleet.restart("w0")
+            eventually(lambda: hold.status == "pending")
+            client.has_what()  # so that the client's answer has arrived
+        finally:
+            gate.touch(), fetch.set()
+        assert len(drawn.result(60)) == 5_000

@@ -31,9 +31,8 @@ class ClientExecutor(concurrent.futures.Executor):
                 raise RuntimeError("cannot schedule new futures after shutdown")
             remote = self._submit(fn, args, kwargs)
             self._unfinished.add(standard)
-        remote.watch(
-            partial(remote.client.call_back, _deliver, standard, remote, on=self._deliveries)
-        )
+        deliver = partial(remote.client.call_back, _deliver, standard, remote, on=self._deliveries)
+        remote.watch(deliver, tells=False)
         standard.add_done_callback(partial(self._ended, remote))
         return standard
 

@@ -96,13 +96,14 @@ class as_completed:
             with self._changed:
                 self._pending += 1
                 ready = self._ready
-            future.watch(partial(self._ended, ready, future))
+            future.watch(partial(self._ended, ready, future), tells=False)
 
     def is_empty(self) -> bool:
         return not self.count()
 
     def has_ready(self) -> bool:
-        return bool(self._ready)
+        with self._changed:
+            return self._has_next()
 
     def count(self) -> int:
         """How many futures are still to be yielded."""
@@ -172,11 +173,18 @@ class as_completed:
                 raise TimeoutError(f"the futures were not done after {self._deadline.seconds} s")
             return bool(self._ready)
 
+    def _has_next(self) -> bool:
+        """One that is pending again, having been lost unseen or retried, is waited for again."""
+        while self._ready and not self._ready[0].done():
+            self.add(self._ready.popleft())
+        return bool(self._ready)
+
     def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
         while True:
             with self._changed:
-                count = len(self._ready) if most is None else min(most, len(self._ready))
-                taken = [self._ready.popleft() for _ in range(count)]
+                taken: list[Future[Any]] = []
+                while len(taken) != most and self._has_next():
+                    taken.append(self._ready.popleft())
             if taken or not (block and self._await_ready()):
                 return taken
 
