@@ -109,3 +109,25 @@ def test_a_stopped_task_spares_the_children_that_it_fired_or_published(fleet, fi
     files.go()
     files.appear("fired.finished")
     assert other.get_dataset("model").result(60) == 20
+
+
+def test_an_operator_stops_the_second_run_of_a_client_that_has_gone(fleet, tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+
+    def never_ends_again():
+        if first.exists():
+            note_process(second)
+            time.sleep(3600)
+        first.touch()
+        return bytes(1_000_000)
+
+    client, operator = fleet.start(1), fleet.client()
+    wait(_held := client.submit(never_ends_again))
+    fleet.restart("w0")
+    eventually(second.exists)
+    job = job_called(client, "never_ends_again")
+    client.close()
+    eventually(lambda: "finished, 1 running on" in fleet.command("status").stdout)
+    assert fleet.command("cancel", job).returncode == 0
+    assert operator.submit(abs, -1).result(60) == 1
+    eventually(lambda: has_ended(second))

@@ -66,9 +66,9 @@ def unclaimed(options: argparse.Namespace) -> None:
 def cancel(options: argparse.Namespace) -> None:
     job = options.job.strip()
     with connected(options) as client:
-        state = msgspec.convert(client.ask("report", job=job), Report).job.state
-        if state != "running":
-            raise CommandError(f"job {job} is not running; its state is {state}")
+        view = msgspec.convert(client.ask("report", job=job), Report).job
+        if view.state != "running" and not view.running_on:
+            raise CommandError(f"job {job} is not running; its state is {view.state}")
         client.ask("cancel_job", job=job)
     if not printed_as_json(options, {"cancelled": job}):
         print(f"Cancelled {printable(job)}")

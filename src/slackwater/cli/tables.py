@@ -217,13 +217,22 @@ def _state(worker: WorkerView) -> str:
     return f"slow: {worker.slow}" if worker.slow and worker.state == "running" else worker.state
 
 
+def _running_on(job: JobView) -> str:
+    return f", {job.running_on:,} running on" if job.running_on else ""
+
+
 def _show_jobs(jobs: list[JobView]) -> None:
     noted = [(job, notes_on(job)) for job in jobs]
     _table(
         ["JOB", "USER", "STATE", ">TASKS DONE", ">TIME", "WORK DONE", ">HOLDS", "NAME"],
         (
             [
-                *(job.id, job.user, notes.state, f"{job.finished:,}/{job.tasks:,}"),
+                *(
+                    job.id,
+                    job.user,
+                    notes.state + _running_on(job),
+                    f"{job.finished:,}/{job.tasks:,}",
+                ),
                 *(seconds_text(job.seconds), notes.progress, size_text(job.held), job.name),
             ]
             for job, notes in noted

@@ -133,6 +133,7 @@ class JobView(Struct):
     straggler: Straggler | None = None
     obstacle: Obstacle | None = None
     on_full_cores: float | None = None  # the share of its running tasks that computed on them
+    running_on: int = 0  # runs that are no longer wanted, and have yet to end
 
 
 class ResultView(Struct):

@@ -147,9 +147,12 @@ class Reports:
         """No number of small jobs pushes out one that failed, or one that holds much."""
         jobs = self._cluster.jobs.values()
         running = [job for job in jobs if job.live and is_running(job)]
+        strays = (each for w in self._cluster.workers.values() for each in w.strays.values())
+        running_on = list(dict.fromkeys(each.task.group.job for each in strays if each.task))
         return list(
             dict.fromkeys(
                 nlargest(SHOWN_RUNNING, running, lambda job: (job.active, job.held))
+                + running_on[:SHOWN_ENDED]
                 + nlargest(SHOWN_ENDED, (job for job in jobs if job.error), attrgetter("ended"))
                 + nlargest(SHOWN_ENDED, (job for job in jobs if job.held), attrgetter("held"))
                 + nlargest(SHOWN_ENDED, jobs, attrgetter("ended"))

@@ -60,9 +60,10 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         running = bool(job.live and not job.outcome and job.finished < total)
     # After a restart, tasks that came and went just before it are not counted.
     expected = total if job.started > cluster.started else job.received
-    if not (running or job.outcome) and job.finished < expected and cluster.waits:
-        strays = (each for worker in cluster.workers.values() for each in worker.strays.values())
-        running = any(e.task and e.task.group.job is job and not e.stopped for e in strays)
+    workers = cluster.workers.values() if cluster.waits and not running else ()
+    strays = [e for w in workers for e in w.strays.values() if e.task and e.task.group.job is job]
+    if not (running or job.outcome) and job.finished < expected:
+        running = any(not each.stopped for each in strays)
     outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")
     error = job.error if running else standing_error(job)
     state = "running" if running else "failed" if error else outcome
@@ -74,6 +75,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
         job.held,
         job.failed,
         error and _without_tracebacks(error),
+        running_on=0 if running else len(strays),
     )
 
 
