@@ -346,9 +346,6 @@ def test_a_newer_backup_is_still_known_to_be_old(fleet, restarts):
     read_out_of_date(fleet)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="an heir that has one generation declines the other"
-)
 def test_the_worker_can_be_retired(fleet):
     """A restored backup has run a job again, so a worker has two generations of its result."""
     gate = fleet.folder / "gate"
@@ -363,7 +360,7 @@ def test_the_worker_can_be_retired(fleet):
         client.publish_dataset(total=(total := client.compute(draws[0] + draws[1])))
         back_up(fleet, "backup")
         gate.touch()
-        total.result(60)
+        value = total.result(60)
         client.publish_dataset(later=client.submit(abs, -1))
         assert client.submit(abs, -2).result(60) == 2  # so the worker has heard
     assert fleet.stop("w0") == 0
@@ -373,6 +370,9 @@ def test_the_worker_can_be_retired(fleet):
     fleet.worker("w1")
     client.wait_for_workers(2, timeout=60)
     assert fleet.command("retire", "w0").stderr == ""
+    fleet.kill("scheduler")
+    fleet.scheduler("--recovery-wait=2", state=next(fleet.folder.glob("state.before-*")))
+    assert fleet.client().get_dataset("total").result(120) == value
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])

@@ -42,7 +42,7 @@ class Arrival:
         self._waiters: dict[asyncio.Future[None], int] = {}
 
     async def follow(self, channel: Channel, packed: bool = False) -> bool:
-        channel.send(Follow(self.copy.key, self.copy.checksum, self.arrived, packed))
+        channel.send(Follow(self.copy.true_key, self.copy.checksum, self.arrived, packed))
         return await self.receive(channel)
 
     async def receive(self, channel: Channel) -> bool:
@@ -70,7 +70,7 @@ class Arrival:
     async def get(self, channel: Channel) -> bool:
         """Takes it from the scheduler, which sends only whole results."""
         copy = self.copy
-        channel.send(Get([(copy.key, copy.checksum)]))
+        channel.send(Get([(copy.true_key, copy.checksum)]))
         if not await is_coming(channel, copy.size):
             return False
         self._begin_afresh()

@@ -263,7 +263,7 @@ class Peers:
             batch.append(copy)
             size += copy.size
         packed = self._packs and channel.encrypted and bool(address)
-        channel.send(Get([(copy.key, copy.checksum) for copy in batch], packed))
+        channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], packed))
         for copy in batch:
             view, rate = self._arena.view(copy.offset, copy.size), self._rates[channel.encrypted]
             if packed:

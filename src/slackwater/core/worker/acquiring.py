@@ -54,6 +54,13 @@ class Acquiring:
         elif copy is not None and copy in store.unclaimed and copy.key not in store.uses:
             store.displace(copy)
             copy = None
+        beside = copy is not None and copy.checksum != acquire.checksum and acquire.recorded_by != 0
+        if beside:
+            others = store.displaced.get(acquire.key, ())
+            copy = next((each for each in others if each.checksum == acquire.checksum), None)
+            if copy is not None and copy in store.unclaimed:
+                store.outbox.append(link.Inherited(acquire.key, copy.checksum))
+                return True
         fits = size < (ledger.usable if acquire.to_disk else -self._pausing.excess_to_spill)
         if copy is not None or not fits or store.now > deadline:
             self._store.outbox.append(link.Declined(acquire.key))
@@ -68,6 +75,6 @@ class Acquiring:
             else:
                 store.evict(size - ledger.available)
             return False
-        copy = store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot)
+        copy = store.bring(acquire.key, acquire.size, acquire.checksum, acquire.hot, beside)
         copy.asked_for, copy.recorded_by = True, acquire.recorded_by
         return True

@@ -50,6 +50,11 @@ class Copy(Struct, gc=False, eq=False):
     source: Source | None = None  # while it is on its way in a broadcast
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
     meaning: int = 0  # as in Done, if it was made here
+    displaced_from: int = 0  # its result's key, while `key` is a negative alias
+
+    @property
+    def true_key(self) -> int:
+        return self.displaced_from or self.key
 
 
 class Punch(Struct, gc=False):

@@ -151,7 +151,7 @@ class Enrolment:
             store.unclaimed.discard(copy)
             store.unclaimed.add(copy)
             if not copy.stays:
-                facts = store.true_key(copy), copy.size, copy.checksum
+                facts = copy.true_key, copy.size, copy.checksum
                 origin = copy.recorded_by, self.noted.stamps.get(copy.recorded_by, 0)
                 page.copies.append(link.Acquire(*facts, False, True, *origin))
         store.outbox.append(page)

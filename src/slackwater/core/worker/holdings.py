@@ -65,7 +65,6 @@ class Holdings:
         self.unclaimed = Unclaimed()
         # Other generations than the one in `copies`, which another state folder may want.
         self.displaced: dict[int, list[Copy]] = {}
-        self._true_keys: dict[int, int] = {}  # by the negative key that each has meanwhile
         self._last_alias = 0
         self.newly_written: list[int] = []  # keys, since the scheduler was last told
         self._moved: dict[int, None] = {}  # likewise those that have left memory or come back
@@ -96,9 +95,6 @@ class Holdings:
         self.copies[copy.key] = copy
         self.ledger.charge(heap=heap_of(copy))
 
-    def true_key(self, copy: Copy) -> int:
-        return self._true_keys.get(copy.key, copy.key)
-
     def make_way(self, copy: Copy) -> None:
         """For another generation of its result."""
         if copy in self.unclaimed:
@@ -108,10 +104,14 @@ class Holdings:
 
     def displace(self, copy: Copy) -> None:
         """Keeps it like any other copy, but under a key that nothing asks for."""
+        self._rekey(copy, self.alias(copy))
+
+    def alias(self, copy: Copy) -> int:
+        """Lists it as displaced, and returns the key that it is to have."""
         self._last_alias -= 1
-        self._true_keys[self._last_alias] = copy.key
+        copy.displaced_from = copy.key
         self.displaced.setdefault(copy.key, []).append(copy)
-        self._rekey(copy, self._last_alias)
+        return self._last_alias
 
     def reinstate(self, key: int) -> None:
         """A displaced copy that is on record takes the place of one that is not."""
@@ -121,10 +121,11 @@ class Holdings:
             if present is not None:
                 self.make_way(present)
             self._forget_alias(wanted)
+            wanted.displaced_from = 0
             self._rekey(wanted, key)
 
     def _forget_alias(self, copy: Copy) -> None:
-        if (key := self._true_keys.pop(copy.key, None)) is not None:
+        if key := copy.displaced_from:
             self.displaced[key].remove(copy)
             if not self.displaced[key]:
                 del self.displaced[key]
@@ -176,7 +177,7 @@ class Holdings:
             self.ledger.charge(heap=-heap_of(copy))
             self.losses += copy.key in self.uses
             if copy.busy >= Busy.LOCATING:
-                self.outbox.append(link.Declined(copy.key))
+                self.outbox.append(link.Declined(copy.true_key))
         if copy.busy is Busy.OFFERED:
             self.end_offer(copy)
         elif copy.busy is Busy.LOCATING:

@@ -118,9 +118,9 @@ class Spilling(Holdings):
     def is_on_disk(self, copy: Copy) -> None:
         """Records a write that has succeeded."""
         self.spilled += copy.size
-        self.newly_written.append(self.true_key(copy))
+        self.newly_written.append(copy.true_key)
         if not copy.stays:  # a later worker would have the stub, but not its value
-            listed = replace(copy, key=self.true_key(copy)) if copy.key < 0 else copy
+            listed = replace(copy, key=copy.true_key) if copy.key < 0 else copy
             self.effects.append(Catalogue(listed, copy.disk, copy.recorded_by or self.scheduler))
 
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:

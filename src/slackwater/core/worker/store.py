@@ -83,13 +83,18 @@ class Store(Spilling):
         if not copy.pins:
             self.rest(copy, used)
 
-    def bring(self, key: int, size: int, checksum: int, hot: bool) -> Copy:
-        """Starts loading or fetching a result. The caller has checked that there is room."""
-        copy = self.copies.get(key)
+    def bring(self, key: int, size: int, checksum: int, hot: bool, beside: bool = False) -> Copy:
+        """Starts loading or fetching a result. The caller has checked that there is room.
+
+        One that comes `beside` another generation is displaced from the start, and ends unclaimed.
+        """
+        copy = None if beside else self.copies.get(key)
         offset = self.ledger.reserve_pages(size if copy is None else copy.size, packed=True)
         assert offset is not None, "the ledger has refused what there was room for"
         if copy is None:
             copy = Copy(key, size, checksum, offset=offset, hot=hot, elsewhere=True)
+            if beside:
+                copy.key = self.alias(copy)
             self.insert(copy)
             copy.busy = Busy.LOCATING
             self.fetching += 1
@@ -113,6 +118,8 @@ class Store(Spilling):
 
     def source(self, source: link.Source) -> None:
         copy = self.copies.get(source.key)
+        if source.key in self.displaced:
+            copy = next((e for e in self.displaced[source.key] if e.busy is Busy.LOCATING), copy)
         if copy is None or not (copy.busy is Busy.LOCATING or copy.source):
             return
         if source.address is None:
@@ -144,10 +151,14 @@ class Store(Spilling):
             copy.busy, copy.ready, copy.source = Busy.NO, True, None
             if copy.assembled:
                 self.rest(copy)
+            elif copy.displaced_from:
+                self.unclaimed.add(copy)
+                self.outbox.append(link.Inherited(copy.true_key, copy.checksum))
+                self.rest(copy)
             else:
                 self.announce(copy)
         elif current and self.connected and (copy.key in self.uses or copy.asked_for):
-            self.outbox.append(link.Locate(copy.key, copy.checksum, address))
+            self.outbox.append(link.Locate(copy.true_key, copy.checksum, address))
         else:
             self.delete(copy)
 
@@ -259,7 +270,7 @@ class Store(Spilling):
                 self.number(copy)
                 if unclaimed:
                     self.rest(copy, used=False)
-                facts = self.true_key(copy), copy.number, copy.size, copy.checksum, copy.basis
+                facts = copy.true_key, copy.number, copy.size, copy.checksum, copy.basis
                 yield link.Held(*facts, not copy.ready, copy.stays, copy.meaning)
         for key in list(self.displaced):
             self.reinstate(key)
