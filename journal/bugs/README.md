@@ -6,15 +6,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
-- [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
-- [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 
@@ -44,14 +41,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
+- [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
 - [A heavy key that repeats Arrow's own text was not sliced](arrow-text-is-not-sliced.md)
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
+- [An `async` plugin's tasks and connections end with its set-up](async-plugin-loses-its-loop.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
 - [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
+- [A restored backup ran `once` tasks a second time](backup-repeats-a-once-task.md)
 - [A bag's `frequencies`, `distinct` and `groupby` count NaN once for each partition or item](bag-counts-each-nan-apart.md)
 - [A delayed iterator that a bag's function took as an argument was listed](bag-drains-its-arguments.md)
 - [A `StringIO` came back empty from any graph that had a bag](bag-graph-empties-buffers.md)
@@ -65,6 +65,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
+- [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -80,15 +81,19 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Cancelling one output interrupted another that was only released](cancel-of-one-output-stops-released-ones.md)
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
+- [A cancelled run committed half an object, through a future that was cancelled with it](cancelled-future-unwinds-a-stopped-run.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
+- [A class's count or list keeps one task's additions](class-tally-keeps-one-task.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
+- [A `TemporaryDirectory` that `compute` returns is already deleted](computed-folder-is-deleted.md)
+- [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
@@ -104,14 +109,17 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
+- [No one could stop a second run whose client had gone](deserted-second-run-cannot-be-cancelled.md)
 - [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
 - [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
+- [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
@@ -134,6 +142,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
+- [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
@@ -189,10 +198,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
+- [A teardown that fails as its worker exits is only logged](last-teardown-fails-unheard.md)
+- [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
+- [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
@@ -241,11 +253,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
+- [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
+- [A task that raised while the scheduler was away ran again](outage-repeats-a-task-that-raised.md)
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
@@ -293,6 +307,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
 - [Waits for a released future never ended](released-while-awaited.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
+- [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
@@ -300,12 +315,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
 - [After a scheduler's restart, a result that returns is used while its inputs are rewriting files](restart-forgets-a-second-run.md)
 - [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
+- [A restarted scheduler forgets which teardowns were owed](restart-forgets-lost-teardowns.md)
 - [A scheduler's restart forgets used retries, and which tasks drew the same random numbers](restart-forgets-retries-and-draws.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
+- [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
@@ -321,6 +338,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
 - [A retry deletes a shared cursor or file, and gives `ResultDiverged`](retry-gives-up-a-shared-input.md)
+- [A retry just after a scheduler's restart raises the old error of an earlier task](retry-in-a-restart-misses-heirs.md)
+- [After a `retry` during a restart, `result` raises the old error](retry-in-a-restart-raises-old-error.md)
 - [Retried futures keep their first error for good if the client's connection is reset](retry-is-lost-on-a-reset-link.md)
 - [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
 - [A task's second run overwrites what other tasks wrote to a returned file](retry-overwrites-later-rows.md)
@@ -345,6 +364,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
+- [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
@@ -360,6 +380,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
+- [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
@@ -377,6 +398,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
+- [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
@@ -432,6 +454,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
+- [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
@@ -443,6 +466,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it](to-delayed-drains-streams.md)
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
 - [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
+- [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
@@ -456,6 +480,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
+- [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
@@ -469,6 +494,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
+- [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A worker that has joined the wrong cluster leaves its results there](wrong-cluster-takes-results.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
