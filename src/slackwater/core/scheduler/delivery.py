@@ -164,7 +164,7 @@ class Delivery:
             self.report_end(session, result)
 
     def report_revived(self) -> None:
-        watched = [result for result in self._revived if result.watched]
+        watched = [result for result in dict.fromkeys(self._revived) if result.watched]
         self._revived.clear()
         for session in self._reporters:
             if wanted := [result for result in watched if result.key in session.wanted]:
