@@ -34,7 +34,7 @@ _NO_ROWS = (
     *("_io.FileIO.", "_io.Buffered", "_io.TextIOWrapper.", "pathlib.", "mmap.", "slackwater."),
 )
 _RELEASES = "cleanup", "clear", "close", "release", "reset", "shutdown", "stop", "terminate"
-_SCALARS = int, float, str, bool
+_SCALARS = frozenset({int, float, str, bool, type(None)})
 _CONTAINERS = dict, list, set, frozenset, tuple, deque
 _CODE = type, ModuleType, FunctionType, CodeType, weakref.ref
 _MOST = 2_000  # objects that are looked at under one name, the nearest first
@@ -89,14 +89,12 @@ class Outline:
                 fact, members = _look_into(value)
             except Exception:  # it is half made, or a proxy
                 fact, members = None, []
-            scalars = []
-            for each in members:
-                if type(each) in _SCALARS:
-                    scalars.append(each if each == each else None)
-                elif id(each) not in seen:
-                    seen.add(id(each))
-                    found.append(each)
-            yield value, (fact, *scalars)
+            if others := [each for each in members if type(each) not in _SCALARS]:
+                members = [each for each in members if type(each) in _SCALARS]
+                new = {id(each): each for each in others if id(each) not in seen}
+                seen.update(new)
+                found += new.values()
+            yield value, (fact, *members)
 
 
 class _Barred:
@@ -160,6 +158,8 @@ def _look_into(value: Any) -> tuple[Any, list[Any]]:
     kind = type(value)
     if kind in _SCALARS:
         return None, [value]
+    if kind in _CONTAINERS:
+        return len(value), gc.get_referents(value) if len(value) <= _MOST else []
     if value is sys.modules.get("logging", kind) or _is(value, "logging.Logger."):
         handlers = (each() for each in sys.modules["logging"]._handlerList)
         idle = "logging.StreamHandler.", "logging.NullHandler."
