@@ -9,8 +9,12 @@ import os
 import socket
 import stat
 from collections import defaultdict
+from typing import Any
 
 _SHAREABLE = ("/dev/null", "/dev/urandom", "/memfd:slackwater-", "anon_inode:[userfaultfd]")
+
+_closings = 0  # how often this process and its ancestors have disconnected any
+_inherited: list[Any] = []  # never finalised
 
 
 def open_files() -> dict[int, tuple[int, int]]:
@@ -41,11 +45,29 @@ def connects() -> int:
 
 def disconnect(descriptors: set[int]) -> None:
     """Makes connections look closed by their servers, in this process only."""
+    global _closings
+    _closings += bool(descriptors)
     ours, theirs = socket.socketpair()
     theirs.close()
     with ours:
         for descriptor in descriptors:
             os.dup2(ours.fileno(), descriptor, inheritable=False)
+
+
+def reconnect_pools(sqlalchemy: Any) -> None:
+    """A fork drops the connections that it has inherited, as SQLAlchemy's manual advises."""
+
+    def note(_connection: Any, record: Any) -> None:
+        record.info["slackwater_closings"] = _closings
+
+    def check(connection: Any, record: Any, proxy: Any) -> None:
+        if record.info.get("slackwater_closings", _closings) != _closings:
+            _inherited.append(connection)
+            record.dbapi_connection = proxy.dbapi_connection = None
+            raise sqlalchemy.exc.DisconnectionError("it is another process's")
+
+    sqlalchemy.event.listen(sqlalchemy.pool.QueuePool, "connect", note)
+    sqlalchemy.event.listen(sqlalchemy.pool.QueuePool, "checkout", check)
 
 
 def survey(with_logs: bool = False) -> dict[int, tuple[os.stat_result, int]]:

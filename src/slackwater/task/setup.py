@@ -53,6 +53,7 @@ class SetUp:
     def __init__(self, folder: str, tell: Callable[[Applied], None]) -> None:
         self._tell = tell
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
+        after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
