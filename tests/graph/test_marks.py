@@ -245,6 +245,12 @@ def test_each_task_of_dasks_writers_writes(run, machine, tmp_path, name):
     assert [mark for task in machine.tasks if (mark := mark_of(task))] == ["writes"] * 2
 
 
+def test_one_task_opens_the_notes_of_an_append(run, machine, tmp_path):
+    frame().to_csv(tmp_path / "rows.csv", single_file=True, mode="a")
+    opening = [task.name for task in machine.tasks if task.options and task.options.opens]
+    assert [name.split("-")[0] for name in opening] == ["begin"]
+
+
 def test_an_appender_that_was_built_for_another_scheduler_runs_once(run, machine, tmp_path):
     with dask.config.set(scheduler="sync"):
         writes = frame().to_csv(tmp_path / "rows.csv", single_file=True, compute=False)
