@@ -11,8 +11,9 @@ from slackwater.config.limits import MOST_CRASHES
 from slackwater.protocol.base import Cause, Failure
 
 OVERREACHED = (
-    "was run again, since its result was gone, and was stopped before it removed a file that later "
-    "tasks may have written. Run the whole job again, or mark the task repeatable if that is safe"
+    "was run again, since its result was gone, and was stopped before it removed a file or rows "
+    "that later tasks may have written. Run the whole job again, or mark the task repeatable if "
+    "that is safe"
 )
 
 
