@@ -5,7 +5,7 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers
+from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers, webs
 from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
 from simulator.roll_calls import Story
 from simulator.slot import Slot
@@ -102,7 +102,6 @@ def ignore_inventories(self, hello, join=Membership.join):
 BREAKAGES = {
     "drops trust a count": (Arbiter, "drop", trust_the_count, "promise 1: .* dropped the last"),
     "a worker frees too much": (Store, "free", free_on_any_order, "promise 1: .* without an order"),
-    "generations mix": (Generations, "_replace", lambda *_: True, "promise 2: .* mixed"),
     "inputs are not pinned": (Slots, "pin", overlook_pins, "promise 2: .* read other bytes"),
     "the ledger undercounts": (Ledger, "available", property(undercount), "promise 3: .* holds"),
     "freed pages are never punched": (
@@ -114,7 +113,6 @@ BREAKAGES = {
     "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
     "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
     "leases are not awaited": (Strays, "left", Strays._end_all, "after it had started elsewhere"),
-    "old runs are adopted": (Strays, "superseded", lambda *_: False, "had started elsewhere"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
 }
 
@@ -126,6 +124,13 @@ def test_random_seeds_find_a_broken_system(breakage, monkeypatch):
     with pytest.raises(Violation, match=expected):
         for seed in range(1000):
             chaos.run(chaos.build(seed))
+
+
+def test_wide_graphs_find_generations_that_mix(monkeypatch):
+    monkeypatch.setattr(Generations, "_replace", lambda *_: True)
+    with pytest.raises(Violation, match=r"promise 2: .* mixed"):
+        for seed in range(1000):
+            chaos.run(webs.build(webs.FIRST_GALE_SEED + seed))
 
 
 def nothing(*_):
@@ -144,6 +149,7 @@ RULES = {
     "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),
     "3: peers are not told": ([(Juries, "is_fenced", always)], "had started elsewhere"),
     "3: a held run is trusted": ([(Slot, "end_if_overheld", nothing)], "download.* wrong value"),
+    "4: old runs are adopted": ([(Strays, "superseded", nothing)], "had started elsewhere"),
     "4: a superseded run goes on": (
         [(Tasks, "_is_superseded", nothing), (Slot, "end_if_overheld", nothing)],
         "had started elsewhere",
