@@ -32,7 +32,7 @@ into their `with` blocks. No message can ask for that any more, so that part of 
 | Keeping small results | 29 |
 | Refusing to undo a held result; its second copy | 7; 15 |
 | Renewing leases among peers; telling them before a worker is given up; killing a held run | 2; 7; 71 |
-| Killing a superseded run, in the worker and the gate | 88 |
+| Killing a superseded run, in the scheduler or in the worker and the gate | 88 |
 | `once` | 1 |
 | Waiting for a replacement | 3 |
 | Waiting for an operator | Story 60 |
@@ -55,6 +55,9 @@ deed. Five of those rules now have a short story each, which is run with and wit
 | 5,549 | A clearing that was queued on a frozen worker ran after its job had ended. That worker had had no lease, so it was not journalled as given up, and a restarted scheduler trusted it |
 | 10,799 | After a restart, a worker's list of its latest results finished a task whose second run was half way through its file |
 | 15,343 | A second clearing was not fenced, as its writers had been taken back from a cut-off worker, where they finished |
+| 24,322 | A writer's second run was sent before the journal said so. Its worker died with the scheduler, and the original returned beside a cut file |
+| 25,045 | As 1,091, with a result whose holder was still connected |
+| 27,196 and 27,250 | [Still open](bugs/cleared-writer-returns-after-two-crashes.md) |
 | 3% with standbys | The facts of a batch that died in the same write were left out, so a standby's sessions held forgotten results |
 
 The roll calls found nothing but a limit: a leader whose own folder and etcd both go back to backups.

@@ -80,10 +80,13 @@ class Generations:
 
     def refuse(self, task: Task, wrote: bool) -> None:
         """Its second run differed, and does not count. If that run `wrote`, the original would
-        disagree with what is written, so it never counts again, nor does what was lost with it."""
+        disagree with what is written, so it never counts again, nor does what no user has read."""
         if wrote:
             derived = derived_from([task.result], undisputed=True)
-            for each in (task, *(each for each in derived if each.active and each.made)):
+            for each in (
+                task,
+                *(each for each in derived if each.made and not each.result.delivered),
+            ):
                 self._states.recall(each, stop=False)
                 self._failures.condemn(each, diverged())
                 self._facts.record(each.result, _CHECKSUM, DISPUTED)

@@ -91,9 +91,13 @@ class Outcomes:
                 states.wait_again(task)
                 continue
             run.number = cluster.last_run = cluster.last_run + 1
-            if run.once and task.is_once:
+            if (run.once and task.is_once) or (
+                run.repeats and task.has_effect and not run.repeatable
+            ):
                 states.run(task, run.number, NOTING)
-                states.once.sending(task, worker)
+                if task.is_once:
+                    states.once.sending(task, worker)
+                cluster.history.urgent = True
                 cluster.history.after_disk(partial(self._send_noted, task, run.number, urgent))
             else:
                 states.run(task, run.number)
