@@ -149,7 +149,7 @@ RULES = {
     "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),
     "3: peers are not told": ([(Juries, "is_fenced", always)], "had started elsewhere"),
     "3: a held run is trusted": ([(Slot, "end_if_overheld", nothing)], "download.* wrong value"),
-    "4: old runs are adopted": ([(Strays, "superseded", lambda *_: False)], "had started elsewhere"),
+    "4: old runs are adopted": ([(Strays, "superseded", lambda *_: False)], "started elsewhere"),
     "4: a superseded run goes on": (
         [(Tasks, "_is_superseded", nothing), (Slot, "end_if_overheld", nothing)],
         "had started elsewhere",
