@@ -283,3 +283,12 @@ def test_a_wait_that_nothing_will_end_is_noticed():
     rig.engine.states.waits.add(rig.submit().key, Wait.STRAY)
     with pytest.raises(AssertionError, match="leaked"):
         rig.engine.validate()
+
+
+def test_a_new_workers_first_lease_waits_for_the_disk_and_for_no_tick():
+    desk = Desk()
+    desk.worker("a")
+    desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [Renew(0.0)]))
+    assert desk.heard("a", Lease)
+    assert desk.restarted().machine.durable.roster == ["a"]

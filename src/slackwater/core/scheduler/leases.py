@@ -124,7 +124,10 @@ class Leases:
         cluster = self._cluster
         if cluster.recovering and worker.name in cluster.given_up:
             return
-        history, listed_in = cluster.history, self._roster.get(worker.name, inf)
+        history = cluster.history
+        if (listed_in := self._roster.get(worker.name)) is None:  # sooner than the next tick
+            listed_in = self._roster[worker.name] = history.taken + 1
+            history.replace(Shelf.WORKERS, PRESENT, list(self._roster))
         if listed_in > history.written and not history.error:
             self._unlisted[worker] = renew
             history.urgent |= listed_in == history.taken + 1
@@ -213,12 +216,16 @@ class Leases:
             self.dismissed(each)
         return [each.name for each in found]
 
-    def tick(self) -> None:
-        cluster, juries = self._cluster, self.juries
+    def answer_unlisted(self) -> None:
+        """The write that they wait for may have ended, or failed."""
         unlisted, self._unlisted = self._unlisted, {}
         for worker, renew in unlisted.items():
             if worker.alive:
                 self.renew(worker, renew)
+
+    def tick(self) -> None:
+        cluster, juries = self._cluster, self.juries
+        self.answer_unlisted()
         self._lost = {each: worker for each, worker in self._lost.items() if worker.strays}
         if self._away and not (cluster.recovering or cluster.tasks or self._may_be_resent()):
             self._away = {}

@@ -222,6 +222,7 @@ class SchedulerMachine:
     def _written(self, event: events.Written) -> None:
         for session, message in self.cluster.history.confirm(event.number):
             self.questions.release(session, message)
+        self.engine.leases.answer_unlisted()
 
     def _standby_state(self, event: events.StandbyState) -> None:
         self.cluster.history.urgent |= event.wants_write
