@@ -40,6 +40,8 @@ With versions alone, a count or a list that four tasks added to came back with o
 
 A version lists the last 32 that it came from, so a chain of tasks is told from tasks side by side, and is still right.
 Bytecode tells a tally from a setting: an attribute that is only ever assigned is right as the last task left it.
+The first rule also refused a word list that each task loaded on first use. Equal copies are not enough to excuse that, as three
+`append(1)` leave equal lists. So they must also be sets, or be added to only under an `if not` of the attribute.
 The descriptor lets `inspect.getmembers` and the like through, as libraries list a class's attributes.
 
 Two things stay limits. A task that returns no instance brings nothing back, and to fail it would fail every counter
@@ -50,7 +52,9 @@ that nobody reads. And ids from a counter repeat unless tasks run one at a time.
 A script whose class had copies of its methods had two sets of globals. Bringing the copies up to date at each submit
 missed calls in between, and `CALLS = 0` could never be noticed if the script's own `CALLS` had stayed 0.
 So a task's change is now made to the script's global where it can't be an accident of copying: to a scalar, or to a list, set or dict of scalars or of another length.
-Copies are needed only for other objects, and their globals are a `dict` subclass that looks at the script's on each use.
+A flag is left out: `READY = True` tells of the task's process, and the script's own functions then skipped their set-up.
+The price is that `READY = False` goes unnoticed by the copies while the script's own is still false.
+Copies are needed only for flags and other objects, and their globals are a `dict` subclass that looks at the script's on each use.
 
 Each fetch also brought its own copy of a sentinel, so of three gathered instances only the last had `cell is MISSING`.
 A client's `object()` now has a name, and a process has one object for each name.

@@ -366,6 +366,32 @@ assert (CALLS, model.look()) == (1, (1, 3))
 CALLS = 0
 assert model.look() == (0, 3)
 """,
+    "a task's flag does not make the script skip its own set-up": """
+import os
+READY = False
+def prepare():
+    global READY
+    if not READY: os.environ["PREPARED"], READY = "yes", True
+    return os.environ.get("PREPARED")
+class Model:
+    def fit(self): return prepare() and self
+    def look(self): return READY
+assert client.submit(Model().fit).result().look()
+assert prepare() == "yes"
+""",
+    "tables that each task fills alike on first use can be read": """
+class Text:
+    words, stops = [], set()
+    def __init__(self, at):
+        self.at = at
+        if not Text.words:
+            for word in "abc": Text.words.append(word)
+        self.stops.update("xy")
+    def look(self): return self.words[self.at], len(self.words), len(self.stops)
+futures, expected = client.map(Text, range(3)), [(word, 3, 2) for word in "abc"]
+assert client.submit(lambda texts: list(map(Text.look, texts)), futures).result() == expected
+assert list(map(Text.look, client.gather(futures))) == expected
+""",
     "a sentinel is one object in every result": """
 MISSING = object()
 class Cell:
@@ -511,6 +537,12 @@ TALLIES = {
     "a count": ("0", "Node.seen += 1", "3"),
     "a sum": ("0.0", "Node.seen = Node.seen + item + 1", "6"),
     "a list": ("[]", "self.seen.append(item)", "[0, 1, 2]"),
+    "equal items": ("[]", "self.seen.append(1)", "[1, 1, 1]"),
+    "items after a heading": (
+        "[]",
+        "if not self.seen: self.seen.append(0)\n        self.seen.append(1)",
+        "[0, 1, 1, 1]",
+    ),
     "a set": ("set()", "type(self).seen.update([item])", "{0, 1, 2}"),
     "a counter": ("collections.Counter()", "Node.seen['all'] += 1", "{'all': 3}"),
     "a table": ("{}", "Node.seen['all'] = Node.seen.get('all', 0) + 1", "{'all': 3}"),

@@ -151,7 +151,11 @@ class Arrival:
                 _unversioned.pop(kind, None)
         self._earlier = {n for n, own in self._own.items() if stamp.get(n, NEVER).order < own.order}
         self._later = {n for n, new in stamp.items() if new.order > self._own.get(n, NEVER).order}
-        self._rivals = [n for n, own in self._own.items() if own.rivals(stamp.get(n, NEVER))]
+        self._rivals = {  # and whether they are alike
+            name: own.digest is not None and own.digest == new.digest
+            for name, own in self._own.items()
+            if own.rivals(new := stamp.get(name, NEVER))
+        }
         self._grown = {
             name
             for name, own in self._own.items()
@@ -233,8 +237,8 @@ class Arrival:
             ledger.note_loaded(parts, [*new, *self._grown])
         else:
             ledger.ids = _ids_of_dicts(kind)
-        for name in self._rivals:
-            if name in vars(kind) and tallies.is_added_to(kind, name):
+        for name, are_alike in self._rivals.items():
+            if name in vars(kind) and tallies.is_short(kind, name, are_alike):
                 _mark_short(kind, name)
 
     def mend(self) -> None:

@@ -14,6 +14,7 @@ from slackwater.serialization.tables import SCALARS
 Namespace = dict[str, Any]
 
 _ABSENT = object()
+_VALUES = SCALARS - {bool}  # a flag may say what the task's process has done, and this one has not
 _CONTAINERS = list, set, dict
 _DESCRIPTIONS = (*functools.WRAPPER_ASSIGNMENTS, "__kwdefaults__")
 
@@ -23,7 +24,7 @@ def can_take(own: Any, new: Any) -> bool:
 
     Other objects may differ only by having been copied, and a copy must not replace those.
     """
-    if type(own) in SCALARS:
+    if type(own) in _VALUES:
         return True
     if type(own) is not type(new) or type(own) not in _CONTAINERS:
         return False
@@ -65,7 +66,7 @@ class Following(dict[str, Any]):
 
     def __setitem__(self, name: str, value: Any) -> None:
         """Takes a task's change. Python does not call this for a method's own assignment."""
-        if type(self._script.get(name)) in SCALARS:
+        if type(self._script.get(name)) in _VALUES:
             self._script[name] = value
             self._share(name, value)
         else:

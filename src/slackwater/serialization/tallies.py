@@ -17,6 +17,7 @@ from typing import Any
 from slackwater.serialization import contents
 
 _LOADS = "LOAD_ATTR", "LOAD_METHOD"
+_JUMPS_IF_TRUE = "POP_JUMP_FORWARD_IF_TRUE", "POP_JUMP_IF_TRUE"
 _ADDING = frozenset({"append", "appendleft", "extend", "insert", "add"})
 _OPERATORS = frozenset({"+", "-", "*", "|"})
 
@@ -52,13 +53,36 @@ class Tally:
     __or__, __ior__ = _keeping(operator.or_), _keeping(operator.ior)
 
 
-def is_added_to(kind: type, name: str) -> bool:
-    """By its class or the script. What is only ever assigned is right as the last task left it."""
-    is_table = type(value := vars(kind)[name]) is dict  # whose `update` assigns
-    return isinstance(value, Tally) or any(
-        name in _additions(code) or (not is_table and _updates(code, name))
+def is_short(kind: type, name: str, are_alike: bool) -> bool:
+    """Whether an attribute that has been changed side by side lacks what one side added.
+
+    What is only ever assigned is right as the last task left it. So is what both sides have made
+    alike, if to add it again would change nothing: a set, or what is filled only while it is empty.
+    """
+    if isinstance(value := vars(kind)[name], Tally):
+        return True
+    if are_alike and type(value) is set:
+        return False
+    is_table = type(value) is dict  # whose `update` assigns
+    return any(
+        (name in _additions(code) or (not is_table and _updates(code, name)))
+        and not (are_alike and _only_fills(code, name))
         for code in _codes([*kind.__mro__, *kind.__subclasses__(), *_in_script()])
     )
+
+
+@functools.lru_cache(maxsize=4096)
+def _only_fills(code: CodeType, name: str) -> bool:
+    """Whether it adds to the attribute only under an `if not` of it."""
+    steps = [e for e in dis.get_instructions(code) if e.opname not in ("TO_BOOL", "EXTENDED_ARG")]
+    skipped = range(0)
+    for step, after in itertools.pairwise(steps):
+        if step.opname in _LOADS and step.argval == name and step.offset not in skipped:
+            if after.opname in _JUMPS_IF_TRUE and after.argval > after.offset:
+                skipped = range(after.offset, after.argval)
+            elif after.opname != "RETURN_VALUE":
+                return False
+    return True
 
 
 def _in_script() -> list[Any]:
