@@ -132,14 +132,15 @@ def test_a_stream_of_cs_that_could_overwrite_fails_its_task(fleet):
     assert str(path) in client.submit(add, "a").exception(60).__notes__[-1]
 
 
-def test_a_patch_is_applied_once(fleet):
+@pytest.mark.parametrize("keep", [lambda it: it, lambda it: [(statistics, "mean", it)]])
+def test_a_patch_is_applied_once(fleet, keep):
     class Doubling(WorkerPlugin):
         def setup(self, worker):
-            self.mean = statistics.mean
-            statistics.mean = lambda numbers: 2 * self.mean(numbers)
+            self.kept = keep(mean := statistics.mean)
+            statistics.mean = lambda numbers: 2 * mean(numbers)
 
         def teardown(self, worker):
-            statistics.mean = self.mean
+            statistics.mean = self.kept if callable(self.kept) else self.kept[0][2]
 
     client = fleet.start(1)
     client.register_plugin(Doubling())
@@ -180,13 +181,81 @@ def test_a_teardown_replaces_an_older_file_and_one_without_rows_leaves_that(flee
     client.close()
 
 
-def test_no_teardown_overwrites_anothers_rows(fleet):
-    client, path = fleet.start(1), fleet.folder / "rows"
-    client.register_plugin(Saving(path))
+class SavingFromDuckDB(Saving):
+    def setup(self, worker):
+        import duckdb
+
+        self.database = duckdb.connect().execute("create table rows(row text)")
+
+    def add(self, row):
+        self.database.execute(f"insert into rows values('{row}')")
+
+    def teardown(self, worker):
+        self.path.write_text(" ".join(row for (row,) in self.database.sql("from rows").fetchall()))
+
+
+@pytest.mark.parametrize("kind", [Saving, SavingFromDuckDB])
+def test_no_teardown_overwrites_anothers_rows(fleet, kind):
+    client, path = fleet.start(1, cap="1GiB"), fleet.folder / "rows"
+    client.register_plugin(kind(path))
     gather(client, "a", "b")
     with pytest.raises(TeardownError, match=r"rows'.*overwritten another's rows.*uuid4"):
         client.unregister_worker_plugin("plugin")
     assert path.read_text().split() in (["a"], ["b"])
+
+
+class Replacing(Saving):
+    def teardown(self, worker):
+        if self.rows:
+            shutil.rmtree(self.path.parent)
+            self.path.parent.mkdir()
+            self.write("w")
+
+
+def test_a_teardown_that_replaces_a_folder_is_the_workers_so_its_tasks_fail(fleet):
+    client = fleet.start(1)
+    client.register_plugin(Replacing(fleet.folder / "out" / "rows"))
+    assert "scope = 'process'" in str(client.submit(add, "a").exception(60))
+
+
+@pytest.mark.parametrize("end", ["unregister", "stop"])
+def test_it_replaces_the_folder_of_an_earlier_run_if_it_is_each_processs(fleet, end):
+    client, path = fleet.start(1), fleet.folder / "out" / "rows"
+    path.parent.mkdir()
+    (path.parent / "old").touch()
+    (plugin := Replacing(path)).scope = "process"
+    client.register_plugin(plugin)
+    gather(client, ROWS)
+    client.unregister_worker_plugin("plugin") if end == "unregister" else fleet.stop("w0")
+    assert list(path.parent.iterdir()) == [path] and sorted(path.read_text().split()) == ROWS
+
+
+def test_a_teardown_that_has_removed_anothers_rows_is_reported(fleet):
+    class Removing(Saving):
+        def teardown(self, worker):
+            self.path.unlink(missing_ok=True)
+            self.write("w")
+
+    client = fleet.start(1)
+    client.register_plugin(Removing(fleet.folder / "rows"))
+    gather(client, "a")
+    with pytest.raises(TeardownError, match="another's rows"):
+        client.unregister_worker_plugin("plugin")
+
+
+def test_teardowns_pass_their_rows_through_one_file_in_turn(fleet):
+    class Staging(Saving):
+        def teardown(self, worker):
+            self.write("w")
+            with sent.open("a") as file:
+                file.write(self.path.read_text())
+            self.path.unlink()
+
+    client, sent = fleet.start(1), fleet.folder / "sent"
+    client.register_plugin(Staging(fleet.folder / "batch"))
+    gather(client, ROWS)
+    client.unregister_worker_plugin("plugin")
+    assert sorted(sent.read_text().split()) == ROWS
 
 
 def test_a_folder_beside_a_working_thread_outlives_a_task_process_if_it_is_the_workers(fleet):

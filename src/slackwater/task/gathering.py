@@ -57,9 +57,19 @@ class Outline:
             (self._places[at][0] for at, it in self._last.items() if it != before.get(at)), ""
         )
 
+    def may_miss_changes(self) -> bool:
+        """Whether the teardown does more with a native object than release it."""
+        return any(self._used[name] and _is_sealed(space.get(name)) for name, space in self._places)
+
     def could_gather(self) -> bool:
         """Whether the teardown reads anything but code, names, pools and files."""
-        return not all(_is_inert(space[name]) for name, space in self._places if name in space)
+        values = (space[name] for name, space in self._places if name in space)
+        return not all(_is_inert(each) or self._holds_only_code(each) for each in values)
+
+    def _holds_only_code(self, value: Any) -> bool:
+        """As a list of what a plugin has patched does."""
+        members = [each for each, _ in self._walk(value) if type(each) not in _CONTAINERS]
+        return type(value) in _CONTAINERS and bool(members) and all(map(_is_code, members))
 
     def bar_unseen(self, why: str, closing_may_write: bool) -> None:
         """Keeps tasks from what would show no change, if the teardown does more than release it."""
@@ -193,10 +203,12 @@ def _look_into(value: Any) -> tuple[Any, list[Any]]:
 def _is_inert(value: Any) -> bool:
     if _is(value, "logging.Logger.") or value is sys.modules.get("logging", ""):
         return not _look_into(value)[1]
-    is_code = issubclass(type(value), (*_CODE, str, MethodType)) or (
-        callable(value) and _is_native(value)
-    )
-    return is_code or _is(value, "logging.StreamHandler.") or _holds_no_rows(type(value))
+    is_plain = type(value) is str or _is_code(value) or _is(value, "logging.StreamHandler.")
+    return is_plain or _holds_no_rows(type(value))
+
+
+def _is_code(value: Any) -> bool:
+    return issubclass(type(value), (*_CODE, MethodType)) or (callable(value) and _is_native(value))
 
 
 def _has_work(pool: Any) -> bool:

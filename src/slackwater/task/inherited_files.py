@@ -12,6 +12,7 @@ import ctypes
 import errno
 import functools
 import gc
+import glob
 import io
 import itertools
 import os
@@ -141,11 +142,17 @@ def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
         yield
     finally:
         _gate.slackwater_claim_files(None, False)
+        for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
+            with contextlib.suppress(OSError):
+                owner, _, path = os.readlink(link).partition(":")
+                if int(owner) == os.getpid() and not os.path.exists(path):  # it was for staging
+                    os.unlink(link)
 
 
-def met_a_claim() -> bool:
-    """Whether the last teardown did."""
-    return bool(ctypes.c_int.in_dll(_gate, "slackwater_met_claim").value)
+def met_a_claim() -> tuple[bool, bool]:
+    """Whether the last teardown did, and whether it had removed that file first."""
+    met = ctypes.c_int.in_dll(_gate, "slackwater_met_claim").value
+    return met != 0, met < 0
 
 
 def _refuse(action: str, path: str, *_: object) -> int:

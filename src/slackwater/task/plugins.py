@@ -144,7 +144,7 @@ class Plugins:
         """After a task. Says why it must fail, if no teardown will see what it has added."""
         for applied, outline in list(self._watched.items()):
             changed = outline.changed()
-            if changed and applied.is_own:
+            if applied.is_own and (changed or outline.may_miss_changes()):
                 del self._watched[applied]
                 applied.has_rows = True
                 self._gathering.append(applied.source)
@@ -291,9 +291,10 @@ class Plugins:
             self._inherited.append(applied)
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
             why = f"its teardown raised {describe_exception(error)}"
-            if not inherited_files.met_a_claim():
+            has_met_claim, has_removed = inherited_files.met_a_claim()
+            if not has_met_claim:
                 self._failed[source] = why
-            elif applied.has_rows:
+            elif applied.has_rows or has_removed:
                 self._failed[source] = f"{why}. {_OVERWRITES}"
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)

@@ -59,7 +59,7 @@ EXPORT void slackwater_spare_files(int64_t since, const struct file *open, int c
 
 /* Nor may a teardown empty one that the same plugin's, in another process, has put its rows in. */
 static struct { char prefix[PATH_MAX - 32]; int has_rows; } claims;
-EXPORT int slackwater_met_claim;
+EXPORT int slackwater_met_claim; /* -1 if it had removed that file first */
 
 EXPORT void slackwater_claim_files(const char *prefix, int has_rows) {
     snprintf(claims.prefix, sizeof claims.prefix, "%s", prefix ? prefix : "");
@@ -68,19 +68,22 @@ EXPORT void slackwater_claim_files(const char *prefix, int has_rows) {
 }
 
 static int is_claimed(const char *path) {
-    char link[PATH_MAX], own[16], owner[16] = "";
+    char link[PATH_MAX], own[PATH_MAX], owner[PATH_MAX] = "";
     uint64_t hash = 0;
     if (!strncmp(path, "/dev/", 5) && strncmp(path, "/dev/shm/", 9)) return 0;
     for (const char *each = path; *each; each++) hash = (hash ^ *each) * 1099511628211; /* FNV */
     snprintf(link, sizeof link, "%s.claim-%" PRIx64, claims.prefix, hash);
-    snprintf(own, sizeof own, "%d", getpid());
+    snprintf(own, sizeof own, "%d:%s", getpid(), path);
     if (claims.has_rows) syscall(SYS_symlinkat, own, AT_FDCWD, link);
     return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
 }
 
 static int is_spared(int folder, const char *path) {
     struct statx status;
-    if (*claims.prefix && is_claimed(path)) return errno = EEXIST, slackwater_met_claim = 1;
+    if (*claims.prefix && is_claimed(path)) {
+        slackwater_met_claim = faccessat(folder, path, F_OK, 0) ? -1 : 1;
+        return errno = EEXIST, 1;
+    }
     if (!spared.since || statx(folder, path, 0, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
     __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
     int is_in_use = status.stx_size && nanoseconds(born.tv_sec, born.tv_nsec) < spared.since;
