@@ -201,3 +201,19 @@ def test_another_of_its_class_that_a_task_makes_deletes_its_own(client, tmp_path
     scratch = scratch_in(tmp_path)
     wait(future := client.submit(use, [scratch]))
     assert future.result() == 1
+
+
+def test_a_changed_copy_says_that_its_finaliser_was_stopped(client, tmp_path, capfd):
+    class Checkpoint:
+        step = None
+
+        def __del__(self):
+            if self.step:
+                path.unlink()
+                path.write_text(self.step)
+
+    (path := tmp_path / "checkpoint").touch()
+    client.submit(setattr, Checkpoint(), "step", "last").result(60)
+    said = []
+    eventually(lambda: said.append(capfd.readouterr().err) or "rest of it" in "".join(said))
+    assert f"Checkpoint.__del__ was stopped before it removed {path}" in "".join(said)

@@ -36,6 +36,10 @@ _PROGRAMS = frozenset({"subprocess.Popen", "os.system"})
 _FSSPEC = "slackwater.fsspec"  # its requests are made by another thread
 _REQUESTS = frozenset({"socket.connect", "http.client.send", "sqlite3.connect", _FSSPEC})
 _EVENTS = CREATIONS | _REMOVALS | _PROGRAMS | _REQUESTS
+_CUT_SHORT = (
+    "{}.__del__ was stopped before it removed {}, in a task's copy of an argument. The rest of it "
+    "did not run, so what it would save is lost. Save and clean up in the task"
+)
 
 
 class _Refused(BaseException):
@@ -200,6 +204,8 @@ def guard(event: str, arguments: tuple[Any, ...]) -> None:
         own.update([*map(os.path.realpath, own)])
         known = (each for each in map(str, (path, *path.parents)) if each in own | loan.paths)
         is_refused = os.path.lexists(path) and next(known, None) not in own
+        if is_refused and class_data.task and loan.digest != _state_of(copy):
+            print(_CUT_SHORT.format(type(copy).__name__, path), file=sys.stderr)
     if is_refused:
         if loan.reference is None:  # nothing else will tell of its end
             del _copies[id(copy)]
