@@ -1,6 +1,7 @@
 """Plugins as they are written for Dask's one process give its rows, or say what to change."""
 
 import asyncio
+import contextlib
 import ctypes
 import logging
 import shutil
@@ -12,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from slackwater import TeardownError, WorkerPlugin, get_worker
+from tests.libraries.s3 import S3
 
 ROWS = list("abcdef")
 
@@ -202,6 +204,26 @@ def test_no_teardown_overwrites_anothers_rows(fleet, kind):
     with pytest.raises(TeardownError, match=r"rows'.*overwritten another's rows.*uuid4"):
         client.unregister_worker_plugin("plugin")
     assert path.read_text().split() in (["a"], ["b"])
+
+
+@pytest.mark.parametrize("batches", ["a", "ab"])
+def test_no_teardown_replaces_anothers_rows_in_s3(fleet, batches):
+    class Uploading(Saving):
+        def teardown(self, worker):
+            import fsspec
+
+            with fsspec.open("s3://bucket/rows", "w", **options) as file:
+                file.writelines(self.rows)
+
+    client = fleet.start(1, cap="512MiB")
+    with S3() as s3:
+        options = s3.options
+        client.register_plugin(Uploading(None))
+        gather(client, *batches)
+        loss = pytest.raises(TeardownError, match=r"s3://bucket/rows.*another's rows")
+        with loss if batches == "ab" else contextlib.nullcontext():
+            client.unregister_worker_plugin("plugin")
+        assert s3.objects["rows"] in (b"a", b"b")
 
 
 class Replacing(Saving):

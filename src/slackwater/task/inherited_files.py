@@ -145,8 +145,24 @@ def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")
-                if int(owner) == os.getpid() and not os.path.exists(path):  # it was for staging
+                was_for_staging = not (path.startswith("s3://") or os.path.exists(path))
+                if int(owner) == os.getpid() and was_for_staging:
                     os.unlink(link)
+
+
+def claim_objects(validate: Any) -> None:
+    """Has `claiming` cover S3. Changes `botocore.validate`, which boto3 and s3fs both use."""
+    serialize = validate.ParamValidationDecorator.serialize_to_request
+
+    @functools.wraps(serialize)
+    def claim_and_serialize(self: Any, parameters: Any, operation: Any) -> Any:
+        if operation.name in ("PutObject", "CreateMultipartUpload"):
+            url = f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}"
+            if _gate.slackwater_is_claimed(url.encode(errors="replace")):
+                raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
+        return serialize(self, parameters, operation)
+
+    validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
 
 
 def met_a_claim() -> tuple[bool, bool]:

@@ -54,6 +54,7 @@ class SetUp:
         self._tell = tell
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
+        after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()

@@ -78,6 +78,10 @@ static int is_claimed(const char *path) {
     return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
 }
 
+EXPORT int slackwater_is_claimed(const char *url) {
+    return *claims.prefix && is_claimed(url) && (slackwater_met_claim = 1);
+}
+
 static int is_spared(int folder, const char *path) {
     struct statx status;
     if (*claims.prefix && is_claimed(path)) {
