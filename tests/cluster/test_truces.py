@@ -146,3 +146,17 @@ def test_the_only_workers_task_waits_for_an_operator_if_it_is_out_of_reach(fleet
     assert len(set(beats.read())) == 1
     assert fleet.command("retire", "--gone", "w0").returncode == 0
     eventually(lambda: len(set(beats.read())) == 2)
+
+
+def test_a_juror_is_seen_to_have_ended_though_another_has_taken_its_name(fleet):
+    fleet.scheduler()
+    fleet.worker("w0", wired=True, flags=[f"--contact-address=127.0.1.1:{free_port()}"])
+    beats = Beats(fleet.folder).start(client := fleet.client())
+    fleet.cut("w0")
+    fleet.restart("scheduler")
+    fleet.worker("successor", flags=["--name=w0"])
+    client.wait_for_workers(1, timeout=60)
+    client.publish_dataset(flushed=1)  # so the journal has the successor
+    fleet.restart("scheduler")
+    fleet.kill("w0")
+    eventually(lambda: len(set(beats.read())) == 2)

@@ -81,7 +81,9 @@ class Juries:
         name = repr((cluster.now, cluster.history.taken, processes, list(self._juries)))
         number = xxhash.xxh3_64_intdigest(name.encode()) >> 1
         addresses = [each.address for each in jurors]
-        jury = _Jury(StoredJury(number, processes, addresses, cluster.settings.longest_outage))
+        identities = {each.address: each.identity for each in jurors if each.identity}
+        longest = cluster.settings.longest_outage
+        jury = _Jury(StoredJury(number, processes, addresses, longest, identities))
         for worker in [*jurors, *line]:
             _place(jury, worker)
         self._coming = self._juries[number] = jury

@@ -79,7 +79,8 @@ class Leases:
         if not (juries := self.juries.inherited):
             return
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
-        away = {at: Missing(at, at, None, fences) for each in juries for at in each.addresses}
+        jurors = {at: each.identities.get(at) for each in juries for at in each.addresses}
+        away = {at: Missing(at, at, identity, fences) for at, identity in jurors.items()}
         for each in known:
             if each.name in unknown or each.address in away:
                 unknown.discard(each.name)

@@ -151,6 +151,7 @@ class StoredJury(Struct, array_like=True):
     processes: list[int]  # of its jurors
     addresses: list[str]
     longest: float  # as in Jury
+    identities: dict[str, Process] = {}  # by address; a StoredWorker passes on with its name
 
 
 class StoredFolder(Struct, array_like=True):
