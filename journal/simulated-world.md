@@ -13,7 +13,7 @@ simulator could not guide a rewrite of those rules, nor guard it afterwards.
 | What is checked | That no task with an effect starts twice; or what is left in the world | The world. A large result must sometimes be made again, and a check of starts would have copied the scheduler's own exceptions. Starts are checked only in weather that loses nothing |
 | Which jobs | Deeds in the random graphs; or a few shapes of pipeline | Pipelines. A random graph has no one right content for a folder. Random graphs get only the marks, from seed 2,000,000, to look for hangs and leaks |
 | Which faults | The usual mix; or one kind of weather a seed | Six weathers. "No run is held" and "nothing runs twice" can be said only when their fault comes alone |
-| When `ResultDiverged` is fair | The scheduler's list of absences; or the workers' real bytes | The bytes. Some ancestor must really have differed, and no living worker may have an announced, whole copy of anything on the way to it |
+| When `ResultDiverged` is fair | The scheduler's list of absences; or the workers' real bytes | The bytes. Some ancestor must really have differed, and no living worker may have an announced, whole copy of anything on the way to it. If that ancestor wrote, no original counts |
 | Rule 7 | A roll call in the timed simulator; or a model with no clock | No clock. The fault needs about six events in order: 20 of 2,000 stories of 150 steps reach it, at 4 ms each |
 
 Some effects are marked as unseen, since the gate misses databases and static programs. That found

@@ -106,9 +106,9 @@ class Faults:
     def _kill(self, worker: Worker) -> None:
         if not worker.slots:
             return
-        slot = self._world.random.choice(list(worker.slots.values()))
-        if slot.task is not None:
-            slot.task.excuse(Cause.CRASHED)
+        index, slot = self._world.random.choice(list(worker.slots.items()))
+        if given := worker.machine.slots.at(index).task:  # even if that is still on its way there
+            self._world.work.tasks[given.run.key].excuse(Cause.CRASHED)
         slot.die(-SIGKILL)
 
     def _fill(self, worker: Worker, change: int) -> None:

@@ -206,6 +206,9 @@ class Slot:
             yield from self._store(task, order, checksum)
         self._hold(self._kept + min(task.size, 4 * MIB))
         is_marked = habits.marked or bool(task.deed and task.deed.is_seen and attempt.has_acted)
+        writes = is_marked or bool(options and options.writes)
+        if writes and task.has_differed and not task.is_repeatable:
+            task.excuse(Cause.DIVERGED)
         return link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
 
     def _grow(self, size: int, stage: Stage) -> Steps:

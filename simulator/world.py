@@ -183,7 +183,8 @@ class World:
 
     def may_fail(self, tasks: Sequence[Task], cause: Cause) -> bool:
         if cause is Cause.DIVERGED:
-            return may_be_lost(self, tasks, lambda task: task.has_differed)
+            is_rewritten = self.work.may_fail(tasks, cause)  # so no original counts any more
+            return is_rewritten or may_be_lost(self, tasks, lambda task: task.has_differed)
         if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
             return True
         return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)
