@@ -196,13 +196,17 @@ class Export:
         self._is_seen, self._write_size = is_seen, write_size
         for name in "abc":
             world.add_worker(name, "one")
-        self.client = client = world.add_client(lambda _: story(self))
+        self.client = client = world.add_client(lambda _: self._tell(story))
         self.clear = client.task("clear", size=clear_size, options=near("a"))
         self.clear.deed = outside.Clear(self.place, is_seen)
         self.output = Output(client, self.place, [], is_lasting=False, is_due=True)
         self.write = self.writer("b")
         world.outputs.append(self.output)
-        client.submit([self.clear, self.write], [self.write])
+
+    def _tell(self, story):
+        yield from self.client.sleep(2.0)  # until the workers' joining is journalled
+        self.client.submit([self.clear, self.write], [self.write])
+        yield from story(self)
 
     def writer(self, name):
         task = self.client.task("write", [self.clear], self._write_size, 20.0, options=near(name))
