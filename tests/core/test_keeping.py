@@ -6,7 +6,7 @@ import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
 from slackwater.core.scheduler import quota
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.events import Closed, Copied, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.stamps import Stamps
@@ -99,6 +99,18 @@ def test_a_marked_result_of_middle_size_is_saved(size, is_saved):
     desk = Desk()
     _, clear, _ = cleared_and_filled(desk, None, size=size, had_effect=True)
     assert desk.to_save == [(clear, clear)] * is_saved
+
+
+@pytest.mark.parametrize(("size", "at_once"), [(2 * KIB, 256), (256 * KIB, 32)])
+def test_as_many_are_saved_at_once_as_their_bytes_allow(size, at_once):
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    for _ in range(at_once + 2):
+        say(desk, "a", report(client.submit(), size=size, had_effect=True))
+    assert len(desk.to_save) == at_once
+    desk.handle(Copied(desk.to_save[0][0], True))
+    assert len(desk.to_save) == at_once + 1
 
 
 def test_it_is_saved_by_the_next_scheduler_if_a_crash_came_first():

@@ -28,6 +28,7 @@ from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Leading
 from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import Mending, keep_checking
+from slackwater.runtime.saves import Saves
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.uploads import Uploads
 
@@ -53,6 +54,7 @@ class Relay:
         self._leading = leading
         self._mending = Mending(journal.literals, self)
         self._errands = Errands()
+        self.saves = Saves(machine.source, self._reading, journal.literals, self._uploads, handle)
 
     async def serve(self, channel: Channel) -> None:
         """Reads on while small literals are being written, and answers in the order asked."""
@@ -87,18 +89,6 @@ class Relay:
                 key, size, checksum = request.key, request.size, request.checksum
                 error = await self._journal.literals.receive(key, size, checksum, channel)
                 channel.send(_done(error))
-
-    async def save(self, key: int, checksum: int) -> None:
-        """Copies a result into the state folder, as a literal's file."""
-        whole, literals = False, self._journal.literals
-        source = self._machine.source(key, checksum)
-        if source is not None and source.data:
-            blob = key, checksum, bytearray(source.data)
-            with contextlib.suppress(OSError):
-                whole = not any(await asyncio.to_thread(literals.store, [blob]))
-        elif source is not None and source.holders:
-            whole = await self._copy(random.choice(source.holders), key, source.size, checksum)
-        self._handle(events.Copied(key, whole))
 
     async def keep_literals_whole(self) -> None:
         due = self._leading.standby_joined if self._leading else asyncio.Event()

@@ -287,7 +287,7 @@ class Scheduler:
         elif ready.write is not None:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
         for key, checksum in ready.to_save:
-            self._errands.start(self._relay.save(key, checksum))
+            self._errands.start(self._relay.saves.save(key, checksum))
         if ready.refused_bytes:
             self._journal.disk.refused(ready.refused_bytes)
         if ready.dead_literals:

@@ -19,7 +19,9 @@ from slackwater.core.scheduler.lifecycle import Lifecycle
 from slackwater.core.scheduler.tuning import (
     FAILED_SAVE_SECONDS,
     LEAST_LINEAGE,
-    SAVES_AT_ONCE,
+    LEAST_SAVE_BYTES,
+    SAVE_BUFFER_BYTES,
+    SAVING_BYTES,
     SURVEY_REST_A_TASK,
     SURVEY_REST_SECONDS,
     TASK_BYTES,
@@ -104,7 +106,8 @@ class Saving:
         self._awaited: dict[Result, list[Callable[[], object]]] = {}  # of those
         self._chosen: deque[Result] = deque()
         self._held: set[Result] = set()  # chosen, or being copied
-        self._copying: dict[int, int] = {}  # checksums, by key
+        self._copying: dict[int, tuple[int, int]] = {}  # checksums and buffers' sizes, by key
+        self._buffered = 0
         self._strays: set[int] = set()  # keys whose files came too late to be used
 
     def has_futures(self, result: Result) -> None:
@@ -146,18 +149,21 @@ class Saving:
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""
         due = []
-        while self._chosen and len(self._copying) < SAVES_AT_ONCE:
+        while self._chosen and self._buffered < SAVING_BYTES:
             result = self._chosen.popleft()
             if self._can_be_saved(result):
                 due.append((result.key, result.checksum))
-                self._copying[result.key] = result.checksum
+                buffer = min(max(result.size, LEAST_SAVE_BYTES), SAVE_BUFFER_BYTES)
+                self._copying[result.key] = result.checksum, buffer
+                self._buffered += buffer
             else:
                 self._let_go(result)
         return due
 
     def copied(self, key: int, whole: bool) -> Result | None:
         """Returns the result if its copy counts. The caller then commits Fact.SAVED."""
-        result, checksum = self._cluster.result(key), self._copying.pop(key)
+        result, (checksum, buffer) = self._cluster.result(key), self._copying.pop(key)
+        self._buffered -= buffer
         assert result is not None
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
         if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
