@@ -1,0 +1,48 @@
+# Saving results in rounds
+
+## The problem
+
+A marked result of 1 to 256 KiB is [saved before its future finishes](finished-work.md). 3,000 tiny
+tasks that append to a log and return 20 KB took 7.8 to 11.5 s, where 0.4 took 1.2 to 1.9 s.
+
+The scheduler used 4.4 s of user and 5.0 s of system CPU for them. Saving had been built for a few
+large results, eight at a time. Each took a new connection with its handshake, three trips to a
+thread, and a sync of the folder. Nothing waited for a tick.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More at once, each as before | Not built. The scheduler was short of CPU, and not of turns |
+| Share syncs | 1,024 files of 20 KB took 0.48 s singly on 8 threads, 0.15 s in groups of 32 on 3, and 0.11 s with no sync at all. `Uploads` already writes such groups, so saves use it |
+| Keep connections open | Not built. A full listener closes idle ones, and a save that fails is not tried again |
+| One request for all that wait at a holder | Chosen. What falls due while one round is stored goes in the next, so no timer is needed |
+| Put such results in the journal, or many in one file | Not built. Standbys, backups and repairs all know a literal by its file |
+
+The bound is now 8 MiB of buffers, which is 256 small results or 8 large ones.
+
+A result whose save fails is reported finished without it, so sharing a connection must not share
+failures. A broken one gives up only the result that was being read, and a refused one 8, as
+many as could fail together before. The rest begin again, as do those whose copies moved while they waited.
+
+## What it costs
+
+Seconds, on two workers and four cores of a heavily loaded machine; three alternating runs.
+
+| 3,000 tasks that return 20 KB | 0.4 | Now |
+|---|---|---|
+| That append to a log | 1.87, 1.24, 1.72 | 2.68, 3.18, 2.56 |
+| The scheduler's CPU for those | 1.04, 0.53, 0.94 | 3.18, 4.04, 3.06 |
+| That don't | 1.57, 1.37, 1.63 | 1.45, 1.44, 1.24 |
+
+So they still take 1.4 to 2.6 times as long. Most of the extra CPU is the system's, and each result is still a synced file.
+
+## A wrong guess
+
+`to_parquet` of 1,000 tiny files [had slowed too](writers.md#cost), but it saves nothing this way,
+even with `write_metadata_file`. Nor did it come out slower in these runs, which were far noisier:
+
+| Made by | 0.4 | Now |
+|---|---|---|
+| `from_pandas` | 6.33, 4.69, 5.77 | 6.03, 5.23, 4.85 |
+| `from_map` | 6.71, 6.40, 8.95 | 5.55, 5.02, 5.68 |
