@@ -11,6 +11,7 @@ Worst first.
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
+- [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
@@ -140,6 +141,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
+- [A table that each task fills on first use can't be read](filled-table-is-taken-for-a-tally.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
@@ -183,6 +185,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
+- [A plugin that loads a large table through SQLAlchemy fails each process's first query](inherited-pool-fails-tasks.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
@@ -378,7 +381,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
+- [Two quick restarts of a scheduler hold every task for 300 s](second-restart-waits-for-dead-jurors.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
+- [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
 - [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
@@ -452,6 +457,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's `sys.exit` ended the user's program](task-exits.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
+- [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
