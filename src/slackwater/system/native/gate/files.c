@@ -124,7 +124,8 @@ EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));
 EXPORT _Atomic int64_t slackwater_connections;
 
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
-    return slackwater_connections++, NEXT(connect)(socket, address, size);
+    slackwater_connections++;
+    return NEXT(connect)(socket, address, size);
 }
 
 /* How much of that size is new since the task found the file, or was last charged for it. */
