@@ -91,7 +91,9 @@ Each task's copy of an argument ran its `__del__`, so the second task of a `map`
 
 A result's request is put off, but a copy's would be lost, and `insert` looks like `drop table`. So it is stopped only
 if the copy is as it was loaded, when the original will make the same one.
-A hook can't skip one call, so a changed copy that removes a checkpoint and then writes it anew saves nothing. It says so.
+A hook can't skip one call, so a changed copy that removes a checkpoint and then writes it anew saves nothing. So its task fails.
+To let the removal go ahead would delete the original's files again. To fail every changed copy would fail a scratch folder that counts its uses.
+So the bytecode that is left is read, and the task is spared only if that names nothing but removals, paths and logging.
 An argument that has a `__del__` is pickled twice. The client keeps the original alive, or `submit(f, TemporaryDirectory())` would find nothing.
 For the same reason a fetched copy holds its result.
 

@@ -203,17 +203,71 @@ def test_another_of_its_class_that_a_task_makes_deletes_its_own(client, tmp_path
     assert future.result() == 1
 
 
-def test_a_changed_copy_says_that_its_finaliser_was_stopped(client, tmp_path, capfd):
+def checkpoint_at(path):
     class Checkpoint:
         step = None
+
+        def advance(self):
+            self.step = "last"
 
         def __del__(self):
             if self.step:
                 path.unlink()
                 path.write_text(self.step)
 
-    (path := tmp_path / "checkpoint").touch()
-    client.submit(setattr, Checkpoint(), "step", "last").result(60)
-    said = []
-    eventually(lambda: said.append(capfd.readouterr().err) or "rest of it" in "".join(said))
-    assert f"Checkpoint.__del__ was stopped before it removed {path}" in "".join(said)
+    path.write_text("first")
+    return Checkpoint()
+
+
+@pytest.mark.parametrize("how", ["argument", "method", "returned", "scattered"])
+def test_a_task_fails_if_its_copy_is_stopped_before_it_saves(client, tmp_path, how):
+    checkpoint = checkpoint_at(path := tmp_path / "checkpoint")
+    if how == "method":
+        future = client.submit(checkpoint.advance)
+    elif how == "returned":
+        future = client.submit(lambda each: each.advance() or each, checkpoint)
+    else:
+        sent = client.scatter(checkpoint) if how == "scattered" else checkpoint
+        future = client.submit(lambda each: each.advance(), sent)
+    with pytest.raises(RuntimeError, match="Save and clean up in the task") as raised:
+        future.result(60)
+    assert f"Checkpoint.__del__ was stopped before it removed {path}" in str(raised.value)
+    assert path.read_text() == "first"
+    assert client.gather(client.map(abs, range(8))) == list(range(8))
+
+
+@pytest.mark.parametrize("way", ["tree", "each file", "as close"])
+def test_a_changed_copy_that_only_tidies_up_fails_nothing(client, tmp_path, way):
+    scratch = scratch_in(tmp_path, way)
+    client.gather(client.map(setattr, [scratch] * 3, "abc", range(3)))
+    assert counter(tmp_path)() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is collected after its task")
+def test_a_changed_copy_in_a_cycle_saves_or_fails_its_task(fleet, tmp_path_factory):
+    def advance(checkpoint):
+        gc.disable()
+        checkpoint.advance()
+        checkpoint.itself = checkpoint
+
+    client, path = fleet.start(1), tmp_path_factory.mktemp("parent") / "checkpoint"
+    error = client.submit(advance, checkpoint_at(path)).exception(60)
+    client.submit(lambda: gc.enable() or gc.collect()).result(60)
+    assert error or path.read_text() == "last"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file looks like the original's")
+def test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold(client, tmp_path):
+    class Lock:
+        is_held = False
+
+        def take(self):
+            (tmp_path / "lock").touch()
+            self.is_held = True
+
+        def __del__(self):
+            if self.is_held:
+                os.remove(tmp_path / "lock")
+
+    client.submit(Lock.take, Lock()).result(60)
+    assert not os.listdir(tmp_path)

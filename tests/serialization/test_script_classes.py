@@ -607,6 +607,97 @@ assert Log.rows == []
     run(cluster, script)
 
 
+def test_a_set_up_flag_comes_back_with_an_instance_as_on_distributed(cluster):
+    script = """
+import distributed
+SOURCE = '''
+class Model:
+    def fit(self):
+        global READY
+        self.has_set_up, READY = not READY, True
+        return self
+'''
+def set_ups(client, *workers):
+    exec(SOURCE, names := {"__name__": "__main__", "READY": False})
+    fit = lambda at: client.submit(names["Model"]().fit, workers=at, pure=False).result()
+    return [fit(each).has_set_up for each in workers]
+assert set_ups(client, None, None) == [True, False]
+with distributed.Client(n_workers=2, host="127.0.0.1", dashboard_address=None) as other:
+    assert set_ups(other, *other.nthreads()) == [True, False]
+"""
+    pytest.importorskip("distributed")
+    run(cluster, script)
+
+
+HARMLESS = {
+    "a count for a log line": """
+class Model:
+    calls = 0
+    def label(self): return f"call {self.calls}"
+    def fit(self, at):
+        Model.calls += 1
+        self.label()
+        return self
+""",
+    "a set of what has been said": """
+class Model:
+    warned = set()
+    def warn(self, at): self.warned.add(at)
+    def fit(self, at):
+        if at not in self.warned: self.warn(at)
+        return self
+""",
+    "a memo list": """
+class Model:
+    squares = []
+    def grow(self, at):
+        while len(self.squares) <= at: self.squares.append(len(self.squares) ** 2)
+    def fit(self, at):
+        self.grow(at)
+        assert self.squares[at] == at * at
+        return self
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like reading a total")
+@pytest.mark.parametrize("case", HARMLESS)
+def test_a_tally_can_be_read_by_code_that_needs_no_total(cluster, case):
+    script = """
+for start in 0, 4:
+    client.gather(client.map(Model().fit, range(start, start + 4)))
+"""
+    run(cluster, HARMLESS[case] + script)
+
+
+READINGS = {
+    "a submit": "client.submit(id, future, pure=False).result()",
+    "a copied method": "model.look()",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a hash shows an edit in place")
+@pytest.mark.parametrize("case", READINGS)
+def test_a_global_is_not_hashed_for_each_call(cluster, case):
+    script = f"""
+class Table:
+    def __getstate__(self):
+        sys.readings = getattr(sys, "readings", 0) + 1
+        return vars(self)
+TABLE = Table()
+class Model:
+    def fit(self):
+        TABLE.size = 1
+        return self
+    def look(self): return TABLE.size
+model = (future := client.submit(Model().fit)).result()
+sys.readings = 0
+for _ in range(20): {READINGS[case]}
+assert sys.readings < 20, sys.readings
+"""
+    run(cluster, script)
+
+
 UNLOADABLE = {
     "an object is in its own set": """
 class Node:

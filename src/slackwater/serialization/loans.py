@@ -20,7 +20,7 @@ from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
-from slackwater.serialization import class_data, contents
+from slackwater.serialization import class_data, contents, remainders
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.values import Serialized, serialize
 from slackwater.system.imports import after_import
@@ -38,7 +38,7 @@ _REQUESTS = frozenset({"socket.connect", "http.client.send", "sqlite3.connect", 
 _EVENTS = CREATIONS | _REMOVALS | _PROGRAMS | _REQUESTS
 _CUT_SHORT = (
     "{}.__del__ was stopped before it removed {}, in a task's copy of an argument. The rest of it "
-    "did not run, so what it would save is lost. Save and clean up in the task"
+    "did not run, so what it would save is lost. Save and clean up in the task, as with `with`"
 )
 
 
@@ -52,10 +52,12 @@ class _Loan(NamedTuple):
     digest: bytes | None  # of it then
     made: set[str]  # by its `__del__`
     reference: Any
+    task: int | None  # that loaded it
 
 
 # While a client loads a result: the copies in it whose files last only while the result is held.
 fetched: ContextVar[list[Any]] = ContextVar("fetched")
+unsaved: list[str] = []  # why the running task must fail
 _copies: dict[int, _Loan] = {}  # by their ids
 _collected: list[int] | None = None  # while the collector runs
 
@@ -127,7 +129,9 @@ def borrow(value: Any, copies: dict[int, Any]) -> Any:
             fetched.get([]).extend([each] if paths else [])
             forget = functools.partial(_forget, id(each))
             reference = weakref.ref(each, forget) if type(each).__weakrefoffset__ else None
-            _copies[id(each)] = _Loan(code, paths, _state_of(each), set(), reference)
+            _copies[id(each)] = _Loan(
+                code, paths, _state_of(each), set(), reference, class_data.task
+            )
     return value
 
 
@@ -205,11 +209,18 @@ def guard(event: str, arguments: tuple[Any, ...]) -> None:
         known = (each for each in map(str, (path, *path.parents)) if each in own | loan.paths)
         is_refused = os.path.lexists(path) and next(known, None) not in own
         if is_refused and class_data.task and loan.digest != _state_of(copy):
-            print(_CUT_SHORT.format(type(copy).__name__, path), file=sys.stderr)
+            _report(copy, loan, path)
     if is_refused:
         if loan.reference is None:  # nothing else will tell of its end
             del _copies[id(copy)]
         raise _Refused
+
+
+def _report(copy: Any, loan: _Loan, path: PurePath) -> None:
+    """Also prints it, as the copy may have outlived its task."""
+    print(message := _CUT_SHORT.format(type(copy).__name__, path), file=sys.stderr)
+    if loan.task == class_data.task and remainders.may_save(sys._getframe(), loan.code, copy):
+        unsaved.append(message)
 
 
 def _dying(frame: FrameType | None) -> tuple[Any, _Loan] | None:

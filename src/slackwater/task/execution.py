@@ -19,6 +19,7 @@ from slackwater.serialization import (
     describe_exception,
     deserialize,
     exception_chain,
+    loans,
     pack_exception,
     serialize,
     serialize_result,
@@ -61,6 +62,7 @@ class Execution:
 
         Nothing that the task made is alive afterwards, unless user code kept it.
         """
+        loans.unsaved.clear()
         try:
             result = self._compute()
         except BaseException as error:
@@ -68,7 +70,13 @@ class Execution:
         finally:
             self._carried = None
             self._given.clear()
-        return self._store(result) if isinstance(result, Serialized) else result
+        if not isinstance(result, Serialized):
+            return result
+        if loans.unsaved:
+            staying.forget([self._order.key])
+            self._doing = ""
+            return slots.Raised(self._describe(RuntimeError(loans.unsaved[0])))
+        return self._store(result)
 
     def _compute(self) -> Serialized | slots.Raised | None:
         order, inputs = self._order, self._placed.values()
