@@ -232,3 +232,22 @@ def test_an_unseeded_graph_is_redone_whole_if_its_user_has_none_of_it(fleet):
         gate.touch()
         first, second = job.result(60)
     assert first == second
+
+
+@pytest.mark.parametrize("is_only_published", [False, True])
+def test_a_second_copy_that_is_lost_with_the_scheduler_is_made_again(fleet, is_only_published):
+    fleet.scheduler()
+    for index in range(3):
+        fleet.worker(f"w{index}", machine=index)
+    (client := fleet.client()).wait_for_workers(3, timeout=120)
+    wait(part := client.submit(os.urandom, 100_000))
+    client.publish_dataset(part=part)
+    eventually(lambda: len(holders(client, part)) == 2)
+    lost = min(holders(client, part))
+    if is_only_published:
+        client.close()
+        client = fleet.client()
+    fleet.kill("scheduler")
+    fleet.kill(lost)
+    fleet.restart("scheduler")
+    eventually(lambda: sum(map(len, client.has_what().values())) == 2, 20)

@@ -185,6 +185,9 @@ class Claims:
             for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
                 if worker.alive:
                     self._judge(worker, held, needs_known=False)
+        # Any that a user holds may have lost a copy unseen.
+        found = self._cluster.results(key for key, _ in copies)
+        self._cluster.weakened.update((each.key, each) for each in found if each.holds)
 
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}
