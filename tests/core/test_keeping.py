@@ -113,6 +113,25 @@ def test_as_many_are_saved_at_once_as_their_bytes_allow(size, at_once):
     assert len(desk.to_save) == at_once + 1
 
 
+def test_one_that_was_lost_before_its_save_is_saved_after_its_second_run():
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    key = client.submit()
+    say(desk, "a", report(key, size=100 * KIB, had_effect=True))
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    desk.handle(Copied(desk.to_save.pop()[0], False))
+    assert runs(desk, "b") == [key]
+    say(desk, "b", report(key, size=100 * KIB, had_effect=True))
+    desk.wait(1)
+    assert desk.to_save == [(key, key)]
+    assert not client.heard(clients.Finished)
+    desk.handle(Copied(key, True))
+    desk.wait(1)
+    assert client.heard(clients.Finished) == [clients.Finished([key])]
+
+
 def test_it_is_saved_by_the_next_scheduler_if_a_crash_came_first():
     desk = Desk()
     _, clear, _ = cleared_and_filled(desk, None, size=100 * KIB, had_effect=True)

@@ -42,6 +42,8 @@ class Keeping:
         if is_marked and not task.has_effect:
             self._cluster.history.has_effects |= options is not None and options.opens
             self._mark(task, done.size, data is None and not done.stays)
+        elif task.has_effect and data is None:  # a second run, so the first was never saved
+            self._save_again(task)
         if result.kept or (options and options.repeatable):
             return
         if data is None or done.stays:
@@ -72,9 +74,12 @@ class Keeping:
     def resume(self, marked: list[Task]) -> None:
         """After a restart, saves what the last scheduler had no time to."""
         for task in marked:
-            result = task.result
-            if task.has_effect and result.holders and not (result.kept or result.literal):
-                self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
+            self._save_again(task)
+
+    def _save_again(self, task: Task) -> None:
+        result = task.result
+        if task.has_effect and result.holders and not (result.kept or result.literal):
+            self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
 
     def _has_room(self, task: Task, size: int, is_marked: bool) -> bool:
         return is_marked or size <= ALWAYS_KEPT_BYTES or self._quota.may_keep(task.batch.user, size)
