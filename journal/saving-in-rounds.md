@@ -15,13 +15,13 @@ thread, and a sync of the folder. Nothing waited for a tick.
 |---|---|
 | More at once, each as before | Not built. The scheduler was short of CPU, and not of turns |
 | Share syncs | 1,024 files of 20 KB took 0.48 s singly on 8 threads, 0.15 s in groups of 32 on 3, and 0.11 s with no sync at all. `Uploads` already writes such groups, so saves use it |
-| Keep connections open | Not built. A full listener closes idle ones, and a save that fails is not tried again |
+| Keep connections open | Not built. A full listener closes idle ones, and a save has only two tries |
 | One request for all that wait at a holder | Chosen. What falls due while one round is stored goes in the next, so no timer is needed |
 | Put such results in the journal, or many in one file | Not built. Standbys, backups and repairs all know a literal by its file |
 
 The bound is now 8 MiB of buffers, which is 256 small results or 8 large ones.
 
-A result whose save fails is reported finished without it, so sharing a connection must not share
+A result whose save fails twice is reported finished without it, so sharing a connection must not share
 failures. A broken one gives up only the result that was being read, and a refused one 8, as
 many as could fail together before. The rest begin again, as do those whose copies moved while they waited.
 
@@ -36,6 +36,16 @@ Seconds, on two workers and four cores of a heavily loaded machine; three altern
 | That don't | 1.57, 1.37, 1.63 | 1.45, 1.44, 1.24 |
 
 So they still take 1.4 to 2.6 times as long. Most of the extra CPU is the system's, and each result is still a synced file.
+
+## Found by killing a worker among those tasks
+
+- Only about 2,700 of 3,000 results had a file. One that was lost before its save was not saved after
+  its second run either, as its task was already marked. Now it is.
+- In one kill of three, 8 tasks ran again after their futures had finished. Their saves were refused
+  before the scheduler knew that the holder had died. So a save gets a second try, after half a second.
+  There is no third, or a failing disk would keep every such future pending.
+
+Saves still fall behind such short tasks. A kill repeated 225 to 901 of them, whose futures were pending.
 
 ## A wrong guess
 

@@ -132,6 +132,25 @@ def test_one_that_was_lost_before_its_save_is_saved_after_its_second_run():
     assert client.heard(clients.Finished) == [clients.Finished([key])]
 
 
+@pytest.mark.parametrize("then", ["saved", "failed", "lost"])
+def test_a_failed_save_is_tried_once_more_before_the_finish_is_told(then):
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    key = client.submit()
+    say(desk, "a", report(key, size=100 * KIB, had_effect=True))
+    desk.handle(Copied(desk.to_save.pop()[0], False))
+    if then == "lost":
+        lose(desk, "a")
+    desk.wait(1)
+    assert not client.heard(clients.Finished)
+    if then != "lost":
+        desk.handle(Copied(desk.to_save.pop()[0], then == "saved"))
+        desk.wait(1)
+        assert client.heard(clients.Finished) == [clients.Finished([key])]
+    assert not desk.to_save
+
+
 def test_it_is_saved_by_the_next_scheduler_if_a_crash_came_first():
     desk = Desk()
     _, clear, _ = cleared_and_filled(desk, None, size=100 * KIB, had_effect=True)

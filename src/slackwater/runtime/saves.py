@@ -76,7 +76,7 @@ class Saves:
     async def _round(self, line: _Line) -> list[Put]:
         """Returns those to begin again, as one of them has moved or has broken the connection.
 
-        A result that is given up is reported finished unsaved, so a failure costs few.
+        A result that is given up twice is reported finished unsaved, so a failure costs few.
         """
         storing: dict[int, asyncio.Future[str]] = {}
         async with self._connections:

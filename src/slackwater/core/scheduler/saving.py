@@ -22,6 +22,7 @@ from slackwater.core.scheduler.tuning import (
     LEAST_SAVE_BYTES,
     SAVE_BUFFER_BYTES,
     SAVING_BYTES,
+    SECOND_TRY_SECONDS,
     SURVEY_REST_A_TASK,
     SURVEY_REST_SECONDS,
     TASK_BYTES,
@@ -108,6 +109,8 @@ class Saving:
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, tuple[int, int]] = {}  # checksums and buffers' sizes, by key
         self._buffered = 0
+        self._failed: set[Result] = set()  # unique ones, which get one more try
+        self._second_tries: deque[tuple[float, Result]] = deque()  # and when
         self._strays: set[int] = set()  # keys whose files came too late to be used
 
     def has_futures(self, result: Result) -> None:
@@ -133,6 +136,8 @@ class Saving:
 
     def tick(self) -> None:
         now = self._cluster.now
+        while self._second_tries and self._second_tries[0][0] <= now:
+            self._chosen.append(self._second_tries.popleft()[1])
         with_futures, self._with_futures = self._with_futures, {}
         self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
         self._unique |= self._held.intersection(with_futures)
@@ -168,7 +173,11 @@ class Saving:
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
         if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
             result.batch.made_in = self._cluster.history.taken + 1
-        self._let_go(result)
+        if counts or result not in self._unique or result in self._failed:
+            self._let_go(result)
+        else:
+            self._failed.add(result)
+            self._second_tries.append((self._cluster.now + SECOND_TRY_SECONDS, result))
         if not counts:
             self._strays.add(key)
             self.changed.setdefault(session := result.group.session)
@@ -216,6 +225,7 @@ class Saving:
     def _let_go(self, result: Result) -> None:
         self._held.remove(result)
         self._unique.discard(result)
+        self._failed.discard(result)
         self._lifecycle.let_go(result)
         for attempt in self._awaited.pop(result, ()):
             attempt()

@@ -61,6 +61,7 @@ SAVE_BUFFER_BYTES = MIB  # the most that one of them takes, as a larger one is s
 LEAST_SAVE_BYTES = 32 * KIB  # that one counts for, which bounds a request to a holder
 SURVEY_REST_A_TASK = 2e-4  # seconds, for each that a survey visited: about 1% of the time
 SURVEY_REST_SECONDS = 0.05  # at least, between two surveys of one session
+SECOND_TRY_SECONDS = 0.5  # after a save failed, by when a holder that has died is known to have
 FAILED_SAVE_SECONDS = 5.0  # before the next try, which a full disk would fail too
 
 # --- Resources and gangs
