@@ -44,8 +44,10 @@ So they still take 1.4 to 2.6 times as long. Most of the extra CPU is the system
 - In one kill of three, 8 tasks ran again after their futures had finished. Their saves were refused
   before the scheduler knew that the holder had died. So a save gets a second try, after half a second.
   There is no third, or a failing disk would keep every such future pending.
+- With unseeded results, `gather` raised `ResultDiverged`, though no program had seen them finish. The
+  hold of a waiting save was taken for a second user's, so the client was never asked. Now it is not counted.
 
-Saves still fall behind such short tasks. A kill repeated 225 to 901 of them, whose futures were pending.
+Saves still fall behind such short tasks. A kill repeated 76 to 1,196 of them, by the machine's load, whose futures were pending.
 
 ## A wrong guess
 

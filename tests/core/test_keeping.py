@@ -151,6 +151,22 @@ def test_a_failed_save_is_tried_once_more_before_the_finish_is_told(then):
     assert not desk.to_save
 
 
+def test_one_that_is_lost_unseen_while_it_awaits_its_save_may_differ():
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    key = client.submit()
+    say(desk, "a", report(key, size=100 * KIB, had_effect=True))
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    (lost,) = client.heard(clients.Lost)
+    client.say(clients.Unseen(lost.number, lost.keys))
+    say(desk, "b", workers.Done(key, key, 100 * KIB, 99, 0, 0.1, None, had_effect=True))
+    desk.handle(Copied(desk.to_save.pop()[0], False))
+    desk.wait(1)
+    assert desk.to_save == [(key, 99)]
+
+
 def test_it_is_saved_by_the_next_scheduler_if_a_crash_came_first():
     desk = Desk()
     _, clear, _ = cleared_and_filled(desk, None, size=100 * KIB, had_effect=True)

@@ -211,6 +211,7 @@ class Saving:
     def _take(self, result: Result) -> None:
         self._lifecycle.hold(result)
         self._held.add(result)
+        result.awaits_save = True
         self._chosen.append(result)
 
     def _is_candidate(self, result: Result) -> bool:
@@ -224,6 +225,7 @@ class Saving:
 
     def _let_go(self, result: Result) -> None:
         self._held.remove(result)
+        result.awaits_save = False
         self._unique.discard(result)
         self._failed.discard(result)
         self._lifecycle.let_go(result)

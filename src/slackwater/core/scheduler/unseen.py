@@ -16,7 +16,7 @@ _UNSEEN = -1
 def ask(cluster: Cluster, result: Result) -> None:
     """Its last copy has just been lost."""
     session, number = result.group.session, cluster.last_run + 1
-    if result.delivered or result.holds != 1 or result.key not in session.wanted:
+    if result.delivered or not _has_one_user(result) or result.key not in session.wanted:
         return
     result.asked = number
     latest = session.outbox[-1] if session.outbox else None
@@ -33,5 +33,9 @@ def answered(result: Result, answer: Unseen) -> None:
 
 
 def is_unseen(result: Result) -> bool:
-    """A second hold is a name's, or another client's."""
-    return result.asked == _UNSEEN and result.holds == 1
+    return result.asked == _UNSEEN and _has_one_user(result)
+
+
+def _has_one_user(result: Result) -> bool:
+    """A further hold is a name's, or another client's."""
+    return result.holds - result.awaits_save == 1

@@ -71,6 +71,7 @@ class Result(Struct, gc=False, eq=False):
     watchers: list[Callable[[Result], None]] | None = None
     watched: bool = False  # a client has asked to hear of its end
     asked: int = 0  # since then, whether its program saw that: see `core.scheduler.unseen`
+    awaits_save: bool = False  # so one of its holds is the scheduler's own
     stays: bool = False  # in the process that made it; the copy on record is only a stub
     delivered: int = 0  # once a user has it, or something made from it: the write that says so
     cancelled: Failure | None = None
