@@ -38,6 +38,7 @@ _SCALARS = frozenset({int, float, str, bool, type(None)})
 _CONTAINERS = dict, list, set, frozenset, tuple, deque
 _CODE = type, ModuleType, FunctionType, CodeType, weakref.ref
 _MOST = 2_000  # objects that are looked at under one name, the nearest first
+_MOST_USED = 20_000  # likewise, if the teardown does more than release it
 _MOST_BYTES = MIB  # of an array that is compared
 
 
@@ -48,6 +49,7 @@ class Outline:
         self._used, self._spaces = named(plugin, teardown, worker)
         self._places = [(name, space) for name in sorted(self._used) for space in self._spaces]
         self._owners = id(plugin), id(worker)
+        self._too_large: set[int] = set()  # the ids of what the last digests left parts of out
         self._last = self._take()
 
     def changed(self) -> str:
@@ -58,8 +60,11 @@ class Outline:
         )
 
     def may_miss_changes(self) -> bool:
-        """Whether the teardown does more with a native object than release it."""
-        return any(self._used[name] and _is_sealed(space.get(name)) for name, space in self._places)
+        """Whether the teardown does more than release a native object, or a very large one."""
+        return any(self._hides_changes(name, space.get(name)) for name, space in self._places)
+
+    def _hides_changes(self, name: str, value: Any) -> bool:
+        return self._used[name] and (_is_sealed(value) or id(value) in self._too_large)
 
     def could_gather(self) -> bool:
         """Whether the teardown reads anything but code, names, pools and files."""
@@ -78,7 +83,7 @@ class Outline:
             parts = (each for each, _ in self._walk(value)) if closing_may_write else ()
             if is_used and _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES:
                 value.flags.writeable = False
-            elif (is_used and _is_sealed(value)) or any(map(_is_sealed, parts)):
+            elif self._hides_changes(name, value) or any(map(_is_sealed, parts)):
                 barred = _Barred(f"this task used `{name}`, but {why}", value)
                 for other in (each for each in self._spaces if isinstance(each, dict)):
                     other.update({n: barred for n, each in other.items() if each is value})
@@ -86,17 +91,25 @@ class Outline:
 
     def _take(self) -> dict[int, int]:
         places = enumerate(self._places)
-        return {at: self._digest(space[name]) for at, (name, space) in places if name in space}
+        self._too_large.clear()
+        return {at: self._digest(name, it[name]) for at, (name, it) in places if name in it}
 
-    def _digest(self, root: Any) -> int:
-        return hash(tuple(fact for _, fact in self._walk(root)))
+    def _digest(self, name: str, root: Any) -> int:
+        most = _MOST_USED if self._used[name] else _MOST
+        walked = list(self._walk(root, most))
+        sizes = (fact[0] for each, fact in walked if issubclass(type(each), _CONTAINERS))
+        if self._used[name] and (
+            len(walked) == most or any(type(n) is int and n > most for n in sizes)
+        ):
+            self._too_large.add(id(root))
+        return hash(tuple(fact for _, fact in walked))
 
-    def _walk(self, root: Any) -> Iterator[tuple[Any, Any]]:
+    def _walk(self, root: Any, most: int = _MOST) -> Iterator[tuple[Any, Any]]:
         """The objects that can be reached, each with what it shows."""
         found, seen = [root], {id(root), *self._owners}
-        for value in itertools.islice(found, _MOST) if id(root) not in self._owners else ():
+        for value in itertools.islice(found, most) if id(root) not in self._owners else ():
             try:
-                fact, members = _look_into(value)
+                fact, members = _look_into(value, most)
             except Exception:  # it is half made, or a proxy
                 fact, members = None, []
             if others := [each for each in members if type(each) not in _SCALARS]:
@@ -163,13 +176,13 @@ def _reads(code: CodeType) -> Iterator[tuple[str, bool]]:
                 yield step.argval, is_used
 
 
-def _look_into(value: Any) -> tuple[Any, list[Any]]:
+def _look_into(value: Any, most: int = _MOST) -> tuple[Any, list[Any]]:
     """What it shows of itself, and its members."""
     kind = type(value)
     if kind in _SCALARS:
         return None, [value]
     if kind in _CONTAINERS:
-        return len(value), gc.get_referents(value) if len(value) <= _MOST else []
+        return len(value), gc.get_referents(value) if len(value) <= most else []
     if value is sys.modules.get("logging", kind) or _is(value, "logging.Logger."):
         handlers = (each() for each in sys.modules["logging"]._handlerList)
         idle = "logging.StreamHandler.", "logging.NullHandler."
@@ -192,7 +205,7 @@ def _look_into(value: Any) -> tuple[Any, list[Any]]:
         return value.qsize(), []
     if base := next((each for each in _CONTAINERS if issubclass(kind, each)), None):
         size = base.__len__(value)
-        return size, gc.get_referents(value) if size <= _MOST else []
+        return size, gc.get_referents(value) if size <= most else []
     if not kind.__dictoffset__:
         return kind, gc.get_referents(value)
     state = object.__getattribute__(value, "__dict__")

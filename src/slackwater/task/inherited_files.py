@@ -24,6 +24,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+from slackwater.task import hdf5
 from slackwater.task.descriptors import survey
 
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_NONBLOCK | os.O_SYNC
@@ -52,6 +53,7 @@ def note_streams() -> None:
     _bare.clear()
     if not written:
         return
+    hdf5.flush_all()
     gc.unfreeze()
     found = [each for each in gc.get_objects() if _is_stream(type(each))]
     held = _held_by_native_code(found)
@@ -73,6 +75,8 @@ def flush() -> None:
         with contextlib.suppress(ValueError):  # it is closed or detached
             if (stream := each()) is not None:
                 stream.flush()
+    if _barred and (path := hdf5.unsaved()):
+        _refuse("write", path)
     if _bare and _libc.fflush(None):
         raise OSError(number := ctypes.get_errno(), os.strerror(number))
 
@@ -102,6 +106,8 @@ def part_offsets() -> None:
             setattr(stream, action, functools.partial(_refuse, action, _path(descriptor)))
         for stream in exclusive.get(descriptor, ()):
             stream.flush = lambda *_: None  # it would write a marker, though it has no rows
+    if _barred:
+        hdf5.watch(_barred, functools.partial(_refuse, "write"))
 
 
 def bars_any() -> bool:
@@ -157,12 +163,29 @@ def claim_objects(validate: Any) -> None:
     @functools.wraps(serialize)
     def claim_and_serialize(self: Any, parameters: Any, operation: Any) -> Any:
         if operation.name in ("PutObject", "CreateMultipartUpload"):
-            url = f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}"
-            if _gate.slackwater_is_claimed(url.encode(errors="replace")):
-                raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
+            _claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
         return serialize(self, parameters, operation)
 
     validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
+
+
+def claim_arrows_objects(module: Any) -> None:
+    """Likewise for Arrow's S3 client. Changes `pyarrow._s3fs`, whose class refuses `setattr`."""
+    kind = module.S3FileSystem
+    open_stream = kind.open_output_stream
+
+    @functools.wraps(open_stream)
+    def claim_and_open(self: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+        _claim(f"s3://{path}")
+        return open_stream(self, path, *args, **kwargs)
+
+    gc.get_referents(vars(kind))[0]["open_output_stream"] = claim_and_open
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
+
+
+def _claim(url: str) -> None:
+    if _gate.slackwater_is_claimed(url.encode(errors="replace")):
+        raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
 
 
 def met_a_claim() -> tuple[bool, bool]:

@@ -23,7 +23,7 @@ from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
-from slackwater.task import inherited_files, scopes
+from slackwater.task import inherited_files, patches, scopes
 from slackwater.task.gathering import Outline
 from slackwater.task.loops import Loop
 from slackwater.task.worker import Worker
@@ -60,6 +60,8 @@ class _Applied:
     variables: dict[bytes, bytes] = field(default_factory=dict)
     attributes: dict[str, int] = field(default_factory=dict)  # the worker's, with their ids
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
+    may_patch: bool = True  # a search would cost each repeat a copy of its modules' pages
+    patched: list[patches.Patch] = field(default_factory=list)
 
 
 class Plugins:
@@ -204,7 +206,10 @@ class Plugins:
         errors.pop(source, None)
         current[plugin_name(source)] = source
         guard = inherited_files.sparing_others if self.serves_tasks else contextlib.nullcontext
-        with guard(), scopes.replacing(earlier.handlers if earlier else []):
+        applied.patched = list(earlier.patched) if earlier else []
+        applied.may_patch = not (earlier and earlier.is_repeated and not earlier.patched)
+        lifted = patches.lifting(applied.patched)
+        with guard(), scopes.replacing(earlier.handlers if earlier else []), lifted:
             handlers = scopes.log_handlers()
             with scopes.watching() as remains:
                 error = attempt(plugin_name(source), lambda: self._set_up(applied, context))
@@ -273,7 +278,10 @@ class Plugins:
                 "it starts native threads that can't be forked, so it can't have scope = 'worker'"
             )
         if set_up := getattr(plugin, prefix + "setup", None):
-            applied.loop.set_up(set_up(self._worker))
+            is_searched = applied.may_patch and applied.scope != "worker"
+            noting = patches.noting(plugin, set_up, applied.patched)
+            with noting if is_searched else contextlib.nullcontext():
+                applied.loop.set_up(set_up(self._worker))
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown

@@ -55,6 +55,7 @@ class SetUp:
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
         after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
+        after_import("pyarrow._s3fs", inherited_files.claim_arrows_objects, needed_by="pyarrow.fs")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()

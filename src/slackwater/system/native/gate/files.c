@@ -82,12 +82,15 @@ EXPORT int slackwater_is_claimed(const char *url) {
     return *claims.prefix && is_claimed(url) && (slackwater_met_claim = 1);
 }
 
+static int meets_claim(int folder, const char *path) {
+    if (!*claims.prefix || strstr(path, "__pycache__/") || !is_claimed(path)) return 0;
+    slackwater_met_claim = faccessat(folder, path, F_OK, 0) ? -1 : 1;
+    return errno = EEXIST, 1;
+}
+
 static int is_spared(int folder, const char *path) {
     struct statx status;
-    if (*claims.prefix && is_claimed(path)) {
-        slackwater_met_claim = faccessat(folder, path, F_OK, 0) ? -1 : 1;
-        return errno = EEXIST, 1;
-    }
+    if (meets_claim(folder, path)) return 1;
     if (!spared.since || statx(folder, path, 0, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
     __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
     int is_in_use = status.stx_size && nanoseconds(born.tv_sec, born.tv_nsec) < spared.since;
@@ -194,6 +197,7 @@ EXPORT int unlinkat(int folder, const char *path, int flags) {
     REMOVE(folder, NEXT(unlinkat)(folder, path, flags));
 }
 EXPORT int rename(const char *from, const char *to) {
+    if (meets_claim(AT_FDCWD, to)) return -1;
     return watch_removal(AT_FDCWD, from, 1), note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
 }
 
