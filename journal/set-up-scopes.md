@@ -28,7 +28,9 @@ files and attributes named as caches. An unknown library then costs an error, an
 object shows nothing, so tasks are kept from it, unless the teardown only closes it: that is how a
 read-only HDF5 or LMDB file is used. Running the teardown in any process that had changed something was
 rejected, as one that drops a table would do so early. Under each name it looks at 2,000 objects, and
-of a larger container only at its length.
+of a larger container only at its length. That missed a count in a dict of 3,000. So what the teardown
+does more with than close is compared up to 20,000, and tasks are kept from anything larger. Comparing
+all of it would touch every member's reference count, and so copy the table for each slot.
 
 - **Size leaves out imports**, which a repeat does not pay again. Otherwise `import pandas` would
   make every gatherer of rows large.
@@ -49,7 +51,11 @@ A task process repeats a set-up on top of its parent's. With every teardown maki
 process's, a logging plugin wrote 120 lines for 60, and a patch was applied twice. Forking from before
 the set-up would cure both, but later plugins and `client.run` would then not see it. So a plugin is
 repeated only if its teardown reads something that could gather, and a repeat's handlers replace the
-inherited ones. A plugin that both patches and gathers is still applied twice.
+inherited ones. A plugin that both patched and gathered was still applied twice, so a repeat now takes
+the parent's patches off first. Refusing every such plugin was rejected: a wrapper that only times calls
+gives right rows. Finding patches takes 45 ms with 2,400 modules loaded, and a repeat looks only if its
+parent found one. The first version broke a set-up that patches once behind a flag and then calls what it
+has patched, so one that sets a flag keeps its patches on.
 
 A teardown that wrote `f"{worker.name}.json"` left 0 rows of 60: each process emptied the file, the parent
 last. Files' dates could not tell that from a rewrite of an earlier run's, nor order two teardowns at
