@@ -33,6 +33,7 @@ Seconds, on two workers and four cores of a heavily loaded machine; three altern
 |---|---|---|
 | That append to a log | 1.87, 1.24, 1.72 | 2.68, 3.18, 2.56 |
 | The scheduler's CPU for those | 1.04, 0.53, 0.94 | 3.18, 4.04, 3.06 |
+| That append, timed again after the fixes below | 1.33, 1.35, 1.41 | 2.04, 2.10, 2.96 |
 | That don't | 1.57, 1.37, 1.63 | 1.45, 1.44, 1.24 |
 
 So they still take 1.4 to 2.6 times as long. Most of the extra CPU is the system's, and each result is still a synced file.
@@ -41,13 +42,14 @@ So they still take 1.4 to 2.6 times as long. Most of the extra CPU is the system
 
 - Only about 2,700 of 3,000 results had a file. One that was lost before its save was not saved after
   its second run either, as its task was already marked. Now it is.
-- In one kill of three, 8 tasks ran again after their futures had finished. Their saves were refused
+- In one kill, 8 tasks ran again after their futures had finished. Their saves were refused
   before the scheduler knew that the holder had died. So a save gets a second try, after half a second.
   There is no third, or a failing disk would keep every such future pending.
 - With unseeded results, `gather` raised `ResultDiverged`, though no program had seen them finish. The
   hold of a waiting save was taken for a second user's, so the client was never asked. Now it is not counted.
 
-Saves still fall behind such short tasks. A kill repeated 76 to 1,196 of them, by the machine's load, whose futures were pending.
+Saves still fall behind such short tasks. A kill repeated 76 to 1,196 of them, depending on the
+machine's load. Since the second try, none of those had been reported finished.
 
 ## A wrong guess
 
