@@ -243,7 +243,6 @@ def test_a_changed_copy_that_only_tidies_up_fails_nothing(client, tmp_path, way)
     assert counter(tmp_path)() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is collected after its task")
 def test_a_changed_copy_in_a_cycle_saves_or_fails_its_task(fleet, tmp_path_factory):
     def advance(checkpoint):
         gc.disable()

@@ -208,19 +208,23 @@ def guard(event: str, arguments: tuple[Any, ...]) -> None:
         own.update([*map(os.path.realpath, own)])
         known = (each for each in map(str, (path, *path.parents)) if each in own | loan.paths)
         is_refused = os.path.lexists(path) and next(known, None) not in own
-        if is_refused and class_data.task and loan.digest != _state_of(copy):
-            _report(copy, loan, path)
+        if is_refused and loan.task and loan.digest != _state_of(copy):
+            is_refused = _stops_changed(copy, loan, path)
     if is_refused:
         if loan.reference is None:  # nothing else will tell of its end
             del _copies[id(copy)]
         raise _Refused
 
 
-def _report(copy: Any, loan: _Loan, path: PurePath) -> None:
-    """Also prints it, as the copy may have outlived its task."""
-    print(message := _CUT_SHORT.format(type(copy).__name__, path), file=sys.stderr)
-    if loan.task == class_data.task and remainders.may_save(sys._getframe(), loan.code, copy):
+def _stops_changed(copy: Any, loan: _Loan, path: PurePath) -> bool:
+    """One that may go on to save is stopped only while its task is there to fail."""
+    message = _CUT_SHORT.format(type(copy).__name__, path)
+    if remainders.may_save(sys._getframe(), loan.code, copy):
+        if loan.task != class_data.task:
+            return False
         unsaved.append(message)
+    print(message, file=sys.stderr)
+    return True
 
 
 def _dying(frame: FrameType | None) -> tuple[Any, _Loan] | None:
