@@ -82,6 +82,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | Entry | Subject | Since replaced |
 |---|---|---|
 | [finished-work](finished-work.md) | Keeping small results, so that finished work is not repeated | |
+| [saving-in-rounds](saving-in-rounds.md) | Saving many writers' results with few connections and syncs | |
 | [held-results](held-results.md) | Never undoing a result that a user holds | |
 | [run-records](run-records.md) | A number and one record for each run | |
 | [seeing-effects](seeing-effects.md) | Seeing that a run wrote something | |
@@ -116,5 +117,6 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [fleet-night](fleet-night.md) | Simulating a night of 2,000 workers and 40 TB | |
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
+| [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

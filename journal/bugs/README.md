@@ -6,13 +6,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
+- [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
+- [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
+- [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
+- [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
+- [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
-- [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
+- [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 
@@ -67,6 +72,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
+- [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -121,6 +127,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
+- [A task's edit of a large container never reaches the worker's teardown](edits-in-a-large-container-are-lost.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
@@ -161,6 +168,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
+- [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
@@ -204,6 +212,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A teardown that fails as its worker exits is only logged](last-teardown-fails-unheard.md)
 - [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
+- [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
@@ -378,6 +387,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
 - [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
+- [A small held result stays on one machine if its other copy was lost with the scheduler](second-copy-is-not-restored-after-a-restart.md)
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
@@ -435,6 +445,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
+- [A task succeeds though its argument's finaliser saved nothing](stopped-copy-saves-nothing.md)
 - [A failed job published cut-short objects](stopped-run-commits-half-an-object.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
