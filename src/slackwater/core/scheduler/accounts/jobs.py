@@ -54,7 +54,8 @@ def charged_for_copy(result: Result) -> Group:
     return result.dependents[-1].group
 
 
-def job_view(job: Job, cluster: Cluster) -> JobView:
+def job_view(job: Job, cluster: Cluster, is_final: bool = False) -> JobView:
+    """One that `is_final` does not wait for runs that go on after their tasks are forgotten."""
     running, total = is_running(job), max(job.declared, job.received)
     if cluster.recovering:  # no task is active until that is over
         running = bool(job.live and not job.outcome and job.finished < total)
@@ -62,7 +63,7 @@ def job_view(job: Job, cluster: Cluster) -> JobView:
     expected = total if job.started > cluster.started else job.received
     workers = cluster.workers.values() if cluster.waits and not running else ()
     strays = [e for w in workers for e in w.strays.values() if e.task and e.task.group.job is job]
-    if not (running or job.outcome) and job.finished < expected:
+    if not (running or job.outcome or is_final) and job.finished < expected:
         running = any(not each.stopped for each in strays)
     outcome = job.outcome or ("cancelled" if job.finished < expected else "finished")
     error = job.error if running else standing_error(job)
@@ -84,7 +85,7 @@ def _without_tracebacks(error: JobError) -> JobError:
 
 
 def job_record(job: Job, cluster: Cluster) -> JobRecord:
-    error = (view := job_view(job, cluster)).error
+    error = (view := job_view(job, cluster, is_final=not job.live)).error
     seconds, copied, exchanged, spilled = 0.0, 0, 0, 0
     for group in job.groups.values():
         report, time = group.report, group.report.slot_time
