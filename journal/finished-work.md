@@ -28,6 +28,8 @@ Making every dependent wait for the write would put a sync on each level of a gr
 - If that worker died too, the task must run again, so all that followed it must. Its checksum is
   kept out of the ring of recent results, which would have let its dependents' copies count. A dependent that
   is still running is killed, and the task waits for that. A late copy is refused.
+- A later scheduler must refuse them too, though the task returned the same again. It
+  [compares runs' numbers](bugs/cleared-writer-returns-after-two-crashes.md).
 - Only what takes a *declared* writer's result waits for the write, since Dask's repeatable commits
   must all see one set-up. A `once` task waits for a write before it is sent.
 

@@ -57,7 +57,7 @@ deed. Five of those rules now have a short story each, which is run with and wit
 | 15,343 | A second clearing was not fenced, as its writers had been taken back from a cut-off worker, where they finished |
 | 24,322 | A writer's second run was sent before the journal said so. Its worker died with the scheduler, and the original returned beside a cut file |
 | 25,045 | As 1,091, with a result whose holder was still connected |
-| 27,196 and 27,250 | [Still open](bugs/cleared-writer-returns-after-two-crashes.md) |
+| 27,196 and 27,250 | [A cleared writer counted as finished after two crashes](bugs/cleared-writer-returns-after-two-crashes.md) |
 | 3% with standbys | The facts of a batch that died in the same write were left out, so a standby's sessions held forgotten results |
 
 The roll calls found nothing but a limit: a leader whose own folder and etcd both go back to backups.

@@ -30,6 +30,7 @@ _SCHEDULER = [
     "cluster.waits",
     "cluster.begun",
     "cluster.progress",
+    "cluster.finishing_runs",
     "engine.keeping.unwritten",
     "engine.placement._shares.active",
     "engine.placement._lanes",

@@ -16,7 +16,7 @@ from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.parts import Joiner, Part
 
 _TO_CLIENT = msgspec.msgpack.Decoder(list[clients.ToClient])
-_instances = count(1)
+_instances = count(1, 1 << 20)  # runs are numbered on from these
 
 
 class Desk:

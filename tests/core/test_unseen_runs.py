@@ -1,6 +1,7 @@
 """Runs that began, ended or were queued out of the scheduler's sight."""
 
 import pytest
+from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
@@ -88,25 +89,117 @@ def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwis
     assert reply.failure is not None and reply.failure.cause is Cause.DIVERGED
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/cleared-writer-returns-after-two-crashes.md")
-def test_a_writer_that_was_cleared_away_runs_again_after_a_second_restart():
+def _cleared_twice(through_large=False):
+    """A writer ran on "b". The scheduler crashed, and lost the clearing's finish with its worker.
+    Returns the next, which has sent the clearing to "c", that run's report, and the writer's."""
     desk = Desk()
     desk.worker("b")
     client = desk.client(1)
     clear = client.submit()
-    write = client.submit([clear])
+    between = [client.submit([clear])] if through_large else []
+    write = client.submit(between or [clear])
     desk.wait(1)
-    wrote = workers.Done(write, 1, 1, 78, 77, 0.1, b"w", had_effect=True)
-    remembered = {"recent": [(write, 78, 77, 0)], "reports": [wrote]}
-    desk = desk.restarted()  # the clearing's finish is lost, with its worker
-    desk.worker("b", **remembered)
+    (first,) = desk.heard("b", workers.Run)
+    basis = 76 if between else 77
+    wrote = workers.Done(write, 1, 1, 78, basis, 0.1, b"w", had_effect=True, run=first.number + 2)
+    desk = desk.restarted()
+    desk.worker("c", process=3)
     desk.client(1)
     desk.wait(2)
-    assert [each.key for each in desk.heard("b", workers.Run)] == [clear]
-    desk.handle(WorkerSpoke("b", [workers.Done(clear, 2, 1, 77, 0, 0.1, b"c", had_effect=True)]))
+    (run,) = desk.heard("c", workers.Run)
+    assert run.key == clear
+    return desk, workers.Done(clear, 2, 1, 77, 0, 0.1, b"c", run=run.number), wrote
+
+
+def _remembering(*reports):
+    return {"recent": [(e.key, e.checksum, e.basis, 0) for e in reports], "reports": list(reports)}
+
+
+def _finished(client):
+    return {key for each in client.heard(clients.Finished) for key in each.keys}
+
+
+def _sent(desk):
+    return {each.key for name in "bc" for each in desk.heard(name, workers.Run)}
+
+
+@pytest.mark.parametrize("is_journalled", [True, False])
+@pytest.mark.parametrize("restarts", [1, 2])
+def test_a_writer_that_was_cleared_away_runs_again_after_a_second_restart(is_journalled, restarts):
+    desk, cleared, wrote = _cleared_twice()
+    if is_journalled:
+        desk.handle(WorkerSpoke("c", [cleared]))
+        desk.wait(1)
+    for _ in range(restarts):
+        desk = desk.restarted()
+        desk.worker("b", **_remembering(wrote))
+        desk.worker("c", process=3, **_remembering(cleared))
+        desk.client(1)
+        desk.wait(2)
+        assert _sent(desk) == {wrote.key}
+
+
+def test_a_writer_that_was_cleared_away_is_known_through_a_large_result():
+    desk, cleared, wrote = _cleared_twice(through_large=True)
+    large = workers.Done(cleared.key + 1, 3, 32 * MIB, 76, 77, 0.1)
+    desk.handle(WorkerSpoke("c", [cleared]))
+    desk.handle(WorkerSpoke("c", [large]))
     desk.wait(1)
-    desk = desk.restarted()  # the writer's second run had not begun
-    desk.worker("b", **remembered)
+    desk = desk.restarted()
+    desk.worker("b", **_remembering(wrote))
+    desk.worker("c", process=3, inventory=[workers.Held(large.key, 3, large.size, 76, 77, False)])
     desk.client(1)
     desk.wait(2)
-    assert [each.key for each in desk.heard("b", workers.Run)] == [write]
+    assert _sent(desk) == {wrote.key}
+
+
+@pytest.mark.parametrize("has_ended", [True, False])
+def test_a_late_worker_does_not_bring_back_a_writer_that_was_cleared_away(has_ended):
+    desk, cleared, wrote = _cleared_twice()
+    desk.handle(WorkerSpoke("c", [cleared]))
+    desk.wait(1)
+    desk = desk.restarted()
+    client = desk.client(1)
+    desk.wait(2)
+    if has_ended:
+        held = workers.Held(wrote.key, 1, 1, 78, 77, False)
+        desk.worker("b", inventory=[held], **_remembering(wrote))
+    else:
+        desk.worker("b", running=[wrote.key], runs=[wrote.run])
+        assert [each.at_once for each in desk.heard("b", workers.Recall)] == [True]
+    desk.wait(1)
+    assert wrote.key not in _finished(client)
+
+
+def test_a_writer_that_followed_the_second_clearing_does_not_run_again():
+    desk, cleared, wrote = _cleared_twice()
+    desk.handle(WorkerSpoke("c", [cleared]))
+    desk.wait(1)
+    again = replace(wrote, run=desk.heard("c", workers.Run)[-1].number)
+    desk = desk.restarted()
+    desk.worker("c", process=3, **_remembering(cleared, again))
+    desk.worker("b", **_remembering(wrote))
+    client = desk.client(1)
+    desk.wait(2)
+    assert not _sent(desk)
+    assert wrote.key in _finished(client)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/second-run-is-lost-with-its-scheduler.md")
+def test_a_first_run_does_not_count_after_a_second_that_was_lost_with_its_scheduler():
+    desk = Desk()
+    desk.worker("b")
+    key = desk.client(1).submit()
+    desk.wait(1)
+    (first,) = desk.heard("b", workers.Run)
+    wrote = workers.Done(key, 1, 1, 78, 0, 0.1, b"w", had_effect=True, run=first.number)
+    desk = desk.restarted()  # which "b" can't reach
+    desk.worker("c", process=3)
+    desk.client(1)
+    desk.wait(2)
+    assert _sent(desk) == {key}
+    desk = desk.restarted()  # and "c" died too, half way through the file
+    desk.worker("b", **_remembering(wrote))
+    desk.client(1)
+    desk.wait(2)
+    assert _sent(desk) == {key}

@@ -26,6 +26,12 @@ def test_a_run_that_began_just_before_the_schedulers_crash_is_not_doubled(seed):
     assert world.work.finishes > 0
 
 
+@pytest.mark.parametrize("seed", [25931, 27250])
+def test_what_ended_out_of_the_schedulers_sight_is_judged_rightly(seed):
+    chaos.run(world := weathers.build(seed))
+    assert world.work.finishes > 0
+
+
 def test_no_scheduler_leads_from_the_past():
     for seed in range(300):
         Story(seed).run()

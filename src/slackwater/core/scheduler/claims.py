@@ -11,6 +11,7 @@ from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.failures import Failures
 from slackwater.core.scheduler.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.precedence import Precedence
 from slackwater.core.scheduler.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -45,6 +46,7 @@ class Claims:
         failures: Failures,
         generations: Generations,
         transfers: Transfers,
+        precedence: Precedence,
     ) -> None:
         self._cluster = cluster
         self._states = states
@@ -52,6 +54,7 @@ class Claims:
         self._failures = failures
         self._generations = generations
         self._transfers = transfers
+        self._precedence = precedence
         self._postponed: list[tuple[Worker, link.Held]] = []
         self._running: dict[Worker, dict[int, int]] = {}  # runs' numbers, by key
         self._seceded: set[int] = set()  # of those
@@ -210,7 +213,9 @@ class Claims:
         task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
         may_go_on = worker.alive and not (earlier and earlier.stopped)
         is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
-        is_void = task is not None and self._follows_lost_finish(task)
+        is_void = task is not None and (
+            self._follows_lost_finish(task) or self._precedence.is_void(task, number)
+        )
         if (
             task
             and is_to_do
@@ -252,6 +257,7 @@ class Claims:
             return
         result = task.result
         is_stale = not result.checksum and task.sent_to not in (None, worker.process)
+        is_stale = is_stale or self._precedence.is_result_void(task, held.checksum)
         if is_stale or self._follows_lost_finish(task):
             # A later run may have begun to write the same file again, and must finish it.
             cluster.discard(worker, held.key, held.copy)

@@ -254,6 +254,8 @@ class Clients:
                 if isinstance(message, link.Submit) and message.seq <= connection.sent:
                     self._engine.recovery.resent(message)
                 self._intake.take(session, message)
+                if isinstance(message, link.Submit) and message.seq <= connection.sent:
+                    self._engine.recovery.took_resent(message)
                 if isinstance(message, link.Submit) and connection.finished:
                     keys = connection.finished.intersection([*message.want, *message.hold])
                     self._engine.generations.count_finished(self._cluster.results(sorted(keys)))

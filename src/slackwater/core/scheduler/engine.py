@@ -93,7 +93,9 @@ class Engine:
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
-        self.claims = claims = Claims(cluster, states, lifecycle, failures, generations, transfers)
+        self.claims = claims = Claims(
+            cluster, states, lifecycle, failures, generations, transfers, keeping.precedence
+        )
         self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
             cluster,

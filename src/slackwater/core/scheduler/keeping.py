@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from functools import partial
 
+from slackwater.core.scheduler.precedence import Precedence
 from slackwater.core.scheduler.quota import Quota
 from slackwater.core.scheduler.saving import Saving
 from slackwater.core.scheduler.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES, MOST_SAVED_BYTES
@@ -30,11 +31,14 @@ class Keeping:
         self._quota = quota
         self._saving = saving
         self.unwritten: set[Result] = set()  # of declared writers, on their way to the journal
+        self.precedence = Precedence(cluster, facts)
         self._missed: list[Done] = []
 
     def keep(self, task: Task, done: Done) -> None:
         """Its checksum has just been accepted."""
         result, options, data = task.result, task.options, done.data
+        if not task.batch.is_new:
+            self.precedence.finished(task, done)
         if is_marked := done.had_effect:
             task.own_files = done.own_files
         if options is not None:
@@ -59,7 +63,9 @@ class Keeping:
     def note_missed(self, reports: list[Done]) -> None:
         """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
         find = self._cluster.tasks.get
-        self._missed += [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
+        missed = [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
+        self._missed += missed
+        self.precedence.heard(missed)
 
     def catch_up(self) -> None:
         """Keeps those of the missed results that have been accepted since."""
@@ -70,6 +76,7 @@ class Keeping:
             task = self._cluster.tasks.get(done.key)
             if task is not None and task.result.checksum == done.checksum:
                 self.keep(task, done)
+        self.precedence.forget_reports()
 
     def resume(self, marked: list[Task]) -> None:
         """After a restart, saves what the last scheduler had no time to."""

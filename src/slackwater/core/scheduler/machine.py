@@ -203,7 +203,7 @@ class SchedulerMachine:
     def _lead(self, event: Lead) -> None:
         cluster, recovery = self.cluster, self.engine.recovery
         cluster.started = self._cycled = cluster.now
-        cluster.last_run = event.instance
+        cluster.last_run = max(event.instance, cluster.last_run)
         self.durable.end_replay()
         self.names.lead(event.instance)
         self.coordination.witnesses.lead(event.instance)

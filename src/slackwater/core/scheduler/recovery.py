@@ -141,6 +141,7 @@ class Recovery:
         self._failures.absences.restarted()
         cluster.weaken_replicated()
         self._claims.settle_tasks()
+        self._keeping.precedence.forget_reports()
         if self._strays.leases.are_any_inherited:
             cluster.inherited = set(cluster.tasks)
 
@@ -148,6 +149,11 @@ class Recovery:
         """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
         if self._strays.leases.are_any_inherited and not self._cluster.recovering:
             self._cluster.inherited.update(spec.key for spec in submit.tasks)
+
+    def took_resent(self, submit: Submit) -> None:
+        for spec in submit.tasks[:1]:
+            if task := self._cluster.tasks.get(spec.key):
+                task.batch.is_new = False
 
     def tick(self) -> None:
         """A worker that is not back may be running any task, until its lease has run out."""
@@ -184,6 +190,7 @@ class Recovery:
             if (task := self._cluster.tasks.get(key)) is None or key in refused:
                 continue
             if task.exchange is None:
-                self._generations.learn(task, checksum, basis, meaning)
+                if not self._keeping.precedence.is_result_void(task, checksum):
+                    self._generations.learn(task, checksum, basis, meaning)
             else:
                 self._generations.learn_exchange(task)

@@ -54,6 +54,7 @@ class Cluster:
         self.crashes: dict[int, int] = {}  # of tasks that were given back afterwards
         self.remaking: dict[int, int] = {}  # see Fact.REMAKING
         self.progress: dict[int, bytes] = {}  # see Fact.PROGRESS
+        self.finishing_runs: dict[int, int] = {}  # see Fact.RUN
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.workers: dict[str, Worker] = {}  # by name
@@ -135,8 +136,9 @@ class Cluster:
                 self.remaking,
             ):
                 notes.pop(task.key, None)
-        if self.progress:
+        if self.progress or self.finishing_runs:
             self.progress.pop(task.key, None)
+            self.finishing_runs.pop(task.key, None)
         if self.begun:
             self.begun.pop(task.key, None)
         if task.options is not None and (siblings := self.offspring.get(task.options.parent)):

@@ -38,6 +38,7 @@ class Fact(IntEnum):
     EFFECT = 23  # its task is marked. The value is what saving it counts for, or 0
     BEGUN = 24  # a task that runs once may have, with this `process_mark`; or a `Begun`
     PROGRESS = 25  # where a second run of its chain goes on from: see Done.progress
+    RUN = 26  # the number of the one that finished it, if an earlier scheduler had its task too
 
 
 class Remaking(IntEnum):
@@ -117,6 +118,9 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             cluster.begun[task.key] = value
         else:
             cluster.begun.pop(task.key, None)
+    elif fact == Fact.RUN:
+        cluster.finishing_runs[task.key] = value
+        cluster.last_run = max(cluster.last_run, value)  # whatever the clocks say
     elif fact == Fact.MADE:
         task.made = True
     elif fact == Fact.SEEN:

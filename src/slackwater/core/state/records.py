@@ -244,6 +244,7 @@ class Batch:
     saved: int = 0  # and what those count for that were saved for their marks
     stored_in: int = 0  # the number of the write that has it,
     made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
+    is_new: bool = False  # no earlier scheduler can have had it
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     facts: list[tuple[int, int, int | Failure | bytes]] = field(
         default_factory=list

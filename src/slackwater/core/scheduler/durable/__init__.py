@@ -63,6 +63,7 @@ class Durable:
         self._cluster.history.submitted(key, blob)
         self.apply(Record(Shelf.BATCH, key, submit, len(blob)))
         self.batches[key].stored_in = self._cluster.history.taken + 1
+        self.batches[key].is_new = True
         return self.batches[key]
 
     def replay(self, rows: Iterable[Row]) -> None:
