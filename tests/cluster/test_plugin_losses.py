@@ -3,8 +3,11 @@
 import contextlib
 import importlib
 import os
+import pickle
+import urllib.request
 import uuid
 
+import numpy as np
 import pytest
 
 from slackwater import TeardownError, WorkerPlugin, get_worker
@@ -145,13 +148,82 @@ def test_a_task_reads_a_large_container(fleet, kind, size):
     assert submit(fleet, kind(lambda _: [0] * size), sum).exception(60) is None
 
 
-@open_bug("what a teardown only closes is compared up to 2,000 members")
-def test_a_task_that_edits_a_large_container_that_closing_saves_fails(fleet):
+def closable(way, size):
     class Counts(list):
         def close(self):
             print(sum(self))
 
-    assert submit(fleet, Closed(lambda _: Counts([0] * 3_000)), LARGE["list"][1]).exception(60)
+    class Holder:
+        def __init__(self, counts):
+            self.counts = counts
+
+        def __setitem__(self, at, count):
+            self.counts[at] = count
+
+    class Saver(Holder):
+        def save(self):
+            print(sum(self.counts))
+
+        def close(self):
+            self.save()
+
+    class Wrapper(Holder):
+        def close(self):
+            self.counts.close()
+
+    class Pickler(Holder):
+        def close(self):
+            pickle.dumps(self)
+
+    ways = {
+        "itself": lambda _: Counts([0] * size),
+        "part": lambda _: Saver([0] * size),
+        "array": lambda _: Saver(np.zeros(size)),
+        "wrapped": lambda _: Wrapper(Saver([0] * size)),
+        "whole": lambda _: Pickler([0] * size),
+    }
+    return Closed(ways[way])
+
+
+WHOLE = open_bug("an object that closing hands on whole is compared up to 2,000 members")
+
+
+@pytest.mark.parametrize(
+    ("way", "size"),
+    [
+        *[("itself", 3_000), ("part", 30_000), ("array", 1 << 18), ("wrapped", 3_000)],
+        pytest.param("whole", 3_000, marks=WHOLE),
+    ],
+)
+def test_a_task_that_edits_a_large_container_that_closing_saves_fails(fleet, way, size):
+    error = submit(fleet, closable(way, size), LARGE["list"][1]).exception(60)
+    text = " ".join([str(error), *getattr(error, "__notes__", ())])
+    assert "the plugin shared would not see" in text and "scope = 'process'" in text
+
+
+def test_a_task_reads_a_large_table_that_closing_only_lets_go_of(fleet):
+    class Shard(list):
+        def close(self):
+            self.clear()
+            self.is_closed = True
+
+    class Table:
+        def __init__(self, _):
+            self.name, self.prices = "prices", [1] * 30_000
+            self.shards = {"a": Shard(self.prices)}
+
+        def close(self):
+            if self.prices is not None:
+                print(self.name, len(self.prices))
+                self.prices.clear()
+            for shard in self.shards.values():
+                shard.close()
+            self.prices = None
+
+    def read(table):
+        return sum(table.prices) + sum(table.shards["a"])
+
+    assert submit(fleet, Closed(Table), read).exception(60) is None
 
 
 def loss_if(batches):
@@ -175,18 +247,13 @@ def test_no_teardown_renames_a_file_onto_anothers_rows(fleet, batches):
     assert path.read_text() in list(batches)
 
 
-DATASET = open_bug("Arrow's writer of datasets claims no key", pytest.fail.Exception)
-
-
-@pytest.mark.parametrize(
-    ("way", "batches"),
-    [("table", "a"), ("table", "ab"), pytest.param("dataset", "ab", marks=DATASET)],
-)
+@pytest.mark.parametrize("batches", ["a", "ab"])
+@pytest.mark.parametrize("way", ["table", "dataset", "subtree"])
 def test_no_teardown_replaces_anothers_rows_through_arrow(fleet, way, batches):
     class Uploading(Saving):
         def teardown(self, worker):
             from pyarrow import dataset, parquet, table
-            from pyarrow.fs import S3FileSystem
+            from pyarrow.fs import S3FileSystem, SubTreeFileSystem
 
             keys = {"access_key": "dummy", "secret_key": "dummy", "region": "us-east-1"}
             system, rows = S3FileSystem(endpoint_override=url, **keys), table({"row": self.rows})
@@ -194,7 +261,10 @@ def test_no_teardown_replaces_anothers_rows_through_arrow(fleet, way, batches):
                 parquet.write_table(rows, "bucket/rows", filesystem=system)
             else:
                 how = {"existing_data_behavior": "overwrite_or_ignore", "create_dir": False}
-                dataset.write_dataset(rows, "bucket/rows", format="csv", filesystem=system, **how)
+                path = "bucket/rows"
+                if way == "subtree":
+                    system, path = SubTreeFileSystem("bucket", system), "rows"
+                dataset.write_dataset(rows, path, format="csv", filesystem=system, **how)
 
     client = fleet.start(1, cap="1GiB")
     with S3() as s3:
@@ -204,3 +274,50 @@ def test_no_teardown_replaces_anothers_rows_through_arrow(fleet, way, batches):
         with loss_if(batches):
             client.unregister_worker_plugin("plugin")
         assert len(s3.commits) == 1
+
+
+@pytest.mark.parametrize("existing", ["error", "overwrite_or_ignore", "delete_matching"])
+def test_teardowns_write_datasets_under_names_of_their_own(fleet, existing):
+    class Uploading(Saving):
+        def teardown(self, worker):
+            os.environ["AWS_REQUEST_CHECKSUM_CALCULATION"] = "when_required"  # sends no chunks
+            from pyarrow import parquet, table
+            from pyarrow.fs import S3FileSystem
+
+            keys = {"access_key": "dummy", "secret_key": "dummy", "region": "us-east-1"}
+            system, name = S3FileSystem(endpoint_override=url, **keys), uuid.uuid4().hex
+            parquet.write_to_dataset(
+                table({"row": self.rows}),
+                f"bucket/{name if existing == 'error' else 'rows'}",
+                filesystem=system,
+                basename_template=name + "{i}.parquet",
+                existing_data_behavior=existing,
+            )
+
+    from pyarrow import BufferReader, parquet
+
+    client, kept = fleet.start(1, cap="1GiB"), 1 if existing == "delete_matching" else 2
+    with S3() as s3:
+        url = s3.options["endpoint_url"]
+        client.register_plugin(Uploading(None))
+        gather(client, "a", "b")
+        with loss_if("ab" if kept == 1 else "a"):
+            client.unregister_worker_plugin("plugin")
+        files = [BufferReader(each) for each in s3.objects.values() if each]
+        assert [parquet.read_table(each).num_rows for each in files] == [1] * kept
+
+
+@open_bug("only the clients of S3 claim keys", pytest.fail.Exception)
+def test_no_teardown_replaces_anothers_rows_in_another_store(fleet):
+    class Uploading(Saving):
+        def teardown(self, worker):
+            rows = " ".join(self.rows).encode()
+            urllib.request.urlopen(urllib.request.Request(url, rows, method="PUT")).close()
+
+    client = fleet.start(1)
+    with S3() as store:
+        url = store.options["endpoint_url"] + "/bucket/rows"
+        client.register_plugin(Uploading(None))
+        gather(client, "a", "b")
+        with loss_if("ab"):
+            client.unregister_worker_plugin("plugin")

@@ -16,7 +16,7 @@ import sys
 import traceback
 import weakref
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from types import CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NoReturn
 
@@ -46,11 +46,31 @@ class Outline:
     """A digest of each thing that a teardown reads."""
 
     def __init__(self, plugin: Any, teardown: Any, worker: Any) -> None:
-        self._used, self._spaces = named(plugin, teardown, worker)
-        self._places = [(name, space) for name in sorted(self._used) for space in self._spaces]
+        used, self._spaces = named(plugin, teardown, worker)
+        self._places = [(name, it, used[name]) for name in sorted(used) for it in self._spaces]
         self._owners = id(plugin), id(worker)
+        self._follow_closing(used)
         self._too_large: set[int] = set()  # the ids of what the last digests left parts of out
         self._last = self._take()
+
+    def _follow_closing(self, calls: Iterable[str]) -> None:
+        """The containers and arrays that a `close` method reads count as used, for it may save."""
+        found = [(name, space, calls) for name, space, is_used in self._places if not is_used]
+        seen = set(self._owners)
+        for name, space, called in found:
+            if id(value := space.get(name)) in seen:
+                continue
+            seen.add(id(value))
+            if not (reads := _closing_reads(value, called)):
+                continue
+            state = object.__getattribute__(value, "__dict__")
+            if reads.get("") and _is_data(value):
+                self._places.append((name, space, True))
+            for part in (each for each in reads if each in state and "cache" not in each.lower()):
+                if reads[part] and _is_data(state[part]):
+                    self._places.append((part, state, True))
+                else:
+                    found.append((part, state, reads))
 
     def changed(self) -> str:
         """The name of something that has, since the last call, or ""."""
@@ -61,14 +81,14 @@ class Outline:
 
     def may_miss_changes(self) -> bool:
         """Whether the teardown does more than release a native object, or a very large one."""
-        return any(self._hides_changes(name, space.get(name)) for name, space in self._places)
+        return any(used and self._hides_changes(it.get(name)) for name, it, used in self._places)
 
-    def _hides_changes(self, name: str, value: Any) -> bool:
-        return self._used[name] and (_is_sealed(value) or id(value) in self._too_large)
+    def _hides_changes(self, value: Any) -> bool:
+        return _is_sealed(value) or id(value) in self._too_large
 
     def could_gather(self) -> bool:
         """Whether the teardown reads anything but code, names, pools and files."""
-        values = (space[name] for name, space in self._places if name in space)
+        values = (space[name] for name, space, _ in self._places if name in space)
         return not all(_is_inert(each) or self._holds_only_code(each) for each in values)
 
     def _holds_only_code(self, value: Any) -> bool:
@@ -78,29 +98,27 @@ class Outline:
 
     def bar_unseen(self, why: str, closing_may_write: bool) -> None:
         """Keeps tasks from what would show no change, if the teardown does more than release it."""
-        for name, space in self._places:
-            value, is_used = space.get(name), self._used[name]
+        for name, space, is_used in self._places:
+            value = space.get(name)
             parts = (each for each, _ in self._walk(value)) if closing_may_write else ()
             if is_used and _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES:
                 value.flags.writeable = False
-            elif self._hides_changes(name, value) or any(map(_is_sealed, parts)):
+            elif (is_used and self._hides_changes(value)) or any(map(_is_sealed, parts)):
                 barred = _Barred(f"this task used `{name}`, but {why}", value)
-                for other in (each for each in self._spaces if isinstance(each, dict)):
+                for other in (each for each in (space, *self._spaces) if isinstance(each, dict)):
                     other.update({n: barred for n, each in other.items() if each is value})
         self._last = self._take()
 
     def _take(self) -> dict[int, int]:
         places = enumerate(self._places)
         self._too_large.clear()
-        return {at: self._digest(name, it[name]) for at, (name, it) in places if name in it}
+        return {at: self._digest(it[name], used) for at, (name, it, used) in places if name in it}
 
-    def _digest(self, name: str, root: Any) -> int:
-        most = _MOST_USED if self._used[name] else _MOST
+    def _digest(self, root: Any, is_used: bool) -> int:
+        most = _MOST_USED if is_used else _MOST
         walked = list(self._walk(root, most))
         sizes = (fact[0] for each, fact in walked if issubclass(type(each), _CONTAINERS))
-        if self._used[name] and (
-            len(walked) == most or any(type(n) is int and n > most for n in sizes)
-        ):
+        if is_used and (len(walked) == most or any(type(n) is int and n > most for n in sizes)):
             self._too_large.add(id(root))
         return hash(tuple(fact for _, fact in walked))
 
@@ -174,6 +192,48 @@ def _reads(code: CodeType) -> Iterator[tuple[str, bool]]:
             if isinstance(step.argval, str):  # a constant may be for getattr
                 is_used = not (is_tested or after.argval in _RELEASES or "CONST" in step.opname)
                 yield step.argval, is_used
+
+
+def _closing_reads(value: Any, calls: Iterable[str]) -> dict[str, bool]:
+    """As `named`, of the attributes that these calls read to release it. "" is for its members."""
+    kind = type(value)
+    if not kind.__dictoffset__ or issubclass(kind, _CODE) or _holds_no_rows(kind):
+        return {}
+    reads: dict[str, bool] = {}
+    names = [each for each in _RELEASES if each in calls]
+    for name in names:
+        for method in (vars(each).get(name) for each in kind.__mro__):
+            if type(method) is FunctionType and _may_gather(method):
+                code = method.__code__
+                for part, is_used in _reads_of(code, code.co_varnames[: code.co_argcount][:1]):
+                    reads[part] = is_used or reads.get(part, False)
+                names += dict.fromkeys(each for each in code.co_names if each not in names)
+                reads = dict.fromkeys(code.co_names, False) | reads
+    return reads
+
+
+def _reads_of(code: CodeType, owner: tuple[str, ...]) -> Iterator[tuple[str, bool]]:
+    steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+    for before, step, after, last in zip(steps, steps[1:], steps[2:], steps[3:], strict=False):
+        local = step.argval[-1] if "FAST_LOAD_FAST" in step.opname else step.argval
+        if isinstance(local, CodeType):
+            yield from _reads_of(local, owner)
+        elif ("LOAD_FAST" in step.opname or step.opname == "LOAD_DEREF") and local in owner:
+            is_part = after.opname in ("LOAD_ATTR", "LOAD_METHOD")
+            name, use = (after.argval, last) if is_part else ("", after)
+            is_idle = use.opname.startswith(("POP_JUMP", "TO_BOOL", "LOAD_SUPER"))
+            is_idle |= before.argval == "len" or use.argval in _RELEASES
+            is_idle |= not is_part and use.opname in ("STORE_ATTR", "DELETE_ATTR")
+            yield "" if name in ("items", "values") else name, not is_idle
+            yield name, not is_idle
+
+
+def _is_data(value: Any) -> bool:
+    """An array or a container, unless it holds things that are to be released in turn."""
+    if not issubclass(type(value), _CONTAINERS):
+        return _is(value, "numpy.ndarray.")
+    kinds = set(map(type, _look_into(value)[1])).difference(_CONTAINERS)
+    return not any(hasattr(kind, name) for kind in kinds for name in _RELEASES if name != "clear")
 
 
 def _look_into(value: Any, most: int = _MOST) -> tuple[Any, list[Any]]:

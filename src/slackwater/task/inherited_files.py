@@ -43,6 +43,7 @@ _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the out
 _exclusive: list[weakref.ref[Any]] = []  # those that only one process can add to
 _bare: set[int] = set()  # the descriptors that have no stream, unless it is one of libc's
 _barred: set[str] = set()  # the paths that this process has lost the right to write
+_claiming: list[str] = []  # the prefix of the running teardown
 
 
 def note_streams() -> None:
@@ -144,9 +145,11 @@ def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
     Claims are links whose paths begin with `prefix`.
     """
     _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
+    _claiming.append(prefix)
     try:
         yield
     finally:
+        _claiming.clear()
         _gate.slackwater_claim_files(None, False)
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
@@ -156,6 +159,10 @@ def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
                     os.unlink(link)
 
 
+def is_claiming() -> bool:
+    return bool(_claiming)
+
+
 def claim_objects(validate: Any) -> None:
     """Has `claiming` cover S3. Changes `botocore.validate`, which boto3 and s3fs both use."""
     serialize = validate.ParamValidationDecorator.serialize_to_request
@@ -163,7 +170,7 @@ def claim_objects(validate: Any) -> None:
     @functools.wraps(serialize)
     def claim_and_serialize(self: Any, parameters: Any, operation: Any) -> Any:
         if operation.name in ("PutObject", "CreateMultipartUpload"):
-            _claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
+            claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
         return serialize(self, parameters, operation)
 
     validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
@@ -176,14 +183,14 @@ def claim_arrows_objects(module: Any) -> None:
 
     @functools.wraps(open_stream)
     def claim_and_open(self: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-        _claim(f"s3://{path}")
+        claim(f"s3://{path}")
         return open_stream(self, path, *args, **kwargs)
 
     gc.get_referents(vars(kind))[0]["open_output_stream"] = claim_and_open
     ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
-def _claim(url: str) -> None:
+def claim(url: str) -> None:
     if _gate.slackwater_is_claimed(url.encode(errors="replace")):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
 

@@ -19,6 +19,7 @@ from slackwater.serialization import deserialize, pack_exception, unpack_excepti
 from slackwater.system.imports import after_import
 from slackwater.task import descriptors, file_systems, forking, inherited_files, scopes
 from slackwater.task import worker as current_worker
+from slackwater.task.arrow_datasets import claim_datasets
 from slackwater.task.code import Code
 from slackwater.task.loops import awaited
 from slackwater.task.plugins import Plugins, attempt, current, errors
@@ -56,6 +57,7 @@ class SetUp:
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
         after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
         after_import("pyarrow._s3fs", inherited_files.claim_arrows_objects, needed_by="pyarrow.fs")
+        after_import("pyarrow.dataset", claim_datasets, needed_by="pyarrow.dataset")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
