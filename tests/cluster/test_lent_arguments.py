@@ -270,3 +270,20 @@ def test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold(client, t
 
     client.submit(Lock.take, Lock()).result(60)
     assert not os.listdir(tmp_path)
+
+
+def test_a_file_that_a_copy_made_for_the_next_task_stays(client, tmp_path):
+    class Parts:
+        count = 0
+
+        def add(self):
+            self.count += 1
+            (path := tmp_path / f"part-{self.count}").touch()
+            return path
+
+        def __del__(self):
+            for each in tmp_path.glob("part-*"):
+                os.remove(each)
+
+    parts = Parts()
+    assert client.submit(os.path.exists, client.submit(Parts.add, parts)).result(60)
