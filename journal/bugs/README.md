@@ -6,8 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
-- [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
+- [Teardowns that write one key to a store other than S3 overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
@@ -95,6 +94,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [A class's count or list keeps one task's additions](class-tally-keeps-one-task.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
+- [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
@@ -317,6 +317,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
 - [`to_zarr` with a relative path leaves an array of zeros](relative-zarr-path-reads-zeros.md)
 - [An argument with a released future somewhere inside it is refused](released-future-in-object-is-refused.md)
+- [A released job stays "running" in the history](released-job-stays-running-in-history.md)
 - [Waits for a released future never ended](released-while-awaited.md)
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
@@ -395,6 +396,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
+- [A first run counts as finished after a second that was lost with its scheduler and worker](second-run-is-lost-with-its-scheduler.md)
 - [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
@@ -471,6 +473,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
+- [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)

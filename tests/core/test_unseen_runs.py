@@ -185,7 +185,6 @@ def test_a_writer_that_followed_the_second_clearing_does_not_run_again():
     assert wrote.key in _finished(client)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/second-run-is-lost-with-its-scheduler.md")
 def test_a_first_run_does_not_count_after_a_second_that_was_lost_with_its_scheduler():
     desk = Desk()
     desk.worker("b")

@@ -183,7 +183,7 @@ class Engine:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
         self.states.once.joining(hello)
-        self.keeping.note_missed(hello.reports)
+        self.keeping.note_missed(hello.reports, self.states.strays.was_given_up(hello.name))
         worker = self.membership.join(hello)
         self.leases.joined(worker, hello)
         self.keeping.catch_up()

@@ -60,12 +60,12 @@ class Keeping:
                 self.unwritten.add(result)
                 self._cluster.history.after_disk(partial(self.unwritten.discard, result))
 
-    def note_missed(self, reports: list[Done]) -> None:
+    def note_missed(self, reports: list[Done], was_given_up: bool = False) -> None:
         """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
         find = self._cluster.tasks.get
         missed = [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
         self._missed += missed
-        self.precedence.heard(missed)
+        self.precedence.heard(missed, was_given_up)
 
     def catch_up(self) -> None:
         """Keeps those of the missed results that have been accepted since."""

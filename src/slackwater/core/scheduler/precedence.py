@@ -22,18 +22,22 @@ class Precedence:
         self._reported: dict[tuple[int, int], int] = {}  # the latest run, by key and checksum
         self._undoing: dict[int, int] = {}  # the latest of those that may have undone, by key
         self._floors: dict[int, int] = {}  # as worked out since the last report
+        self._overtaken: set[tuple[int, int]] = set()  # keys and runs of given-up workers
 
-    def heard(self, reports: list[Done]) -> None:
-        """Of runs whose ends are not on record."""
+    def heard(self, reports: list[Done], was_given_up: bool) -> None:
+        """Of runs whose ends are not on record. If an earlier scheduler gave their worker up, it
+        may have begun second runs, of which nobody is left to tell."""
         self._floors.clear()
         for done in reports:
             made = done.key, done.checksum
             self._reported[made] = max(done.run, self._reported.get(made, 0))
             if _may_undo(done):
                 self._undoing[done.key] = max(done.run, self._undoing.get(done.key, 0))
+                if was_given_up:
+                    self._overtaken.add((done.key, done.run))
 
     def forget_reports(self) -> None:
-        for notes in (self._reported, self._undoing, self._floors):
+        for notes in (self._reported, self._undoing, self._floors, self._overtaken):
             notes.clear()
 
     def finished(self, task: Task, done: Done) -> None:
@@ -46,9 +50,12 @@ class Precedence:
         return self.is_void(task, self._reported.get((task.key, checksum), 0))
 
     def is_void(self, task: Task, run: int) -> bool:
-        """Whether an earlier scheduler began this run before one of a task that it follows."""
+        """Whether an earlier scheduler began this run before one of a task that it follows, or
+        may have begun the same task again."""
         if not run or task.sent_to is not None or task.result.checksum:
             return False
+        if (task.key, run) in self._overtaken and not (task.is_once or task.is_repeatable):
+            return True
         return bool(self._undoing or self._cluster.finishing_runs) and run < self._floor(task)
 
     def _run_of(self, task: Task) -> int:

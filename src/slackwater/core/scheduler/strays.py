@@ -106,8 +106,12 @@ class Strays:
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
         if task.sent_to is None:
-            return worker.name in self._given_up_earlier
+            return self.was_given_up(worker.name)
         return task.sent_to != worker.process
+
+    def was_given_up(self, name: str) -> bool:
+        """By an earlier scheduler."""
+        return name in self._given_up_earlier
 
     def reported(self, worker: Worker, key: int, number: int) -> Task | None:
         """A run has ended. Returns its task, unless that had moved on."""
