@@ -163,6 +163,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
 - [A dict silently misses a frozenset key, if the class of the key's members names the dict](frozenset-key-is-not-found.md)
+- [A full cluster kept a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)

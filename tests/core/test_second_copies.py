@@ -104,3 +104,13 @@ def test_a_large_collection_is_not_doubled():
         rig.finish(rig.submit(on="a"), size=8 * MIB)
     rig.pass_time(1)
     assert not rig.engine.arbiter.coming
+
+
+def test_a_small_held_result_is_kept_on_two_machines_though_every_worker_is_full():
+    rig, model = rig_with("a", "b", waits=True)
+    rig.cluster.workers["b"].in_memory = GIB
+    rig.pass_time(1)
+    answer_acquires(rig, model)
+    assert holders(model) == {"a", "b"}
+    rig.say(rig.cluster.workers["b"], workers.Offer(model.key, 1))
+    assert not rig.engine.arbiter.dropping
