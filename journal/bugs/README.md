@@ -8,6 +8,7 @@ Worst first.
 
 - [Teardowns that write one key to a store other than S3 overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
+- [A full cluster keeps a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
@@ -163,7 +164,6 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
 - [A dict silently misses a frozenset key, if the class of the key's members names the dict](frozenset-key-is-not-found.md)
-- [A full cluster kept a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)

@@ -106,14 +106,13 @@ def test_writing_ahead_frees_memory_for_a_waiting_task_though_an_older_result_sh
 def test_a_worker_with_a_full_disk_finds_the_replicas_among_its_own_results():
     stage = Stage(2)
     stage.cause.fill_disk("w0")
-    size = 16 * MIB + 1  # or each would get a second copy, since it is held
 
     def program(client):
         for _ in range(4):
-            yield from make(client, "w0", size)
+            yield from make(client, "w0", 16 * MIB)
             yield from read(client, (yield from make(client, "w1")), ["w0"])
         for _ in range(6):
-            yield from make(client, "w0", size)
+            yield from make(client, "w0", 16 * MIB)
         assert not any(client.ended.values())
 
     stage.play(program)

@@ -32,6 +32,7 @@ COSTLY_SECONDS = 2.0  # to make; a result that took longer may be worth a second
 FEW_SIBLINGS = 16  # with more, a second copy of each would double a collection
 SMALL_HELD_BYTES = 16 * MIB  # of a held result and its siblings, for each to get a second copy
 HELD_AT_ONCE = 512  # of those, that are looked at in one cycle
+SPARE_LOAD = 0.5  # of a worker, below which it takes such copies
 ASSUMED_DISK_RATE = 500e6  # bytes a second, until a worker has measured its own
 
 # --- Users' orders
