@@ -327,6 +327,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
 - [A brief reconnection restarts a waiting task and all its children](reset-link-restarts-a-parent.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
+- [A restarted scheduler started a task again while its worker still had a long lease](restart-forgets-a-long-lease.md)
 - [After a scheduler's restart, a result that returns is used while its inputs are rewriting files](restart-forgets-a-second-run.md)
 - [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
 - [A restarted scheduler forgets which teardowns were owed](restart-forgets-lost-teardowns.md)

@@ -365,3 +365,16 @@ def test_no_task_runs_twice_at_once_under_any_partitions_and_restarts(seed):
             case 4:
                 court.add()
         court.wait(random.uniform(0, 8))
+
+
+@pytest.mark.parametrize("is_recent", [True, False])
+def test_a_restart_honours_a_lease_that_was_longer_than_usual(is_recent):
+    court = Court(5, busy=1)
+    away = court.busy[0]
+    away.leasing._worst, away.leasing._wary_until = 5.0, court.desk.now + 3  # as after a lapse
+    court.wait(3 if is_recent else 30)
+    assert (away.leasing.left > 10) == is_recent
+    court.part(away)
+    court.restart()
+    court.wait(30 if is_recent else 5)
+    assert court.has_moved(away)

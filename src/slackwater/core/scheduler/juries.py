@@ -46,6 +46,7 @@ class Juries:
         self._juries: dict[int, _Jury] = {}
         self._current: _Jury | None = None
         self._coming: _Jury | None = None  # on its way to the disk
+        self._lease, self._lease_write = 0.0, 0  # as in StoredJury, and the write that has it
 
     def __contains__(self, number: int) -> bool:
         return number in self._juries
@@ -83,7 +84,7 @@ class Juries:
         addresses = [each.address for each in jurors]
         identities = {each.address: each.identity for each in jurors if each.identity}
         longest = cluster.settings.longest_outage
-        jury = _Jury(StoredJury(number, processes, addresses, longest, identities))
+        jury = _Jury(StoredJury(number, processes, addresses, longest, identities, self._lease))
         for worker in [*jurors, *line]:
             _place(jury, worker)
         self._coming = self._juries[number] = jury
@@ -94,6 +95,17 @@ class Juries:
     def _begin(self, jury: _Jury) -> None:
         self._current, self._coming = jury, None
         self._appoint()
+
+    def note_lease(self, seconds: float) -> bool:
+        """Journals the longest lease, which a later scheduler must wait out. True once on disk."""
+        history = self._cluster.history
+        if seconds != self._lease:
+            self._lease, self._lease_write = seconds, history.taken + 1
+            for jury in self._juries.values():
+                jury.stored.lease = max(seconds, jury.stored.lease * jury.is_inherited)
+            self._store()
+            history.urgent = True
+        return self._lease_write <= history.written or bool(history.error) or not self._juries
 
     def summons(self, worker: Worker) -> Jury | None:
         """What this worker must know of the current jury."""

@@ -60,6 +60,8 @@ class Leases:
         self._unlisted: dict[Worker, Renew] = {}  # that wait for that write
         self._stuck_since = inf  # as too few of a jury are here
         self._has_warned = False
+        self._long_until = -inf  # when the last lease that was longer than usual ends
+        self._inherited_lease = cluster.settings.worker_timeout
         self._reviewed = -inf
         self._eligible: list[tuple[Worker, int]] = []  # when a jury was last considered
 
@@ -78,6 +80,7 @@ class Leases:
         self._roster = dict.fromkeys(roster, 0)
         if not (juries := self.juries.inherited):
             return
+        self._inherited_lease = max(self._inherited_lease, *(each.lease for each in juries))
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
         jurors = {at: each.identities.get(at) for each in juries for at in each.addresses}
         away = {at: Missing(at, at, identity, fences) for at, identity in jurors.items()}
@@ -135,6 +138,10 @@ class Leases:
             return
         usual = LEASE_SHARE * cluster.settings.worker_timeout
         seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
+        if seconds > usual:
+            self._long_until = cluster.now + (longest := LONGEST_LEASE_SECONDS / LEASE_SHARE)
+            if not self.juries.note_lease(longest):
+                seconds = usual  # until a later renewal
         worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
         if terms := self._terms.get(worker):
             terms.stamp = cluster.now
@@ -142,7 +149,7 @@ class Leases:
 
     def inherit(self, worker: Worker) -> None:
         """It has joined with runs, perhaps under an earlier scheduler's lease."""
-        inherited = self._cluster.started + self._cluster.settings.worker_timeout
+        inherited = self._cluster.started + self._inherited_lease
         worker.lease_ends = max(worker.lease_ends, inherited)
 
     def carry_over(self, earlier: Worker, worker: Worker) -> None:
@@ -233,7 +240,7 @@ class Leases:
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
             may_ask = not juries.is_changing or bool(cluster.history.error)
-            granted = cluster.started + cluster.settings.worker_timeout
+            granted = cluster.started + self._inherited_lease
             fences = next(iter(self._away.values())).fences
             if self._are_up(fences, granted, lambda _: may_ask) and cluster.now > granted:
                 self._away = {}
@@ -250,6 +257,8 @@ class Leases:
         self._reviewed = self._cluster.now
         self._terms = {w: terms for w, terms in self._terms.items() if w.alive or w.strays}
         self._consider_jury()
+        if self._reviewed > self._long_until:
+            self.juries.note_lease(0.0)
         if not self._away:
             self.juries.keep_only({n for terms in self._terms.values() for n in terms.juries})
 
