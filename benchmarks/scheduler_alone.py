@@ -61,6 +61,7 @@ def keep_asking(cluster: slackwater.LocalCluster, seconds: float) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=2000)
+    parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--tasks", type=int, default=600_000, help="0 measures only the idle cost")
     parser.add_argument("--pace-ms", type=float, default=50, help="for each of the user's tasks")
     parser.add_argument("--idle-seconds", type=float, default=5)
@@ -79,7 +80,7 @@ def main() -> None:
         assert cluster.scheduler_process is not None
         pid, pace = cluster.scheduler_process.pid, options.pace_ms / 1000
         address, tls = cluster.scheduler_address, not options.no_tls
-        fleet = Fleet(address, cluster.token, options.workers, pace, tls)
+        fleet = Fleet(address, cluster.token, options.workers, pace, tls, options.slots)
         client.wait_for_workers(options.workers)
         print("scheduler", pid, flush=True)
         if options.status_every:
@@ -94,7 +95,8 @@ def main() -> None:
             figures["idle: helpers % of a core"] = round(100 * helpers / seconds, 1)
         if options.tasks:
             figures |= run_night(client, pid, options.tasks)
-            figures["floor seconds"] = round(figures["tasks"] * pace / options.workers, 1)
+            slots = options.workers * options.slots
+            figures["floor seconds"] = round(figures["tasks"] * pace / slots, 1)
         figures["reconnections"] = sum(fleet.links) - options.workers
         print(json.dumps(figures), flush=True)
     fleet.end()
