@@ -25,8 +25,10 @@ from slackwater.core.replicas.interface import (
     Suggestion,
     View,
 )
-from slackwater.core.scheduler import chores, rescue, saving, transitions
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.again import rescue
 from slackwater.core.scheduler.placement import tuning
+from slackwater.core.scheduler.running import saving, transitions
 from slackwater.core.state import keymap
 from slackwater.protocol.clients import Unpublish
 

@@ -10,7 +10,7 @@ Status: fixed
   writers' results, but nothing recorded that, and the clearing returns the same value each time. So
   the third took them.
 - **Fix:** a run out of the scheduler's sight counts only if its number is above those of the small
-  or marked results that it follows (`scheduler/precedence.py`). Those numbers come from workers'
+  or marked results that it follows (`scheduler/again/precedence.py`). Those numbers come from workers'
   reports, and from the journal for tasks that an earlier scheduler had too. A journalled refusal
   would not do: in seed 27,250 the second scheduler died before its first write of the job. Nor
   would having workers forget, as one may miss that scheduler.

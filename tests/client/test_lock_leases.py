@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from slackwater import Lock, Semaphore, get_worker, wait
-from slackwater.core.scheduler.coordination import SILENT_SECONDS
+from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
 
 
 @pytest.mark.parametrize("first_raises", [False, True])

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from slackwater.core.scheduler import events
-from slackwater.core.scheduler.coordination import SILENT_SECONDS
-from slackwater.core.scheduler.names import FIRST_WITNESSES, RETELL_SECONDS
+from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
+from slackwater.core.scheduler.naming.names import FIRST_WITNESSES, RETELL_SECONDS
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
 from slackwater.protocol.clients import (

@@ -5,8 +5,8 @@ import copy
 import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
-from slackwater.core.scheduler import quota
 from slackwater.core.scheduler.events import Closed, Copied, WorkerSpoke
+from slackwater.core.scheduler.serving import quota
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.stamps import Stamps

@@ -5,8 +5,8 @@ from copy import deepcopy
 import pytest
 
 from slackwater.core.scheduler.accounts import keeping
-from slackwater.core.scheduler.ancestry import Ancestry
-from slackwater.core.scheduler.succession import (
+from slackwater.core.scheduler.recovering.ancestry import Ancestry
+from slackwater.core.scheduler.recovering.succession import (
     LEASE_SECONDS,
     SILENT_BEATS,
     STUCK_BEATS,

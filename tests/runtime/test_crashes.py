@@ -3,10 +3,10 @@
 import pytest
 
 from slackwater.core.scheduler import events
-from slackwater.core.scheduler.coordination import Coordination
-from slackwater.core.scheduler.intake import Intake
-from slackwater.core.scheduler.membership import Membership
+from slackwater.core.scheduler.fleet.membership import Membership
+from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.running.intake import Intake
 from slackwater.protocol import clients, coordination, workers
 from slackwater.runtime import crashes
 from tests.core.desk import Desk

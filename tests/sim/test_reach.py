@@ -3,12 +3,12 @@
 from collections import Counter
 
 from simulator import Client, chaos
-from slackwater.core.scheduler.failures import Failures
-from slackwater.core.scheduler.generations import Generations
-from slackwater.core.scheduler.lifecycle import Lifecycle
+from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.placement.dispatch import Placement
-from slackwater.core.scheduler.recovery import Recovery
-from slackwater.core.scheduler.transitions import Transitions
+from slackwater.core.scheduler.recovering.recovery import Recovery
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.spilling import Spilling
 from slackwater.core.worker.store import Store

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from slackwater import Client, Variable
-from slackwater.core.scheduler.succession import FOUNDING_SECONDS
+from slackwater.core.scheduler.recovering.succession import FOUNDING_SECONDS
 from slackwater.runtime.journal import OWN_SHELF, Journal
 from tests.cluster.fleet import TOKEN
 from tests.deploy.operating import Schedulers, joins, run

@@ -15,7 +15,7 @@ import slackwater
 MOST_REPEATS = 2
 NOTICE_SECONDS = 2.0  # by which another rank's error may come before the news of a loss
 RETURN_SECONDS = 15.0  # for which a lost worker, or one in its place, is awaited
-_OF_A_LOSS = ("was lost with", "which is not here")  # see core/scheduler/gangs.py
+_OF_A_LOSS = ("was lost with", "which is not here")  # see core/scheduler/placement/gangs.py
 
 
 class Attempts:

@@ -13,10 +13,15 @@ from math import inf
 from msgspec.msgpack import Decoder
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler import roll_call
-from slackwater.core.scheduler.ancestry import Ancestry
-from slackwater.core.scheduler.roll_call import Answer, Standing
-from slackwater.core.scheduler.succession import BEAT_SECONDS, GIVEN_UP, LEASE_SECONDS, Seen
+from slackwater.core.scheduler.recovering import roll_call
+from slackwater.core.scheduler.recovering.ancestry import Ancestry
+from slackwater.core.scheduler.recovering.roll_call import Answer, Standing
+from slackwater.core.scheduler.recovering.succession import (
+    BEAT_SECONDS,
+    GIVEN_UP,
+    LEASE_SECONDS,
+    Seen,
+)
 from slackwater.core.state.stored import Head
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol.standby import Peer

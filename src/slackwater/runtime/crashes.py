@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from slackwater.core.scheduler.culprits import culprit_of
+from slackwater.core.scheduler.recovering.culprits import culprit_of
 
 log = logging.getLogger(__name__)
 

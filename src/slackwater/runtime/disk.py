@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from math import inf
 from pathlib import Path
 
-from slackwater.core.scheduler.quota import RESERVED_BYTES
+from slackwater.core.scheduler.serving.quota import RESERVED_BYTES
 
 STUCK_SECONDS = 1.0  # for one write or sync
 REFUSAL_SECONDS = 10.0  # for which a refusal counts, as its client is still waiting

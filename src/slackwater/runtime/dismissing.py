@@ -10,7 +10,7 @@ from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import KIB, STALL_SECONDS
 from slackwater.core.scheduler.events import Dismissed
-from slackwater.core.scheduler.leases import Missing
+from slackwater.core.scheduler.fleet.leases import Missing
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.links import Purpose, connect
 from slackwater.protocol.truces import Fenced

@@ -15,8 +15,8 @@ from urllib.parse import urlsplit
 from msgspec import msgpack
 
 from slackwater.config.settings import SettingError
-from slackwater.core.scheduler.roll_call import Answer
-from slackwater.core.scheduler.succession import GIVEN_UP, LEASE_SECONDS, Seen
+from slackwater.core.scheduler.recovering.roll_call import Answer
+from slackwater.core.scheduler.recovering.succession import GIVEN_UP, LEASE_SECONDS, Seen
 from slackwater.core.state.stored import Head
 from slackwater.runtime import StartError
 

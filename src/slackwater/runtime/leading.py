@@ -14,8 +14,8 @@ from typing import Any
 
 from msgspec.msgpack import Decoder
 
-from slackwater.core.scheduler.roll_call import Heirs, Standing
-from slackwater.core.scheduler.succession import BEAT_SECONDS, Term
+from slackwater.core.scheduler.recovering.roll_call import Heirs, Standing
+from slackwater.core.scheduler.recovering.succession import BEAT_SECONDS, Term
 from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
 from slackwater.protocol.compatibility import python_mismatch

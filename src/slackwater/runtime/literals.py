@@ -21,7 +21,7 @@ from typing import BinaryIO, Protocol
 import xxhash
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.quota import RESERVED_BYTES
+from slackwater.core.scheduler.serving.quota import RESERVED_BYTES
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime.disk import Disk
 

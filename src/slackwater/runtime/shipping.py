@@ -10,8 +10,8 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 from slackwater.config.limits import MIB
-from slackwater.core.scheduler.ancestry import Ancestry
-from slackwater.core.scheduler.succession import BEAT_SECONDS
+from slackwater.core.scheduler.recovering.ancestry import Ancestry
+from slackwater.core.scheduler.recovering.succession import BEAT_SECONDS
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping

@@ -18,11 +18,11 @@ from msgspec.msgpack import Decoder
 from msgspec.structs import astuple, replace
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.ancestry import ACKNOWLEDGED, Ancestry, replacing
 from slackwater.core.scheduler.events import Replay
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.scheduler.roll_call import Standing
-from slackwater.core.scheduler.succession import (
+from slackwater.core.scheduler.recovering.ancestry import ACKNOWLEDGED, Ancestry, replacing
+from slackwater.core.scheduler.recovering.roll_call import Standing
+from slackwater.core.scheduler.recovering.succession import (
     BEAT_SECONDS,
     UNRENEWED_SECONDS,
     Seen,

@@ -9,9 +9,9 @@ from pathlib import Path
 from msgspec import msgpack
 
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.ancestry import ACKNOWLEDGED, Ancestry, replacing
-from slackwater.core.scheduler.roll_call import Standing
-from slackwater.core.scheduler.succession import Term
+from slackwater.core.scheduler.recovering.ancestry import ACKNOWLEDGED, Ancestry, replacing
+from slackwater.core.scheduler.recovering.roll_call import Standing
+from slackwater.core.scheduler.recovering.succession import Term
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.standby import Peer
 from slackwater.runtime import StartError

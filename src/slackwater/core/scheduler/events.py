@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
-from slackwater.core.scheduler.leases import Missing
+from slackwater.core.scheduler.fleet.leases import Missing
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message

@@ -6,13 +6,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
-from slackwater.core.scheduler import culprits
-from slackwater.core.scheduler.clients import Clients
-from slackwater.core.scheduler.coordination import Coordination
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready, WorkerSpoke
-from slackwater.core.scheduler.names import Names
+from slackwater.core.scheduler.naming.coordination import Coordination
+from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.recovering import culprits
+from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected

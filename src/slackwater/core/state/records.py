@@ -26,8 +26,8 @@ from slackwater.protocol.pauses import HUNG_DISK
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
-# A task's states, which `core.scheduler.transitions` explains. They are plain integers in this
-# order because they are compared several times for each event.
+# A task's states, which `core.scheduler.running.transitions` explains. They are plain integers in
+# this order because they are compared several times for each event.
 IDLE: Final = 0
 WAITING: Final = 1
 MISSING: Final = 2
@@ -70,7 +70,7 @@ class Result(Struct, gc=False, eq=False):
     waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
     watchers: list[Callable[[Result], None]] | None = None
     watched: bool = False  # a client has asked to hear of its end
-    asked: int = 0  # since then, whether its program saw that: see `core.scheduler.unseen`
+    asked: int = 0  # since then, whether its program saw that: see `core.scheduler.again.unseen`
     awaits_save: bool = False  # so one of its holds is the scheduler's own
     stays: bool = False  # in the process that made it; the copy on record is only a stub
     delivered: int = 0  # once a user has it, or something made from it: the write that says so
@@ -382,7 +382,7 @@ class Attempt(Struct, gc=False, eq=False):
 
 
 class Wait(Enum):
-    """Why a task starts nowhere, whatever its inputs: see `core.scheduler.waits`."""
+    """Why a task starts nowhere, whatever its inputs: see `core.scheduler.running.waits`."""
 
     STRAY = "an earlier run of it may still be going"
     FOLLOWER = "a run that took its earlier result is being stopped"

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.quota import LITERAL
+from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state.records import Batch, Session
 from slackwater.core.state.stored import (
     GIVEN_UP,

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable.wants import Wants
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.quota import LITERAL
+from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Result, Session

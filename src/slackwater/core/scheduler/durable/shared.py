@@ -6,7 +6,7 @@ from bisect import insort
 from collections import deque
 
 from slackwater.core.scheduler.durable.holds import Holds
-from slackwater.core.scheduler.quota import Quota
+from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol.base import session_of
 

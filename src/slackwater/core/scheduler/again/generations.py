@@ -1,0 +1,202 @@
+"""Keeps two versions of one result from ever meeting in what users get.
+
+A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Unless they
+have the same meaning, all that was made from the old generation is redone. If a user has, holds
+or has written from any of that, the new generation is refused instead.
+"""
+
+from __future__ import annotations
+
+from operator import attrgetter
+
+from slackwater.core.scheduler.again.descent import (
+    DISPUTED,
+    derived_from,
+    diverged,
+    is_for_its_only_taker,
+    too_late,
+)
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import Result, Task
+from slackwater.protocol.base import basis_of
+
+_CHECKSUM = int(Fact.CHECKSUM)
+_checksum_of = attrgetter("checksum")
+
+
+def made_from_current_inputs(task: Task, basis: int) -> bool:
+    if len(task.deps) == 1:
+        return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
+    checksums = list(map(_checksum_of, task.deps))
+    return basis == basis_of(checksums) and 0 not in checksums
+
+
+class Generations:
+    """Decides whether a new result may be taken, and undoes what came from the one it replaces."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        facts: Facts,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+    ) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
+
+    def accept(self, task: Task, checksum: int, meaning: int = 0, wrote: bool = False) -> bool:
+        """Judges a result made from current inputs. If False, the task has been dealt with."""
+        result = task.result
+        if result.checksum != checksum:
+            if not result.checksum:
+                pass
+            elif meaning and meaning == self._meaning(result):
+                self._take_as_equal(result)
+            elif is_for_its_only_taker(result):
+                if not self._meaning(result):  # the equal checksums are listed under one
+                    self._facts.record(result, Fact.MEANING, checksum)
+                self._take_as_equal(result)
+            elif self._is_too_late(result):
+                self.refuse(task, wrote)
+                return False
+            elif not (task.needed or wrote):  # so nothing is given up for it
+                self._lifecycle.requeue(task)
+                return False
+            else:
+                self._replace(result)
+            self._facts.record(result, _CHECKSUM, checksum)
+        if meaning and meaning != self._meaning(result):
+            self._facts.record(result, Fact.MEANING, meaning)
+        return True
+
+    def refuse(self, task: Task, wrote: bool) -> None:
+        """Its second run differed, and does not count. If that run `wrote`, the original would
+        disagree with what is written, so it never counts again, nor does what no user has read."""
+        if wrote:
+            derived = derived_from([task.result], undisputed=True)
+            for each in (
+                task,
+                *(each for each in derived if each.made and not each.result.delivered),
+            ):
+                self._states.recall(each, stop=False)
+                self._failures.condemn(each, diverged())
+                self._facts.record(each.result, _CHECKSUM, DISPUTED)
+        else:
+            self._failures.fail(task, diverged())
+
+    def finish_exchange(self, task: Task, sizes: list[int]) -> None:
+        """A running exchange's results are ready, with these sizes and no holders."""
+        self.learn_exchange(task)
+        for result, size in zip(task.results, sizes, strict=True):
+            result.size = size
+        self._states.finish(task)
+
+    def learn(self, task: Task, checksum: int, basis: int, meaning: int) -> None:
+        """Fills in checksums that a restart missed, if they come from the current inputs."""
+        if not task.result.checksum and made_from_current_inputs(task, basis):
+            self._facts.record(task.result, _CHECKSUM, checksum)
+            if meaning:
+                self._facts.record(task.result, Fact.MEANING, meaning)
+
+    def name(self, task: Task, stand_in: int, checksum: int) -> bool:
+        """Learns a checksum that an upgrade could only give a stand-in for: see `former.tiles`."""
+        if is_meant := task.result.checksum == stand_in > 0:
+            self._facts.record(task.result, _CHECKSUM, checksum)
+        return is_meant
+
+    def learn_exchange(self, task: Task) -> None:
+        """An exchange only rearranges bytes, so its checksums follow from those of its inputs."""
+        if task.deps and all(dep.checksum for dep in task.deps):
+            basis = basis_of(dep.checksum for dep in task.deps)
+            for index, result in enumerate(task.results):
+                if result.checksum != (checksum := basis_of([basis, index]) or 1):
+                    self._facts.record(result, _CHECKSUM, checksum)
+
+    def seen_as(self, result: Result, checksum: int) -> None:
+        """A user has seen this generation of a result, whatever the record says."""
+        known = self._cluster.meanings.get(result.key)
+        if not result.checksum:
+            self._facts.record(result, _CHECKSUM, checksum)
+        elif checksum != result.checksum and not (known and checksum in known.checksums):
+            for task in (result.task, *derived_from([result], undisputed=True)):
+                self._states.recall(task, stop=True)
+                self._failures.condemn(task, diverged())
+                self._facts.record(task.result, _CHECKSUM, DISPUTED)
+        self._facts.deliver(result)
+
+    def spare(self, finished: list[Result], cancelled: list[Result]) -> None:
+        """A user saw these finish, so what lies between them and the cancelled ones was made."""
+        unrecorded: set[Task] = set()
+        stack = [each.task for each in finished]
+        while stack:
+            if not (task := stack.pop()).made and task not in unrecorded:
+                unrecorded.add(task)
+                stack += (dep.task for dep in task.deps)
+        for result in cancelled if unrecorded else ():
+            stack += [result.task, *(result.dependents or ())]
+        while stack:
+            if (task := stack.pop()) in unrecorded and not task.made:
+                self._facts.record(task.result, Fact.MADE, 1)
+                stack += (user for each in task.results for user in each.dependents or ())
+
+    def count_finished(self, finished: list[Result]) -> None:
+        """A user saw these finish, so their jobs count them and all that they were made from."""
+        stack = [each.task for each in finished]
+        while stack:
+            task = stack.pop()
+            if not (task.result.checksum or task.key in task.group.job.finished_once):
+                self._facts.record(task.result, Fact.SEEN, 1)
+                stack += (dep.task for dep in task.deps)
+
+    def tick(self) -> None:
+        """Lets replaced results go once their client has no work left."""
+        sessions = {result.group.session for result in self._replaced}
+        busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
+        for result in [each for each in self._replaced if each.group.session not in busy]:
+            if self._replaced.pop(result):
+                self._lifecycle.let_go(result)
+
+    def _is_too_late(self, result: Result) -> bool:
+        return bool(too_late([result]))
+
+    def _meaning(self, result: Result) -> int:
+        known = self._cluster.meanings.get(result.key)
+        return known.digest if known else 0
+
+    def _take_as_equal(self, result: Result) -> None:
+        """What was made from its earlier bytes stands. Copies of those can no longer be used."""
+        self._cluster.strike_all(result)
+        self._facts.record(result, Fact.EQUIVALENT, result.checksum)
+
+    def _replace(self, result: Result) -> None:
+        """Undoes all that came from a result's earlier bytes."""
+        derived = derived_from([result])
+        reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
+        self._cluster.note("recompute", result, None, reason)
+        self._cluster.strike_all(result)
+        self._keep_if_replaced_before(result)
+        for each in (result, *(made for task in derived for made in task.results)):
+            if each.checksum:
+                self._facts.record(each, _CHECKSUM, 0)
+        for task in derived:
+            self._lifecycle.undo(task)
+        for task in derived:
+            self._lifecycle.activate(task.result)
+
+    def _keep_if_replaced_before(self, result: Result) -> None:
+        """Redone tasks need their other inputs again. If those are random too, and are let go
+        each time, they would undo each other's users for ever."""
+        if result not in self._replaced:
+            self._replaced[result] = False
+        elif not self._replaced[result] and result.cancelled is None:
+            self._replaced[result] = True
+            self._lifecycle.hold(result)

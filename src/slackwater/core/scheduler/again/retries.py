@@ -1,0 +1,69 @@
+"""Takes back failures for a user's `retry`, and keeps the inputs that it will need."""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.again.descent import too_late
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.tuning import RETRY_INPUTS_SHARE
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import FAILED, Result, Task, Worker
+
+
+class Retries:
+    """An input that a failed task shares with others stays while that task's record does.
+
+    If a result which must stand has come of it, the retry takes it, as another might differ.
+    Otherwise it is made afresh, as what it was read from may have been mended.
+    """
+
+    def __init__(
+        self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle, failures: Failures
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._inputs: dict[Result, tuple[int, list[Task]]] = {}  # its size, and who failed with it
+        self._bytes = 0
+
+    def raised(self, task: Task, worker: Worker) -> None:
+        """It is about to fail, and let its inputs go."""
+        most = RETRY_INPUTS_SHARE * worker.health.room * len(self._cluster.workers)
+        for dep in task.deps if not task.made else ():
+            if dep in self._inputs:
+                self._inputs[dep][1].append(task)
+            elif _is_worth_keeping(dep) and self._bytes + dep.size <= most:
+                self._inputs[dep] = dep.size, [task]
+                self._bytes += dep.size
+                self._lifecycle.hold(dep)
+
+    def retry(self, results: list[Result]) -> None:
+        retried = self._failures.retry(results)
+        inputs = dict.fromkeys(dep for task in retried for dep in task.deps if dep in self._inputs)
+        needed = too_late(inputs)
+        for result in [each for each in inputs if each not in needed and each.refs == 1]:
+            self._let_go(result)
+            self._lifecycle.undo(result.task)
+        for task in retried:
+            self._states.once.clear(task)
+
+    def tick(self) -> None:
+        if self._lifecycle.activating:  # so a retried task may not have taken its inputs yet
+            return
+        for result, (_, tasks) in list(self._inputs.items()):
+            while tasks and tasks[-1].state != FAILED:
+                tasks.pop()
+            if not (tasks and result.ready):
+                self._let_go(result)
+
+    def _let_go(self, result: Result) -> None:
+        self._bytes -= self._inputs.pop(result)[0]
+        self._lifecycle.let_go(result)
+
+
+def _is_worth_keeping(result: Result) -> bool:
+    is_kept = result.watched or result.kept or result.literal or result.stays
+    is_shared = bool(result.ready and result.holders) and result.reads > 1
+    return is_shared and not (is_kept or result.task.is_repeatable)

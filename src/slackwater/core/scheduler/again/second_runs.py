@@ -1,0 +1,103 @@
+"""All that is special about a task that has run before, or may have. No first run comes here."""
+
+from __future__ import annotations
+
+from slackwater.core.scheduler.again.descent import is_for_its_only_taker, too_late
+from slackwater.core.scheduler.again.generations import Generations
+from slackwater.core.scheduler.again.offspring import Offspring
+from slackwater.core.scheduler.again.rescue import calls_off
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import QUEUED, WAITING, Task, Wait, Worker
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.tasks import Done, Returned
+
+
+def may_have_run(cluster: Cluster, task: Task) -> bool:
+    key = task.key
+    if task.made or key in cluster.waits or key in cluster.inherited:
+        return True
+    return key in cluster.offspring or key in cluster.begun
+
+
+class SecondRuns:
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+        generations: Generations,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._generations = generations
+        self._reruns = states.reruns
+        self.offspring = Offspring(cluster, states, lifecycle)
+
+    def admits(self, task: Task, worker: Worker) -> bool:
+        """Whether a queued task may be sent to this worker. If not, it has been dealt with."""
+        cluster, reruns = self._cluster, self._reruns
+        self._states.waits.add_if_inherited(task.key)
+        # While its earlier run may yet go on, that needs its children.
+        if task.key in cluster.offspring and task.key not in cluster.waits:
+            self.offspring.stop(task)
+        if task.state != QUEUED:
+            return False
+        if task.key not in cluster.waits and reruns.puts_off(task):
+            self._states.waits.add(task.key, Wait.NEEDLESS)
+        is_at_hand = task.key in worker.held or reruns.has_original(task)
+        if task.key in cluster.waits:
+            self._states.set_aside(task, WAITING)
+        elif calls_off(cluster, task) or (is_at_hand and not reruns.is_unfinished(task)):
+            self._states.finish(task)
+        elif failure := self._objection(task):
+            self._failures.fail(task, failure)
+        else:
+            return True
+        return False
+
+    def accepts(self, task: Task, done: Done) -> bool:
+        """Whether the result of a second run counts. If not, its task has been dealt with."""
+        wrote = _wrote(task, done.had_effect)
+        differs = done.checksum != task.result.checksum
+        if differs and self._reruns.has_original(task) and not wrote:
+            self._states.finish(task)
+            return False
+        return self._generations.accept(task, done.checksum, done.meaning, wrote)
+
+    def returned(self, task: Task, returned: Returned) -> None:
+        """Its worker has given it back."""
+        result = task.result
+        if returned.made and result.holders:
+            if returned.made != result.checksum and _wrote(task, returned.had_effect):
+                return self._generations.refuse(task, wrote=True)
+            return self._states.finish(task)
+        if not (returned.crashes or returned.made):
+            self._reruns.handed_back(task)
+        if self._reruns.is_spared(task):
+            self._states.finish(task)
+        else:
+            self._lifecycle.requeue(task)
+
+    def _objection(self, task: Task) -> Failure | None:
+        if task.is_once or task.key in self._cluster.begun:
+            return self._states.once.objection(task)
+        result = task.result
+        any_will_do = task.is_repeatable or is_for_its_only_taker(result)
+        if result.stays and result.checksum and not any_will_do and too_late([result]):
+            text = (
+                "was lost. It can't be pickled, and tasks have used it, so another would not be "
+                "the same. If any will do, as with a model or a connection, mark the task that "
+                "makes it repeatable"
+            )
+            return Failure(Cause.DIVERGED, text)
+        return None
+
+
+def _wrote(task: Task, was_seen_to: bool) -> bool:
+    return (was_seen_to or task.is_writer) and not task.is_repeatable

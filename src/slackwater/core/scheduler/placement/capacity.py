@@ -1,0 +1,258 @@
+"""Holds back the tasks that there is no room for, in the cluster or in their user's quota."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from itertools import islice
+
+from slackwater.config.limits import INLINE_BYTES
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.placement import Assignment, Placement
+from slackwater.core.scheduler.placement.constraints import candidates, tied_to
+from slackwater.core.scheduler.placement.queues import Queue
+from slackwater.core.scheduler.placement.reservations import Reservations
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.serving.kept_quota import KeptQuota, kept_growth
+from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import HELD_BACK, QUEUED, RESERVING, Group, Job, Task, Worker
+from slackwater.protocol.base import Cause, Failure
+
+
+@dataclass(slots=True)
+class _Shortage:
+    """A group's lack of room. Its tasks share the clock, so that they don't fail one by one."""
+
+    finished: int  # of its tasks, when it began
+    began: float
+    waiting_since: float  # with no room on its way
+    seen: float = 0.0
+    refusers: set[str] = field(default_factory=set)
+
+
+class Capacity:
+    """Holds back the tasks of large users before they fill the last of the workers' room.
+
+    That is room in memory and on disk together, where `Cluster.room` is memory alone.
+    So workers don't all pause, and small jobs go on. One clock decides when to give up: a group
+    has lacked room for `full_timeout`, and no task has ended or is running that would make some.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        failures: Failures,
+        placement: Placement,
+        reservations: Reservations,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._failures = failures
+        self._placement = placement
+        self._reservations = reservations
+        self._held_back: dict[Job, Queue] = {}
+        self._shortages: dict[Group, _Shortage] = {}
+        self._next_look = self._next_failure = 0.0
+        self.quota = KeptQuota(cluster)
+
+    def hold_back(self, assignments: list[Assignment]) -> None:
+        """Takes back those of these new assignments that there is no room for."""
+        quota = self.quota
+        limited = assignments
+        if not quota.is_crowded:
+            limited = [each for each in limited if each[0].group.session.principal.kept_quota]
+        if not limited:
+            return
+        quota.survey()
+        for task, _, _ in limited:
+            if task.in_gang or quota.admits(task):
+                quota.count(task)
+            else:
+                self._hold(task)
+        for task, worker, _ in reversed(limited) if self._scarce else ():
+            if task.state == QUEUED and self._is_limited(task) and quota.free_on(worker) < 0:
+                self._hold(task)
+
+    def held_back(self, job: Job) -> int:
+        """About how many of its tasks wait for room."""
+        return len(self._held_back.get(job, ()))
+
+    def may_retry(self, task: Task, worker: Worker) -> bool:
+        """A worker had no room for a task. If it may try again, it is steered to the others."""
+        shortage, timeout = self._shortage(task.group), self._cluster.settings.full_timeout
+        refusers, is_overdue = shortage.refusers, self._cluster.now - shortage.began > timeout
+        if worker.name in refusers and is_overdue:
+            return False  # it keeps coming back, so the untried workers have no room either
+        refusers.add(worker.name)
+        others = (w for w in candidates(self._cluster, task) if w.name not in refusers)
+        able = (w for w in others if w.worth_waiting_for and w.memory_limit >= worker.memory_limit)
+        if untried := [w.name for w in islice(able, max(MOST_REFUSERS - len(refusers), 0))]:
+            self._cluster.steered[task.key] = untried
+        return bool(untried) or not is_overdue
+
+    def tick(self) -> None:
+        if self._held_back and self._cluster.now >= self._next_look:
+            self.quota.survey()
+            self._next_look = self.quota.next_survey
+            self._let_through()
+
+    def cycle(self, elapsed: float) -> None:
+        """Fails the jobs that have lacked room for too long, those of the largest user first."""
+        cluster, now = self._cluster, self._cluster.now
+        self._held_back = {job: keys for job, keys in self._held_back.items() if job.active}
+        lately, earlier = now - cluster.settings.full_timeout, self._shortages.items()
+        self._shortages = {g: s for g, s in earlier if g.active and (s.refusers or s.seen > lately)}
+        workers = cluster.workers.values()
+        all_stuck = bool(workers) and all(map(_is_stuck, workers))
+        overdue: dict[Job, None] = {}
+        for group, relieved in self._short_of_room(all_stuck).items():
+            if relieved:
+                self._shortage(group).waiting_since = now
+            elif self._shortage(group).waiting_since < lately:
+                overdue[group.job] = None
+        if not overdue or now < self._next_failure:
+            return
+        self._next_failure = now + RELIEF_SECONDS
+        if all_stuck and any(worker.seceded for worker in workers) and self._fail_deepest():
+            return
+        failing, kept = set(), self.quota.kept
+        for job in sorted(overdue, key=lambda job: (-kept[job.session.principal], -job.held)):
+            failing.add(job)
+            if job.held:
+                break  # what it frees may do for the others
+        self._states.chores.start(self._fail(failing))
+
+    @property
+    def _scarce(self) -> bool:
+        return self._cluster.stored > NEARLY_FULL * self._cluster.capacity
+
+    def _shortage(self, group: Group) -> _Shortage:
+        """Notes that a group lacks room. That begins anew whenever one of its tasks finds some."""
+        now, shortage = self._cluster.now, self._shortages.get(group)
+        if shortage is None or shortage.finished != group.report.tasks:
+            shortage = self._shortages[group] = _Shortage(group.report.tasks, now, now)
+        shortage.seen = now
+        return shortage
+
+    def _short_of_room(self, all_stuck: bool) -> dict[Group, bool]:
+        """The groups that wait for room, each with whether some is on its way."""
+        cluster, quota, short = self._cluster, self.quota, dict[Group, bool]()
+        if all_stuck:  # by failing disks, unforeseen sizes, or tasks that wait for others
+            short = {g: False for g in cluster.groups.values() if g.active and g.job.runnable}
+        for task in self._placement.parked() + self._reservations.parked():
+            for worker in candidates(cluster, task):
+                worker.missed = worker.shunned
+            if self._is_stranded(task):
+                short[task.group] = False
+        if self._held_back:
+            quota.survey()
+            relieving, least = self._relieving(), SMALL_USER * cluster.capacity
+            for task in filter(None, map(Queue.first, self._held_back.values())):
+                user, is_barred = task.group.session.principal, not quota.admits(task)
+                if user.kept_quota and is_barred:
+                    relieved = any(job.session.principal is user for job in relieving)
+                else:
+                    relieved = any(job.held > least for job in relieving)
+                short[task.group] = relieved or (is_barred and quota.is_guessing(user))
+        return short
+
+    def _hold(self, task: Task) -> None:
+        self._states.set_aside(task, HELD_BACK)
+        empty = Queue(self._cluster.tasks, None, HELD_BACK)
+        self._held_back.setdefault(task.group.job, empty).push(task)
+
+    def _is_limited(self, task: Task) -> bool:
+        small = self.quota.is_small(task.group.session.principal)
+        return kept_growth(task) > 0 and not (small or task.in_gang)
+
+    def _let_through(self) -> None:
+        """Users who keep least go first, and within a job the earliest tasks."""
+        cluster, quota = self._cluster, self.quota
+        opened = (worker for worker in cluster.workers.values() if worker.open)
+        free = {w: quota.free_on(w) for w in opened}
+        any_let_through = False
+        for job in sorted(self._held_back, key=lambda job: quota.kept[job.session.principal]):
+            waiting = self._held_back[job]
+            if not quota.may_bind(job.session.principal):
+                del self._held_back[job]
+                self._states.chores.start(self._end_wait(waiting))
+                continue
+            for _ in range(chores.INPUTS_AT_ONCE):
+                if (task := waiting.first()) is None or not quota.admits(task):
+                    break
+                if self._scarce and self._is_limited(task):
+                    able = filter(free.__contains__, candidates(cluster, task))
+                    worker = max(able, key=free.__getitem__, default=None)
+                    if worker is None or free[worker] < kept_growth(task):
+                        break
+                    free[worker] -= kept_growth(task)
+                    cluster.steered[task.key] = [worker.name]
+                quota.count(task)
+                self._states.wait_again(task)
+                any_let_through = True
+        if any_let_through:
+            quota.forget_counted()  # they are counted again as they are sent
+
+    def _relieving(self) -> set[Job]:
+        """The jobs that are running a task whose inputs can go afterwards."""
+        return {
+            task.group.job
+            for worker in self._cluster.workers.values()
+            if not worker.health.out_of_room
+            for task in worker.assigned.values()
+            if any(dep.size > INLINE_BYTES and not dep.holds for dep in task.deps)
+        }
+
+    def _end_wait(self, waiting: Queue) -> chores.Chore:
+        for count, task in enumerate(iter(waiting.first, None), 1):
+            waiting.drop_first()
+            self._states.wait_again(task)
+            if not count % chores.TASKS_AT_ONCE:
+                yield
+
+    def _fail(self, jobs: set[Job]) -> chores.Chore:
+        """Fails those of their tasks that are held back, or have only full workers to go to."""
+        heads = (each.first() for job, each in self._held_back.items() if job in jobs)
+        reasons = {task.group.job: self.quota.explain(task) for task in heads if task}
+        full = [w for w in self._cluster.workers.values() if w.health.out_of_room]
+        all_full = 0 < len(full) == len(self._cluster.workers)
+        stranded = (
+            f"every worker that it may run on is out of room: {full[0].health.paused}"
+            if full
+            else ""
+        )
+        for tasks in self._cluster.tasks.pages():
+            for task in [task for task in tasks if task.group.job in jobs]:
+                if task.state == HELD_BACK and task.group.job in reasons:
+                    self._failures.fail(task, Failure(Cause.NO_ROOM, reasons[task.group.job]))
+                elif (
+                    full
+                    and task.state in (RESERVING, QUEUED)
+                    and (all_full or self._is_stranded(task))
+                ):
+                    self._failures.fail(task, Failure(Cause.NO_ROOM, stranded))
+            yield
+
+    def _is_stranded(self, task: Task) -> bool:
+        if not (tied_to(task) or task.reserves):
+            return False
+        workers = list(candidates(self._cluster, task))
+        return bool(workers) and all(worker.health.out_of_room for worker in workers)
+
+    def _fail_deepest(self) -> bool:
+        nested = (t for t in self._cluster.tasks.values() if _depth(t) and t.state == QUEUED)
+        if deepest := max(nested, key=_depth, default=None):
+            text = f"is nested in {_depth(deepest)} waiting tasks, which fill every worker's memory"
+            self._failures.fail(deepest, Failure(Cause.MEMORY, text))
+        return deepest is not None
+
+
+def _is_stuck(worker: Worker) -> bool:
+    health = worker.health
+    return not worker.assigned and (health.out_of_room or (health.stalled and bool(worker.seceded)))
+
+
+def _depth(task: Task) -> int:
+    return task.options.depth if task.options else 0

@@ -1,0 +1,309 @@
+"""Acts on what workers report of their copies, and of tasks that they were not known to have."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from slackwater.config.limits import LEAST_TIMED_BYTES
+from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler.accounts import charged_for_copy
+from slackwater.core.scheduler.again import unseen
+from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.again.precedence import Precedence
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import (
+    FAILED,
+    IDLE,
+    MISSING,
+    QUEUED,
+    RESERVING,
+    WAITING,
+    Attempt,
+    Result,
+    Task,
+    Worker,
+)
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import Cause
+
+
+class Claims:
+    """Puts a copy on record if it is needed and of the current generation, or else has it deleted.
+
+    While the scheduler recovers, claims are only collected, so that nothing is deleted early.
+    """
+
+    erred: Callable[[Worker, link.Erred], None]  # see Outcomes
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+        generations: Generations,
+        transfers: Transfers,
+        precedence: Precedence,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._generations = generations
+        self._transfers = transfers
+        self._precedence = precedence
+        self._postponed: list[tuple[Worker, link.Held]] = []
+        self._running: dict[Worker, dict[int, int]] = {}  # runs' numbers, by key
+        self._seceded: set[int] = set()  # of those
+        self._raised: list[tuple[Worker, link.Erred]] = []  # likewise
+        self._strays = states.strays
+
+    def holds(self, worker: Worker, held: link.Held) -> None:
+        if self._cluster.recovering:
+            self._postponed.append((worker, held))
+        else:
+            self._judge(worker, held, needs_known=True)
+
+    def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
+        """These tasks outlived a broken link. Those that are still to do may finish there.
+
+        `keys` has the number of each one's run.
+        """
+        cluster, earlier = self._cluster, self._strays.returned(worker)
+        self._seceded.update(seceded)
+        if keys:
+            self._strays.leases.inherit(worker)
+        if cluster.recovering:
+            self._running = {w: k for w, k in self._running.items() if w.address != worker.address}
+            self._running[worker] = keys
+        else:
+            for key, number in keys.items():
+                self._judge_run(worker, key, number, earlier.get(key))
+            self._seceded.clear()
+
+    def withdraw(self, worker: Worker, messages: list[link.FromWorker]) -> None:
+        """While recovering, drops the claims that these later messages make untrue."""
+        ended = set()
+        for each in messages:
+            if isinstance(each, link.Erred) and each.failure.cause is Cause.RAISED:
+                self._raised.append((worker, each))  # or its task would start again
+            elif isinstance(each, link.Done | link.Erred):
+                ended.add(each.key)
+        ended.update(*(each.keys for each in messages if isinstance(each, link.Returned)))
+        self._running[worker] = {k: n for k, n in self._running[worker].items() if k not in ended}
+        self._seceded.update(each.key for each in messages if isinstance(each, link.Seceded))
+
+    def made(self, worker: Worker, done: link.Done) -> None:
+        """Its worker was thought lost, or the task was recalled. The result may still be of use."""
+        held = link.Held(
+            done.key,
+            done.copy,
+            done.size,
+            done.checksum,
+            done.basis,
+            False,
+            done.stays,
+            done.meaning,
+        )
+        self.holds(worker, held)
+
+    def fetched(self, worker: Worker, fetched: link.Fetched) -> None:
+        cluster, key = self._cluster, fetched.key
+        result, size = cluster.result(key), fetched.size
+        if result is not None and key in worker.incoming:
+            cluster.totals.bytes_copied += size
+            charged_for_copy(result).report.bytes_copied += size
+            if size >= LEAST_TIMED_BYTES and (sender := worker.incoming[key]):
+                worker.fetched_far |= sender.host != worker.host
+            if key in worker.dropped:
+                cluster.totals.bytes_refetched += size
+            if key not in worker.asked:
+                cluster.note("add", result, worker, "a task there takes it")
+        self._failures.absences.was_read(worker, key)
+        self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
+
+    def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
+        cluster = self._cluster
+        for result in filter(None, map(cluster.result, spilled.written)):
+            result.group.report.bytes_spilled += result.size
+        for result in filter(None, map(worker.held.get, spilled.keys)):
+            cluster.spilled(result, worker, True)
+            cluster.note("spill", result, worker, "memory was short, and it was needed least soon")
+        for result in filter(None, map(worker.held.get, spilled.loaded)):
+            cluster.spilled(result, worker, False)
+
+    def damaged(self, worker: Worker, damaged: link.Damaged) -> None:
+        key = damaged.key
+        self._postponed = [(w, h) for w, h in self._postponed if w is not worker or h.key != key]
+        if damaged.may_return:
+            self._failures.absences.set_aside(worker, key, damaged.checksum)
+        else:
+            self._failures.absences.was_read(worker, key)
+        result = worker.held.get(key)
+        if result is not None and result.holders and result.holders[worker] == damaged.copy:
+            fault = "can't be read" if damaged.may_return else "was damaged"
+            self.lose(result, worker, f"its copy on disk {fault}")
+
+    def lose(self, result: Result, worker: Worker, reason: str) -> None:
+        """One copy is gone. If it was the last, the result is made again."""
+        cluster = self._cluster
+        self._transfers.lost(result, worker)
+        cluster.strike(result, worker)
+        if (
+            result.hot
+            or (result.holds and result.holders)
+            or result.key in cluster.requested_copies
+        ):
+            cluster.weakened[result.key] = result
+        if result.holders is not None or result.data is not None or result.literal:
+            return
+        if result.ready:
+            self._states.idle(result.task)
+        if result.refs:
+            cluster.note("recompute", result, worker, reason)
+            unseen.ask(cluster, result)
+            self._lifecycle.activate(result)
+
+    def postponed(self) -> list[link.Made]:
+        return [(h.key, h.checksum, h.basis, h.meaning) for w, h in self._postponed if w.alive]
+
+    def running(self) -> set[int]:
+        """While recovering: the keys that workers have come back with."""
+        return {key for worker, keys in self._running.items() if worker.alive for key in keys}
+
+    def settle_copies(self) -> None:
+        """At the end of recovery, before it is known which results are needed."""
+        postponed, self._postponed = self._postponed, []
+        copies = {(held.key, worker.process) for worker, held in postponed if worker.alive}
+        running = {
+            result.key
+            for worker, keys in self._running.items()
+            for result in self._cluster.results(keys)
+            if worker.alive and not self._strays.superseded(result.task, worker)
+        }
+        with self._states.reruns.restoring(running, copies):
+            for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
+                if worker.alive:
+                    self._judge(worker, held, needs_known=False)
+        # Any that a user holds may have lost a copy unseen.
+        found = self._cluster.results(key for key, _ in copies)
+        self._cluster.weakened.update((each.key, each) for each in found if each.holds)
+
+    def settle_tasks(self) -> None:
+        running, self._running = self._running, {}
+        for worker, keys in running.items():
+            for key, number in keys.items():
+                self._judge_run(worker, key, number, is_counted=True)
+        self._seceded.clear()
+        raised, self._raised = self._raised, []
+        for worker, erred in raised:
+            self.erred(self._cluster.incarnation(worker), erred)
+
+    def _judge_run(
+        self,
+        worker: Worker,
+        key: int,
+        number: int,
+        earlier: Attempt | None = None,
+        is_counted: bool = False,
+    ) -> None:
+        task, has_seceded = self._cluster.tasks.get(key), key in self._seceded
+        may_go_on = worker.alive and not (earlier and earlier.stopped)
+        is_to_do = task is not None and task.state in (WAITING, RESERVING, QUEUED)
+        is_void = task is not None and (
+            self._follows_lost_finish(task) or self._precedence.is_void(task, number)
+        )
+        if (
+            task
+            and is_to_do
+            and may_go_on
+            and not is_void
+            and not self._strays.superseded(task, worker)
+        ):
+            if (has_original := self._states.reruns.has_original(task)) or is_counted:
+                self._states.reruns.handed_back(task)  # or this run would be counted twice
+            self._states.adopt(task, worker, number)
+            if has_original:
+                self._states.recall(task, stop=True, deserted=True)
+            if has_seceded:
+                self._states.secede(task, worker)
+        else:
+            self._strays.found(worker, key, number, not has_seceded, earlier, is_void)
+
+    def _follows_lost_finish(self, task: Task) -> bool:
+        """Whether an earlier scheduler began it on an input whose finish was lost in the crash.
+
+        That input's task runs again, or has, and may undo whatever this run has done.
+        """
+        if task.sent_to is not None or task.result.checksum:
+            return False
+        return any(not dep.checksum or _was_run_here(dep) for dep in task.deps)
+
+    def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
+        return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
+
+    def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
+        cluster = self._cluster
+        task = cluster.tasks.get(held.key)
+        if (
+            task is None
+            or (task.state == IDLE and needs_known)
+            or not (_is_current(task, held) or self._is_current_once_named(task, held))
+        ):
+            cluster.discard(worker, held.key, held.copy)
+            return
+        result = task.result
+        is_stale = not result.checksum and task.sent_to not in (None, worker.process)
+        is_stale = is_stale or self._precedence.is_result_void(task, held.checksum)
+        if is_stale or self._follows_lost_finish(task):
+            # A later run may have begun to write the same file again, and must finish it.
+            cluster.discard(worker, held.key, held.copy)
+            return
+        task.group.size = task.group.size or held.size  # which a restart forgets
+        keepers = (each.process for each in result.holders or ())  # a reconnection keeps that
+        if result.ready and result.stays and worker.process not in keepers:
+            cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
+            return
+        is_passed_on = held.basis < 0 and self._states.reruns.has_original(task)  # and waits too
+        if result.ready or is_passed_on:
+            cluster.record(result, worker, held.copy)
+            self._transfers.gained(result, worker)
+            if not result.refs:
+                self._states.unneeded.append(result)
+        elif self._states.reruns.holds_up(task, worker):
+            self._states.recall(task, stop=True, deserted=True)
+            cluster.mark_staying(result, held.stays)
+            result.size = held.size
+            cluster.record(result, worker, held.copy)
+        else:
+            if task.state in (MISSING, FAILED):
+                cluster.note("keep", result, worker, "the original is back")
+                self._failures.clear(task)
+            self._generations.accept(task, held.checksum, held.meaning)
+            self._states.recall(task, stop=False)
+            cluster.mark_staying(result, held.stays)
+            result.size = held.size
+            cluster.record(result, worker, held.copy)
+            self._states.finish(task)
+        if held.on_disk:
+            cluster.spilled(result, worker, True)
+
+
+def _was_run_here(result: Result) -> bool:
+    task = result.task
+    return task.sent_to is not None and (result.kept or task.has_effect) and not task.is_repeatable
+
+
+def _is_current(task: Task, held: link.Held) -> bool:
+    cause = task.failure.cause if task.failure else None
+    orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.in_gang)
+    orphaned &= not (task.is_once and task.made)
+    if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
+        return False
+    if task.result.checksum:
+        return task.result.checksum == held.checksum
+    is_in_doubt = task.is_once and cause is Cause.CRASHED  # and here is how it ended
+    return (cause is None or is_in_doubt) and made_from_current_inputs(task, held.basis)

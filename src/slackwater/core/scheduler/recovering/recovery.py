@@ -1,0 +1,196 @@
+"""Brings a scheduler that has read its state folder back into step with the workers."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from operator import itemgetter
+
+from slackwater.config.limits import STALL_SECONDS
+from slackwater.core.scheduler.again.generations import Generations
+from slackwater.core.scheduler.again.once import Once
+from slackwater.core.scheduler.again.strays import Strays
+from slackwater.core.scheduler.recovering.claims import Claims
+from slackwater.core.scheduler.running.draws import Draws
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.forgetting import Forgetting
+from slackwater.core.scheduler.running.keeping import Keeping
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.waits import Waits
+from slackwater.core.scheduler.tuning import (
+    CLIENT_WAIT_SECONDS,
+    LAST_WORKERS_SECONDS,
+    MOST_OWN_STALLS,
+    OWN_STALL_SECONDS,
+    RESEND_SECONDS,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task
+from slackwater.protocol import workers as link
+from slackwater.protocol.clients import Submit
+
+
+class Recovery:
+    """While `cluster.recovering`, nothing is run, freed or forgotten.
+
+    That lasts until the workers on record are back or given up, and clients have had time to
+    resend what never reached the disk. Then the tasks' states are worked out, all at once.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        lifecycle: Lifecycle,
+        failures: Failures,
+        generations: Generations,
+        forgetting: Forgetting,
+        claims: Claims,
+        strays: Strays,
+        waits: Waits,
+        draws: Draws,
+        keeping: Keeping,
+        once: Once,
+    ) -> None:
+        self._cluster = cluster
+        self._lifecycle = lifecycle
+        self._failures = failures
+        self._generations = generations
+        self._forgetting = forgetting
+        self._claims = claims
+        self._strays = strays
+        self._waits = waits
+        self._draws = draws
+        self._keeping = keeping
+        self._once = once
+        self._awaited: set[str] = set()
+        self._on_record = 0  # workers
+        self._seconds_left = 0.0
+        self._clients_due = 0.0  # when the wait for clients begins
+        self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
+        self._stalls = 0
+        self._noting = 0  # the write that says which workers did not come back
+        self.hints: list[link.Made] = []  # results that the journal may have missed
+        self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
+
+    def await_workers(self, names: list[str]) -> None:
+        self._awaited, self._on_record = set(names), len(names)
+        self._seconds_left = self._cluster.settings.recovery_wait
+        self._strays.lead()
+        if not self._cluster.tasks:  # so there may be no recovery to end
+            self._failures.absences.restarted()
+
+    def joined(self, hello: link.Register) -> None:
+        settings = self._cluster.settings
+        if self._cluster.recovering:
+            self.hints += self._missed(hello.recent)  # now, while there is time to spare
+        if hello.name in self._awaited:
+            # Live workers come back together, so once they stop coming the rest are gone.
+            patience = min(settings.worker_timeout, settings.recovery_wait)
+            if self._most_are_back:
+                patience = max(self._seconds_left, min(patience, LAST_WORKERS_SECONDS))
+            self._awaited.remove(hello.name)
+            self._seconds_left = patience
+
+    @property
+    def _most_are_back(self) -> bool:
+        return 2 * len(self._awaited) < self._on_record
+
+    def pass_time(self, seconds: float) -> None:
+        self._seconds_left -= seconds
+
+    def end_if_ready(self) -> None:
+        cluster, now = self._cluster, self._cluster.now
+        gap, self._looked = now - (self._looked or now), now
+        if gap > OWN_STALL_SECONDS and self._stalls < MOST_OWN_STALLS:
+            # What clients sent meanwhile is still unread, and some have given up their calls.
+            self._stalls += 1
+            self._woke = now
+            self._clients_due = max(self._clients_due, now + min(gap, STALL_SECONDS))
+        self._clients_due = self._clients_due or now
+        if self._awaited and self._seconds_left > 0:
+            if not self._most_are_back:  # or else clients have had as good a chance to call
+                self._clients_due = max(self._clients_due, now)
+            return
+        settled = now - RESEND_SECONDS
+        sessions = cluster.sessions.values()
+        back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
+        if (back or now - self._clients_due >= CLIENT_WAIT_SECONDS) and self._has_noted_absent():
+            self._end()
+
+    def _has_noted_absent(self) -> bool:
+        history = self._cluster.history
+        if self._awaited and not self._noting:
+            self._strays.note_given_up(sorted(self._awaited))
+            self._noting = history.taken + 1
+        return history.written >= self._noting or bool(history.error)
+
+    def _end(self) -> None:
+        refused = self._draws.settle()
+        cluster, marked = self._cluster, self._marked()
+        exchanges = [task for task in marked if task.exchange is not None]
+        self._learn_missed_checksums(exchanges, refused)
+        self._once.recovered()
+        self.end_detached()
+        cluster.recovering = False
+        self._failures.await_any_return()
+        self._lifecycle.restore(marked)
+        self._forgetting.restarted(marked)
+        self._claims.settle_copies()
+        self._keeping.catch_up()
+        self._keeping.resume(marked)
+        self._lifecycle.resume(marked)
+        self._failures.absences.restarted()
+        cluster.weaken_replicated()
+        self._claims.settle_tasks()
+        self._keeping.precedence.forget_reports()
+        if self._strays.leases.are_any_inherited:
+            cluster.inherited = set(cluster.tasks)
+
+    def resent(self, submit: Submit) -> None:
+        """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
+        if self._strays.leases.are_any_inherited and not self._cluster.recovering:
+            self._cluster.inherited.update(spec.key for spec in submit.tasks)
+
+    def took_resent(self, submit: Submit) -> None:
+        for spec in submit.tasks[:1]:
+            if task := self._cluster.tasks.get(spec.key):
+                task.batch.is_new = False
+
+    def tick(self) -> None:
+        """A worker that is not back may be running any task, until its lease has run out."""
+        if self._cluster.inherited and not self._strays.leases.are_any_inherited:
+            self._waits.end_inherited()
+
+    def _marked(self) -> list[Task]:
+        """The few that have an error or an effect, are held or watched, or are exchanges. Only they
+        have a state to restore, and one pass finds them for every step."""
+        return [
+            task
+            for task in self._cluster.tasks.values()
+            if (result := task.result).holds
+            or result.refs
+            or result.watched
+            or result.error is not None
+            or task.exchange is not None
+            or task.has_effect
+        ]
+
+    def _missed(self, made: list[link.Made]) -> list[link.Made]:
+        """Those whose checksums are not on record. A client may yet resend their tasks."""
+        find = self._cluster.tasks.get
+        return [each for each in made if not ((task := find(each[0])) and task.result.checksum)]
+
+    def _learn_missed_checksums(self, exchanges: list[Task], refused: set[int]) -> None:
+        """In the order of keys, so that each is checked against inputs that are already known."""
+        running = self._claims.running()  # a later run may have taken an earlier one's file apart
+        hints = [each for each in self.hints if each[0] not in running]
+        made, self.hints = self._missed(self._claims.postponed()) + hints, []
+        for key, checksum, basis, meaning in sorted(
+            made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
+        ):
+            if (task := self._cluster.tasks.get(key)) is None or key in refused:
+                continue
+            if task.exchange is None:
+                if not self._keeping.precedence.is_result_void(task, checksum):
+                    self._generations.learn(task, checksum, basis, meaning)
+            else:
+                self._generations.learn_exchange(task)

@@ -1,0 +1,280 @@
+"""Fails tasks and what waits for them, and takes a failure back when the original turns up."""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.scheduler.placement.constraints import candidates, tied_to
+from slackwater.core.scheduler.recovering.absences import Absence, Absences
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Job, Result, Task
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.coordination import Process
+
+
+@dataclass(slots=True)
+class _Wait:
+    """What a MISSING task fails with, unless its result or a larger worker comes back."""
+
+    failure: Failure
+    is_own: bool
+    holder: Absence | None = None
+    cap: int = 0  # that it does not fit, if it waits for a worker with more
+
+
+def _unfinished_after(tasks: list[Task]) -> list[Result]:
+    found: dict[Result, None] = {}
+    stack = [result for task in tasks for result in task.results]
+    while stack:
+        if not (result := stack.pop()).ready and result not in found:
+            found[result] = None
+            stack += [each for task in result.dependents or () for each in task.results]
+    return [*found]
+
+
+def _may_run_again(task: Task, failure: Failure) -> bool:
+    disputed = failure.cause is Cause.DIVERGED and task.result.checksum < 0
+    orphaned = failure.cause is Cause.LOST and not task.deps
+    if failure.cause is Cause.CANCELLED or disputed or orphaned:
+        return False
+    return not (task.result.literal or task.in_gang or (task.is_once and task.made))
+
+
+class Failures:
+    """A task that has been made before does not fail while its original can still be had.
+
+    If a copy is still on record, that copy is used. If one left with a worker, the task is MISSING
+    until that worker is back or known to be gone. Even after that, the original's return clears
+    the failure. A task that lacks memory waits in the same way for a larger worker.
+    """
+
+    report_job: Callable[[Job, Failure], None]  # see Delivery
+
+    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._states = states
+        self.spreading: deque[tuple[Iterator[Task], Result, Failure]] = deque()
+        self.absences = Absences(cluster)
+        self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
+        self._missing: dict[Task, _Wait] = {}
+        self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
+
+    def fail(self, task: Task, failure: Failure) -> None:
+        """A task fails in its own right, which is remembered across restarts."""
+        if task.state < FAILED:
+            failure.task = failure.task or task.name
+            self._states.recall(task, stop=False)
+            if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
+                self.condemn(task, failure)
+
+    def condemn(self, task: Task, failure: Failure) -> None:
+        """Fails a task whatever copies there are."""
+        if task.state < FAILED:
+            failure.task = failure.task or task.name
+            self._facts.record(task.result, Fact.FAILED, failure)
+            self._enter_failed(task, failure)
+
+    def orphan(self, task: Task) -> None:
+        """A new task names an input that has been forgotten."""
+        failure = Failure(Cause.LOST, "an input has been released", task=task.name)
+        task.payload = b""
+        self._facts.record(task.result, Fact.FAILED, failure)
+        if not self._cluster.recovering:
+            self._enter_failed(task, failure)
+
+    def inherit(self, task: Task, failure: Failure) -> None:
+        """An active task fails with its input. After a restart that is worked out again."""
+        if not self._spared(task, failure, own=False):
+            self._facts.assume(task.result, Fact.FAILED, failure)
+            self._enter_failed(task, failure, own=False)
+
+    def inherit_cancellation(self, task: Task) -> None:
+        failure = next(filter(None, (dep.cancelled for dep in task.deps)), None)
+        if failure and task.active and not task.made:
+            self._states.recall(task, stop=True)
+            self.inherit(task, failure)
+
+    def cancel(self, result: Result, failure: Failure) -> None:
+        failure.task = failure.task or result.name
+        self._facts.record(result, Fact.CANCELLED, failure)
+        self._report(result.task, failure)
+        self._spread_from(result, failure)
+        self._states.notify(result)
+
+    def spread(self) -> None:
+        """Takes failures one slice further."""
+        inputs = 0
+        for _ in range(chores.TASKS_AT_ONCE):
+            if not self.spreading or inputs >= chores.INPUTS_AT_ONCE:
+                return
+            dependents, result, failure = self.spreading[0]
+            stands = failure is result.cancelled or failure is result.task.failure
+            if not stands or (task := next(dependents, None)) is None:
+                self.spreading.popleft()
+            elif task.active:
+                inputs += len(task.deps)
+                if failure is result.cancelled:
+                    self.inherit_cancellation(task)
+                elif task.state not in (MISSING, RUNNING):  # a running one may have its inputs
+                    self.inherit(task, failure)
+
+    def clear(self, task: Task) -> None:
+        """The original of a missing or failed task has turned up. Its caller finishes it next."""
+        failure = task.failure or self._missing.pop(task).failure
+        if task.failure is not None:
+            self._facts.record(task.result, Fact.CLEARED, 1)
+            self.revived += task.results
+        self._clear_dependents(task, failure)
+
+    def retry(self, results: list[Result]) -> list[Task]:
+        """Takes back the failures that these come from, wherever running again could help.
+
+        Returns the tasks whose own failures those were.
+        """
+        stack, retried = [result.task for result in results], []
+        seen = set(stack)
+        while stack:
+            task = stack.pop()
+            for dep in task.deps:
+                in_play = dep.task.state != IDLE or self._cluster.recovering
+                if in_play and not dep.ready and dep.task not in seen:
+                    seen.add(dep.task)
+                    stack.append(dep.task)
+        # Inputs first, so that what inherited a failure is cleared with its cause.
+        for task in sorted(seen, key=lambda each: each.key):
+            if (failure := task.failure) is not None and _may_run_again(task, failure):
+                self._facts.record(task.result, Fact.CLEARED, 1)
+                self._revive(task)
+                self._clear_dependents(task, failure)
+                retried.append(task)
+        if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
+            self.revived += _unfinished_after(retried)
+        return retried
+
+    def _revive(self, task: Task) -> None:
+        if task.state == FAILED:
+            self._states.idle(task)
+        self._states.wanted.append(task)
+        self.revived += task.results
+
+    def _clear_dependents(self, task: Task, failure: Failure) -> None:
+        stack = [task]
+        while stack:
+            for each in [t for result in stack.pop().results for t in result.dependents or ()]:
+                if each.state == FAILED and each.failure is failure and not each.in_gang:
+                    self._facts.assume(each.result, Fact.CLEARED, 1)
+                    self._revive(each)
+                    stack.append(each)
+                elif each.state == MISSING and self._missing[each].failure is failure:
+                    self._states.wait_again(each)
+
+    def await_any_return(self) -> None:
+        self._after_restart = RETURN_SECONDS
+
+    def awaited(self) -> dict[Absence, list[Task]]:
+        """The absent workers that tasks wait for."""
+        found: dict[Absence, list[Task]] = {}
+        for task, wait in self._missing.items():
+            if wait.holder is not None and task.state == MISSING:
+                found.setdefault(wait.holder, []).append(task)
+        return found
+
+    def suspects(self) -> list[Process]:
+        """Those of them that may have ended."""
+        unseen = (each.worker.process for each in self.awaited() if not each.has_ended)
+        return list(filter(None, unseen))
+
+    def tick(self, listened: float) -> None:
+        """Waits run only while the scheduler hears from someone, as no one can return otherwise."""
+        self._after_restart -= listened
+        self.absences.tick(listened)
+        for task, wait in list(self._missing.items()):
+            if task.state != MISSING:
+                del self._missing[task]
+            elif wait.cap and (larger := self._larger(task, wait.cap)):
+                self._cluster.steered[task.key] = larger
+                self._states.wait_again(task)
+            elif wait.cap:
+                if not self._larger_may_return(task, wait):
+                    self.condemn(task, wait.failure)
+            elif not (task.result.checksum and self._may_return(task, wait)):
+                del self._missing[task]
+                (self.fail if wait.is_own else self.inherit)(task, wait.failure)
+
+    def _may_return(self, task: Task, wait: _Wait) -> bool:
+        wait.holder = self.absences.holder(task.result, wait.holder)
+        return wait.holder is not None or self._after_restart > 0
+
+    def _awaits_room(self, task: Task, failure: Failure) -> bool:
+        if (
+            failure.cause is not Cause.MEMORY
+            or task.in_gang
+            or task.is_once
+            or not (task.active and task.needed)
+        ):
+            return False
+        here = list(candidates(self._cluster, task))
+        staying = [each for each in here if not each.retiring] or here
+        wait = _Wait(failure, True, cap=max((each.memory_limit for each in staying), default=0))
+        if not (wait.cap and self._larger_may_return(task, wait)):
+            return False
+        if task.state != MISSING:
+            self._states.set_aside(task, MISSING)
+        self._missing[task] = wait
+        return True
+
+    def _larger(self, task: Task, cap: int) -> list[str]:
+        able = candidates(self._cluster, task)
+        return [each.name for each in able if each.memory_limit > cap and not each.retiring]
+
+    def _larger_may_return(self, task: Task, wait: _Wait) -> bool:
+        """One that is retiring may only be restarting."""
+        wait.holder = self.absences.larger(wait.cap, tied_to(task))
+        able = candidates(self._cluster, task)
+        return wait.holder is not None or any(each.memory_limit > wait.cap for each in able)
+
+    def _spared(self, task: Task, failure: Failure, own: bool) -> bool:
+        result = task.result
+        if not (task.active and result.checksum):
+            return False
+        if result.holders:
+            self._cluster.note("keep", result, next(iter(result.holders)), "it can't be made again")
+            self._states.finish(task)
+        elif task.needed and self._may_return(task, wait := _Wait(failure, own)):
+            if task.state != MISSING:
+                self._states.set_aside(task, MISSING)
+            self._missing[task] = wait
+        else:
+            return False
+        return True
+
+    def _enter_failed(self, task: Task, failure: Failure, own: bool = True) -> None:
+        self._cluster.strike_all(task.result)
+        self._report(task, failure, own)
+        self._states.fail(task)
+        for result in task.results:
+            self._spread_from(result, failure)
+            if not result.refs:
+                self._states.unneeded.append(result)
+
+    def _spread_from(self, result: Result, failure: Failure) -> None:
+        if result.dependents:
+            self.spreading.append((iter(result.dependents[:]), result, failure))
+
+    def _report(self, task: Task, failure: Failure, own: bool = True) -> None:
+        """What has finished once ends no job until that reaches a new task, or its client."""
+        if task.has_finished:
+            return
+        job = task.group.job
+        is_first = not job.outcome
+        note_failure(self._cluster, job, failure, own)
+        if is_first:
+            self.report_job(job, failure)

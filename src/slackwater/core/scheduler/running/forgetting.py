@@ -1,0 +1,145 @@
+"""Removes tasks from the graph once nothing could need them again."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore, consume, some_of
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
+
+
+class Forgetting:
+    """A task goes when its results have no holds and no dependents left, and no other result has
+    a future for one of them in its value.
+
+    What it has done can then no longer be redone. So if it is marked, or a user saw its result or
+    was told that it finished, and may have kept what it wrote, its inputs count as delivered.
+    """
+
+    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._states = states
+        self.candidates: deque[Task] = deque()  # that may have lost their last reference
+        self.contents: dict[Result, dict[Result, None]] = {}  # the futures in each result
+        self._compacting: set[Result] = set()
+        self._may_have_run: set[Task] = set()
+
+    def advance(self) -> None:
+        if self.candidates:
+            for task in some_of(self.candidates):
+                if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
+                    self._forget(task)
+
+    def mention(self, container: Result, result: Result) -> None:
+        contents = self.contents.setdefault(container, {})
+        if result not in contents:
+            contents[result] = None
+            result.mentions += 1
+
+    def restarted(self, marked: list[Task]) -> None:
+        """Notes the tasks whose end a user may have heard of just before it was written down."""
+        self._may_have_run = {
+            task
+            for task in marked
+            if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)
+        }
+
+    def drop(self, tasks: list[Task]) -> list[Task]:
+        """Forgets tasks that the journal no longer has, while recovering.
+
+        Returns their other dependents, which lose their inputs, as they would at a restart.
+        """
+        doomed = set(tasks)
+        dependents = (each for t in tasks for r in t.results for each in r.dependents or ())
+        orphans = list(dict.fromkeys(e for e in dependents if e.deps and e not in doomed))
+        for task in (*tasks, *orphans):
+            deps, task.deps = task.deps, ()
+            for dep in deps:
+                dep.children -= 1
+                if dep.dependents and len(dep.dependents) > 2 * dep.children:
+                    dep.dependents = [each for each in dep.dependents if each.deps]
+        for task in tasks:
+            self._remove(task)
+        return orphans
+
+    def cut(self, task: Task) -> None:
+        """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
+        deps, task.deps = task.deps, ()
+        for dep in deps:
+            dep.children -= 1
+            if not dep.children:
+                dependents, dep.dependents = dep.dependents, None
+                if dependents and len(dependents) > chores.TASKS_AT_ONCE:
+                    self._throw_away(dependents)
+                if not (dep.refs or self._cluster.recovering):
+                    self.candidates.append(dep.task)
+            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
+                self._states.chores.start(self._compact(dep, dep.dependents))
+
+    def drop_waiters(self, result: Result) -> None:
+        waiters, result.waiters = result.waiters, None
+        self._throw_away(waiters or [])
+
+    def _forget(self, task: Task) -> None:
+        if task.exchange is None:
+            result = task.result
+            seen = (
+                task.has_effect
+                or result.delivered
+                or (result.watched and (result.checksum or task in self._may_have_run))
+            )
+            if result.holders:
+                self._cluster.strike_all(result)
+        else:
+            seen = any(result.delivered for result in task.results)
+        if task.active or (task.exchange is not None and task.result.ready):
+            self._states.idle(task)
+        for dep in task.deps if seen and not task.is_incidental else ():
+            self._facts.deliver(dep)
+        self.cut(task)
+        self._remove(task)
+        if not task.batch.live:
+            self._cluster.history.emptied(task.batch)
+
+    def _remove(self, task: Task) -> None:
+        self._states.forget(task)
+        if task.result.literal:
+            self._cluster.history.dead_literals.append(task.key)
+        if self._may_have_run:
+            self._may_have_run.discard(task)
+        for result in task.results:
+            if result.waiters:
+                self.drop_waiters(result)
+            result.watchers = None
+        for result in self.contents.pop(task.result, ()) if self.contents else ():
+            result.mentions -= 1
+            if not (result.refs or self._cluster.recovering):
+                self.candidates.append(result.task)
+        self._cluster.remove(task)
+
+    def _compact(self, result: Result, dependents: list[Task]) -> Chore:
+        """Drops the forgotten and the saved from a list of dependents, which may grow meanwhile."""
+        if result in self._compacting:
+            return
+        self._compacting.add(result)
+        kept, start = [], 0
+        while result.dependents is dependents:
+            piece = dependents[start : start + chores.TASKS_AT_ONCE]
+            kept += [each for each in piece if each.deps]
+            start += len(piece)
+            if start < len(dependents):
+                yield
+            else:
+                result.dependents = kept
+                self._throw_away(dependents)
+        self._compacting.remove(result)
+
+    def _throw_away(self, tasks: list[Task]) -> None:
+        """A list may be the last to refer to millions of tasks, and freeing those takes long."""
+        if len(tasks) > chores.TASKS_AT_ONCE:
+            self._states.chores.pending.append(None for _ in consume(tasks))

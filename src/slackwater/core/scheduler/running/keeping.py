@@ -1,0 +1,101 @@
+"""Keeps small results for as long as their tasks' records, so that those tasks never run again.
+
+Nothing can tell for certain whether a task had an effect, but one that runs for its effect returns
+little. So size decides. That a task was declared or seen to write, its *mark*, only adds caution.
+"""
+
+from __future__ import annotations
+
+from functools import partial
+
+from slackwater.core.scheduler.again.precedence import Precedence
+from slackwater.core.scheduler.running.saving import Saving
+from slackwater.core.scheduler.serving.quota import Quota
+from slackwater.core.scheduler.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES, MOST_SAVED_BYTES
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import Result, Task
+from slackwater.protocol.tasks import Done
+
+_KEPT = int(Fact.KEPT)
+
+
+class Keeping:
+    """A result that came in its report is journalled with its checksum, in the same write. Only
+    what takes a declared writer's result waits for that. A larger one of a marked task is copied by
+    `Saving`. A chain with a large result has its inner steps' small ones journalled."""
+
+    def __init__(self, cluster: Cluster, facts: Facts, quota: Quota, saving: Saving) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._quota = quota
+        self._saving = saving
+        self.unwritten: set[Result] = set()  # of declared writers, on their way to the journal
+        self.precedence = Precedence(cluster, facts)
+        self._missed: list[Done] = []
+
+    def keep(self, task: Task, done: Done) -> None:
+        """Its checksum has just been accepted."""
+        result, options, data = task.result, task.options, done.data
+        if not task.batch.is_new:
+            self.precedence.finished(task, done)
+        if is_marked := done.had_effect:
+            task.own_files = done.own_files
+        if options is not None:
+            is_marked = (is_marked or task.is_writer) and not options.incidental
+        if is_marked and not task.has_effect:
+            self._cluster.history.has_effects |= options is not None and options.opens
+            self._mark(task, done.size, data is None and not done.stays)
+        elif task.has_effect and data is None:  # a second run, so the first was never saved
+            self._save_again(task)
+        if result.kept or (options and options.repeatable):
+            return
+        if data is None or done.stays:
+            is_new = done.progress and done.progress != self._cluster.progress.get(task.key)
+            if is_new and self._has_room(task, len(done.progress), is_marked):
+                self._facts.record(result, Fact.PROGRESS, done.progress)
+        elif len(data) <= ALWAYS_KEPT_BYTES or self._has_room(task, len(data), is_marked):
+            self._facts.record(result, _KEPT, data)
+            if options and task.is_writer:
+                self.unwritten.add(result)
+                self._cluster.history.after_disk(partial(self.unwritten.discard, result))
+
+    def note_missed(self, reports: list[Done], was_given_up: bool = False) -> None:
+        """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
+        find = self._cluster.tasks.get
+        missed = [e for e in reports if not ((task := find(e.key)) and task.result.checksum)]
+        self._missed += missed
+        self.precedence.heard(missed, was_given_up)
+
+    def catch_up(self) -> None:
+        """Keeps those of the missed results that have been accepted since."""
+        if self._cluster.recovering:
+            return
+        missed, self._missed = self._missed, []
+        for done in missed:
+            task = self._cluster.tasks.get(done.key)
+            if task is not None and task.result.checksum == done.checksum:
+                self.keep(task, done)
+        self.precedence.forget_reports()
+
+    def resume(self, marked: list[Task]) -> None:
+        """After a restart, saves what the last scheduler had no time to."""
+        for task in marked:
+            self._save_again(task)
+
+    def _save_again(self, task: Task) -> None:
+        result = task.result
+        if task.has_effect and result.holders and not (result.kept or result.literal):
+            self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
+
+    def _has_room(self, task: Task, size: int, is_marked: bool) -> bool:
+        return is_marked or size <= ALWAYS_KEPT_BYTES or self._quota.may_keep(task.batch.user, size)
+
+    def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
+        cost = max(size, LEAST_FILE_BYTES)
+        fits = size <= MOST_SAVED_BYTES and self._quota.may_keep(task.batch.user, cost)
+        if needs_saving and fits and not task.is_repeatable:
+            self._facts.record(task.result, Fact.EFFECT, cost)
+            self._saving.secure(task.result)
+        elif not task.has_effect:
+            self._facts.record(task.result, Fact.EFFECT, 0)

@@ -1,0 +1,420 @@
+"""Makes needed tasks run, and lets go of those that are no longer needed.
+
+Anything that can cascade through a large graph goes through a queue, and is worked off a
+little at a time, so that no event stalls the scheduler.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections import deque
+from collections.abc import Callable, Iterable
+
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore, consume, some_of
+from slackwater.core.scheduler.placement.constraints import keepers, tied_to
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.forgetting import Forgetting
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import (
+    DONE,
+    FAILED,
+    IDLE,
+    RUNNING,
+    WAITING,
+    Job,
+    Result,
+    Task,
+    Wait,
+)
+from slackwater.protocol.base import Cause, Failure
+
+
+def _wanted_users(failed: list[Result]) -> set[Task]:
+    """The unmade tasks that follow from these, and lead to something that is held.
+
+    The journal also brings back forgotten tasks, which may lack an input. That fails no job.
+    """
+    users, stack = set[Task](), failed.copy()
+    while stack:
+        for user in stack.pop().dependents or ():
+            if not (user.made or user in users):
+                users.add(user)
+                stack += user.results
+    wanted = {user for user in users if any(r.holds or r.mentions for r in user.results)}
+    tasks = list(wanted)
+    while tasks:
+        inputs = {dep.task for dep in tasks.pop().deps if dep.task in users} - wanted
+        wanted |= inputs
+        tasks += inputs
+    return wanted
+
+
+class Lifecycle:
+    """Keeps this true, once it is no longer `busy`: a task is active or finished if and only if
+    one of its results is needed, by a hold or by an active task.
+
+    There are four exceptions: a task that failed, a literal, which stays finished, a result that
+    lingers, and a task that had started when it stopped being needed, which runs to its end.
+    """
+
+    def __init__(
+        self, cluster: Cluster, states: Transitions, failures: Failures, forgetting: Forgetting
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._failures = failures
+        self._forgetting = forgetting
+        self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
+        self._running_on: dict[Task, None] = {}  # started, and no longer needed
+        self._cancelled: set[Job] = set()  # graphs that were, after they had failed
+        self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
+        self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
+        self.chores = states.chores
+
+    @property
+    def busy(self) -> bool:
+        states = self._states
+        if states.unchecked or states.crowd or states.doomed or states.unneeded or states.wanted:
+            return True
+        if states.called_off or self._failures.spreading:
+            return True
+        return bool(self._forgetting.candidates or self.chores.pending)
+
+    @property
+    def activating(self) -> bool:
+        """Whether some idle tasks may yet turn out to be needed."""
+        return bool(self._states.wanted or self._failures.spreading)
+
+    def advance(self) -> None:
+        states = self._states
+        self._ancestors_left = chores.INPUTS_AT_ONCE
+        if not self.busy:
+            return
+        if states.wanted:
+            self._activate_all(states.wanted)  # first, or inputs that are still here would go
+        elif states.called_off:
+            self._stop_some()  # first, or they would be left to finish
+        elif states.unneeded:
+            self._release_some()
+        if self._failures.spreading:
+            self._failures.spread()  # first, since chores take lists of dependents apart
+        else:
+            self.chores.advance()
+        self._forgetting.advance()
+        if states.doomed:
+            for task in some_of(states.doomed):
+                if task.made and task.state == WAITING:  # as a client has just told us
+                    states.idle(task)
+                    self.activate(task.result)
+                else:
+                    self._failures.inherit_cancellation(task)
+        if states.unchecked:
+            self._check(states.unchecked)
+        if states.crowd:
+            self._check(states.crowd)
+
+    def tick(self) -> None:
+        """Stops the unneeded tasks whose clients have gone since, and readies freed originals."""
+        self._states.waits.tick()
+        for task in self._states.reruns.freed():
+            self._states.finish(task)
+        for task in self._states.reruns.resumed():
+            self._states.waits.remove(task.key, Wait.NEEDLESS)
+        running_on = [t for t in self._running_on if t.state == RUNNING and not t.result.refs]
+        self._running_on = dict.fromkeys(running_on)
+        for task in running_on:
+            if task.state == RUNNING:
+                self._release_running(task)
+                if task.group.job in self._cancelled and not task.result.watched:
+                    self.call_off(task.result)
+        if not (self._states.unneeded or self._failures.spreading):  # so none is yet to be let go
+            self._cancelled.clear()
+
+    def hold(self, result: Result) -> None:
+        """Keeps a result's record and, unless it was cancelled, needs it. Call `activate` next."""
+        result.holds += 1
+        if result.cancelled is None:
+            result.refs += 1
+
+    def let_go(self, result: Result) -> None:
+        result.holds -= 1
+        if result.cancelled is None:
+            result.refs -= 1
+        if not result.refs and not self._cluster.recovering:
+            self._states.unneeded.append(result)
+
+    def linger(self, result: Result) -> None:
+        """A user gives this up. Its copies stay until the next write, which says so, is on disk.
+
+        A restart before that finds it held, and knows nothing of the last tasks that took it.
+        """
+        if not result.checksum or result.literal:
+            return
+        history, lingering = self._cluster.history, self._cluster.lingering
+        result.mentions += result not in lingering
+        write = lingering[result] = history.taken + 1
+        if write not in self._lingering:
+            self._lingering[write] = []
+            history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
+        self._lingering[write].append(result)
+
+    def _end_lingering(self, write: int) -> Chore:
+        cluster = self._cluster
+        for results in consume(self._lingering.pop(write)):
+            for result in results:
+                if cluster.lingering.get(result) == write:
+                    del cluster.lingering[result]
+                    result.mentions -= 1
+                    if not (result.refs or cluster.recovering):
+                        self._states.unneeded.append(result)
+            if not cluster.recovering:  # when no chore would go on
+                yield
+
+    def contain(self, container: Result, result: Result) -> None:
+        """A value has a future in it. That result is needed for as long as the value is, and after
+        that its record stays, so that it can be made again for a task that asks for it."""
+        self._forgetting.mention(container, result)
+        if not self._cluster.recovering:
+            self._hold_contents(container, [result])
+
+    def _hold_contents(self, container: Result, contents: Iterable[Result]) -> None:
+        stack = [(container, each) for each in contents] if container.refs else []
+        while stack:
+            container, result = stack.pop()
+            if result not in (held := self._holding.setdefault(container, {})):
+                held[result] = None
+                self.hold(result)
+                self.activate(result)
+                if result not in self._holding:
+                    stack += [(result, each) for each in self._forgetting.contents.get(result, ())]
+
+    def call_off(self, result: Result) -> None:
+        """Stops its task even in mid-run, unless something still needs it."""
+        self._states.called_off.append(result.task)
+
+    def watch(self, result: Result, watcher: Callable[[Result], None]) -> None:
+        """Tells the watcher once, when the result is ready or never will be. That may be now."""
+        if result.ready or result.error is not None:
+            watcher(result)
+        elif result.watchers is None:
+            result.watchers = [watcher]
+        elif watcher not in result.watchers:
+            result.watchers.append(watcher)
+
+    def supply(self, task: Task, size: int, data: bytes | None) -> None:
+        """A new literal is finished from the start."""
+        task.result.size, task.result.data = size, data
+        self._states.finish(task)
+
+    def save(self, result: Result, size: int) -> None:
+        """The state folder has its bytes, so it becomes a literal and stops needing its inputs."""
+        task = result.task
+        result.literal, result.size = True, size
+        task.failure, task.payload = None, b""  # after a restart, its inputs were not found
+        if task.state != DONE:
+            self._states.finish(task)
+        self._forgetting.cut(task)
+
+    def added(self, tasks: Iterable[Task]) -> None:
+        """Takes new tasks, once their holds are in place, in the order of their keys."""
+        if self._cluster.recovering:
+            return
+        results = []
+        for task in tasks:
+            if task.result.refs or task.exchange is not None:
+                self.activate(task.result)
+            results.append(task.result)
+        self._states.unneeded.extend([result for result in results if not result.refs])
+
+    def activate(self, result: Result) -> None:
+        """Has a needed result made, and whichever of its ancestors that takes."""
+        task = result.task
+        if task.state != IDLE or self._cluster.recovering or not task.needed:
+            return
+        stack: list[Task] = []
+        self._states.wait(task, stack)
+        if stack:
+            self._activate_all(stack)
+            self._states.wanted += stack
+
+    def restore(self, marked: list[Task]) -> None:
+        """Sets the states that follow from the facts read back after a restart."""
+        for task in marked:
+            if task.failure is not None and task.state != FAILED:
+                self._states.fail(task)
+            for result in task.results:
+                result.refs = result.holds if result.cancelled is None else 0
+
+    def resume(self, marked: list[Task]) -> None:
+        """After a restart. All at once, so that tasks that are still running are found needed."""
+        self._ancestors_left = sys.maxsize
+        self._inherit_failures_again([r for each in marked for r in each.results if r.error])
+        self.added(self._cluster.tasks.values())
+        for container, contents in reversed(self._forgetting.contents.items()):
+            self._hold_contents(container, contents)
+
+    def _inherit_failures_again(self, failed: list[Result]) -> None:
+        """Before anything is found needed, or a doomed task's other inputs would run again."""
+        wanted = _wanted_users(failed)
+        while failed:
+            result = failed.pop()
+            if (failure := result.cancelled if result.task.made else result.error) is None:
+                continue
+            for user in list(result.dependents or ()):
+                if user.state == IDLE and user in wanted:
+                    self._states.wait(user, [])
+                    self._failures.inherit(user, failure)
+                    failed += user.results
+
+    def requeue(self, task: Task) -> None:
+        """A queued or running task did not end where it was, and goes elsewhere if still needed."""
+        if task.needed:
+            self._states.wait_again(task)
+        else:
+            self._states.idle(task)
+            self._states.unneeded.append(task.result)
+
+    def remake(self, result: Result) -> None:
+        """Makes a ready result a second time. Its copies stay on record, and are what counts if
+        that fails or gives other bytes."""
+        self._states.idle(result.task)
+        self.activate(result)
+
+    def undo(self, task: Task) -> None:
+        """Discards what a task has made, or is making, from a generation that is gone."""
+        if task.state not in (IDLE, FAILED):
+            self._states.recall(task, stop=True)
+            self._states.waits.rest_if_wide(task)
+            self._cluster.strike_all(task.result)
+            self._states.idle(task)
+            self._states.unneeded.append(task.result)
+
+    def fail(self, task: Task, failure: Failure) -> None:
+        self._failures.fail(task, failure)
+
+    def cancel(self, result: Result, failure: Failure) -> None:
+        """Its holds stop needing it, and it fails whatever has not yet been made from it.
+
+        It can still be made again for the sake of results that had been.
+        """
+        if result.task.failure is not None and result.group.job.declared:
+            self._cancelled.add(result.group.job)  # its failure has let its inputs go, to run on
+        if not (result.task.made or self._cluster.recovering):
+            self._states.recall(result.task, stop=True)
+            self._failures.condemn(result.task, failure)
+        elif result.cancelled is None and result.task.state < FAILED:
+            result.refs -= result.holds  # first, since watchers may let their holds go
+            self._failures.cancel(result, failure)
+            self._states.unneeded.append(result)
+
+    def _activate_all(self, stack: list[Task]) -> None:
+        while stack and self._ancestors_left > 0:
+            task = stack.pop()
+            self._ancestors_left -= 1
+            if task.state == IDLE and task.needed:
+                self._ancestors_left -= len(task.deps)
+                self._states.wait(task, stack)
+
+    def _check(self, unchecked: deque[Task]) -> None:
+        """Moves on the waiting tasks whose inputs are all ready."""
+        states, ready = self._states, dict[Task, None]()
+        for task in some_of(unchecked):
+            if task.state != WAITING:
+                continue
+            deps, left = task.deps, task.unchecked
+            while left and (dep := deps[left - 1]).ready:
+                left -= 1
+            task.unchecked = left
+            if left and (failure := dep.task.failure) is not None:
+                self._failures.inherit(task, failure)
+            elif left:
+                states.wait_for(task, dep)
+            elif task.exchange is None:
+                if (task.options is not None or self._cluster.any_stays) and task.reserves:
+                    self._reserve(task)
+                else:
+                    ready[task] = None  # it may be listed twice
+            elif task.key in self._cluster.waits:
+                continue  # it rests, and is checked again afterwards
+            elif all(dep.ready for dep in deps):
+                states.run(task)
+            else:  # one was lost after it had been checked
+                task.unchecked = len(deps)
+                unchecked.append(task)
+        states.queue([task for task in ready if task.state == WAITING])
+
+    def _reserve(self, task: Task) -> None:
+        homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
+        if task.in_gang and task.made:
+            text = "was lost, and is a rank that can't be run again without the others"
+            self._failures.fail(task, Failure(Cause.LOST, text))
+        elif len(homes) > 1 or (homes and tied_to(task) and homes.isdisjoint(allowed)):
+            names = " and ".join(sorted(worker.name for worker in homes))
+            text = f"can't run where its inputs are: they can't be pickled, so they stay on {names}"
+            self._failures.fail(task, Failure(Cause.REFUSED, text))
+        else:
+            self._states.reserve(task)
+
+    def _stop_some(self) -> None:
+        states = self._states
+        for task in some_of(states.called_off):
+            if task.keeps_inputs and not task.needed:
+                states.recall(task, stop=True)
+                states.call_off_inputs(task)
+                states.idle(task)
+                states.unneeded.append(task.result)
+
+    def _release_some(self) -> None:
+        states, strike, inputs = self._states, self._cluster.strike, 0
+        unneeded, lingering = states.unneeded, self._cluster.lingering
+        for _ in range(chores.TASKS_AT_ONCE):
+            if not unneeded or inputs >= chores.INPUTS_AT_ONCE:
+                return
+            result = unneeded.popleft()
+            if result.refs or (result.ready and result in lingering):
+                continue
+            task = result.task
+            for each in self._holding.pop(result, ()) if self._holding else ():
+                self.let_go(each)
+            if result.ready and result.holders and not result.literal:
+                for worker in list(result.holders):
+                    strike(result, worker)
+                states.release(task)
+                if not result.children:
+                    self._forgetting.candidates.append(task)
+            else:
+                state = task.state
+                self._release(result)
+                if task.state != state:  # an exchange lets its inputs go with its last result only
+                    inputs += len(task.deps)
+
+    def _release(self, result: Result) -> None:
+        task = result.task
+        if result.waiters:
+            self._forgetting.drop_waiters(result)
+        if task.exchange is not None and task.needed:
+            return
+        if result.holders:
+            self._cluster.strike_all(result)
+        if result.literal:
+            self._states.gone(result)
+        elif task.state == RUNNING and task.worker is not None:
+            self._release_running(task)
+            return
+        elif IDLE < task.state <= DONE:
+            self._states.idle(task)
+        if not result.children:
+            self._forgetting.candidates.append(task)
+
+    def _release_running(self, task: Task) -> None:
+        is_cancelled = task.result.cancelled is not None
+        if is_cancelled or self._states.strays.is_deserted(task):
+            self._states.recall(
+                task, stop=True, deserted=not is_cancelled and self._states.strays.may_finish(task)
+            )
+            self.requeue(task)
+        elif task not in self._running_on:
+            self._running_on[task] = None
+            self._states.recall(task, stop=False)

@@ -1,0 +1,249 @@
+"""Sends tasks to workers, and acts on what workers report of tasks and copies."""
+
+from __future__ import annotations
+
+from functools import partial
+from itertools import zip_longest
+
+from slackwater.config.limits import MOST_CRASHES
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.manager import Manager
+from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.again.rescue import drop_stranded, remake_inputs
+from slackwater.core.scheduler.again.retries import Retries
+from slackwater.core.scheduler.again.second_runs import SecondRuns, may_have_run
+from slackwater.core.scheduler.placement import Assignment
+from slackwater.core.scheduler.placement.capacity import Capacity
+from slackwater.core.scheduler.placement.constraints import candidates, eligible
+from slackwater.core.scheduler.placement.gangs import Gangs
+from slackwater.core.scheduler.recovering.claims import Claims
+from slackwater.core.scheduler.running.draws import Draws
+from slackwater.core.scheduler.running.exchanges import with_skew_named
+from slackwater.core.scheduler.running.keeping import Keeping
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.runs import run_of
+from slackwater.core.scheduler.running.saving import Saving
+from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.state.attempts import NOTING, ON_SENDING
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
+from slackwater.protocol import workers as link
+from slackwater.protocol.base import Cause, Failure, Output
+
+
+class Outcomes:
+    """Follows each task from its assignment to its worker's report, and decides what is next."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        generations: Generations,
+        claims: Claims,
+        capacity: Capacity,
+        arbiter: Arbiter,
+        manager: Manager,
+        gangs: Gangs,
+        saving: Saving,
+        facts: Facts,
+        draws: Draws,
+        keeping: Keeping,
+        second_runs: SecondRuns,
+        retries: Retries,
+    ) -> None:
+        self._cluster = cluster
+        self._states = states
+        self._lifecycle = lifecycle
+        self._generations = generations
+        self._claims = claims
+        self._capacity = capacity
+        self._arbiter = arbiter
+        self._manager = manager
+        self._gangs = gangs
+        self._saving = saving
+        self._facts = facts
+        self._draws = draws
+        self._keeping = keeping
+        self._second_runs = second_runs
+        self._retries = retries
+        self._offspring = second_runs.offspring
+
+    def start(self, assignments: list[Assignment]) -> None:
+        cluster, states, unwritten = self._cluster, self._states, self._keeping.unwritten
+        if assignments:
+            self._capacity.hold_back(assignments)
+        for task, worker, urgent in assignments:
+            if task.state != QUEUED:
+                continue
+            if may_have_run(cluster, task) and not self._second_runs.admits(task, worker):
+                continue
+            if unwritten and not unwritten.isdisjoint(task.deps):
+                # It may act on what a writer has set up, so no crash may have that run again.
+                states.waits.add_until_written(task.key)
+                states.set_aside(task, WAITING)
+                continue
+            if cluster.speeds.slow:
+                remake_inputs(cluster, self._lifecycle, task)
+            if (run := run_of(task, urgent, cluster)) is None:
+                states.waits.rest_if_wide(task)
+                states.wait_again(task)
+                continue
+            run.number = cluster.last_run = cluster.last_run + 1
+            if (run.once and task.is_once) or (
+                run.repeats and task.has_effect and not run.repeatable
+            ):
+                states.run(task, run.number, NOTING)
+                if task.is_once:
+                    states.once.sending(task, worker)
+                cluster.history.urgent = True
+                cluster.history.after_disk(partial(self._send_noted, task, run.number, urgent))
+            else:
+                states.run(task, run.number)
+                cluster.tell(worker, run)
+
+    def _send_noted(self, task: Task, number: int, urgent: bool) -> None:
+        """The journal now says that it may have begun. It may have been taken back meanwhile."""
+        worker = task.worker
+        if not (worker and (attempt := worker.runs.get(task.key)) and attempt.number == number):
+            return
+        if run := worker.open and task.needed and run_of(task, urgent, self._cluster):
+            run.number, attempt.stage = number, ON_SENDING[attempt.stage]
+            self._cluster.tell(worker, run)
+        else:
+            self._lifecycle.requeue(task)
+
+    def start_reserved(self, tasks: list[Task]) -> None:
+        assignments = []
+        for task in tasks:
+            assert task.worker is not None
+            self._states.book(task)
+            if eligible(self._cluster, task, task.worker):
+                assignments.append((task, task.worker, task.in_gang))
+            else:  # an input was made again elsewhere while it waited
+                self._states.wait_again(task)
+        self.start(assignments)
+
+    def describe(self, worker: Worker, describe: link.Describe) -> None:
+        """Always answers, as the worker's whole queue waits behind it."""
+        task = worker.assigned.get(key := describe.key)
+        if task is None and key not in worker.strays:
+            self._states.strays.add(worker, key, None, takes_slot=False)
+        if task and (run := run_of(task, True, self._cluster, whole=True)):
+            run.number = worker.runs[key].number
+            self._cluster.tell(worker, run)
+        else:
+            self._cluster.recall(worker, [key], stop=task is None)
+
+    def done(self, worker: Worker, done: link.Done) -> None:
+        cluster, key = self._cluster, done.key
+        if (task := self._states.strays.reported(worker, key, done.run)) is None:
+            self._draws.heard_late([(key, done.drew)] if done.drew else [])
+            self._keeping.note_missed([done])
+            self._claims.made(worker, done)
+            return self._keeping.catch_up()
+        if worker.seceded and key in worker.seceded:
+            done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
+        if cluster.offspring:
+            self._offspring.leave(task)
+        if not made_from_current_inputs(task, done.basis):
+            cluster.discard(worker, key, done.copy)
+            return self._lifecycle.requeue(task)
+        if done.drew and (failure := self._draws.note(task, done.drew)):
+            cluster.discard(worker, key, done.copy)
+            return self._lifecycle.fail(task, failure)
+        worker.busy_since = cluster.now
+        self._count(task, worker, done)
+        result = task.result
+        if not result.checksum:
+            self._generations.accept(task, done.checksum, done.meaning)
+        elif not self._second_runs.accepts(task, done):
+            return cluster.discard(worker, key, done.copy)
+        result.size, result.data = done.size, None if done.stays else done.data
+        if done.stays or result.stays:
+            cluster.mark_staying(result, done.stays)
+        cluster.record(result, worker, done.copy)
+        self._keeping.keep(task, done)
+        self._states.finish(task)
+        # A checksum alone would have it run again, and not what followed it.
+        if not (result.kept or task.has_effect or done.progress):
+            cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
+        self._manager.changed.append(result)
+        if cluster.steered and key in cluster.steered:
+            drop_stranded(self._arbiter, result)
+        if result.watched:
+            self._saving.changed[task.group.session] = result
+
+    def erred(self, worker: Worker, erred: link.Erred) -> None:
+        if (task := self._states.strays.reported(worker, erred.key, erred.run)) is not None:
+            if erred.failure.cause is Cause.RAISED:
+                self._offspring.leave(task)
+            self._blame(task, worker, erred.failure)
+
+    def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
+        if self._may_retry(task, worker, failure):
+            self._lifecycle.requeue(task)
+        else:
+            if failure.cause is Cause.RAISED:
+                self._retries.raised(task, worker)
+            self._lifecycle.fail(task, with_skew_named(task, failure))
+
+    def returned(self, worker: Worker, returned: link.Returned) -> None:
+        counts, states, current = self._cluster.crashes, self._states, set[Task | None]()
+        for key, number in zip_longest(returned.keys, returned.runs, fillvalue=0):
+            states.once.returned(worker, key)
+            current.add(states.strays.reported(worker, key, number))
+        for task in filter(None, map(self._cluster.tasks.get, returned.keys)):
+            is_here = task in current and worker.task(task.key) is task
+            if returned.crashes and task.active:  # it may have been taken back for its lost input
+                crashes = counts.get(task.key, 0) + returned.crashes
+                is_too_many = crashes > MOST_CRASHES and (is_here or task.state != RUNNING)
+                self._facts.record(task.result, Fact.CRASHES, 0 if is_too_many else crashes)
+                if is_too_many:
+                    failure = Failure(Cause.CRASHED, f"ended its process {crashes} times")
+                    return self._blame(task, worker, failure)
+            if is_here:
+                self._gangs.returned(task, worker)
+                self._second_runs.returned(task, returned)
+
+    def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
+        if (task := worker.assigned.get(seceded.key)) is not None:
+            self._states.secede(task, worker)
+
+    def printed(self, worker: Worker, output: Output) -> None:
+        if task := worker.task(output.key):
+            self._cluster.reply(task.group.session, output)
+
+    def _count(self, task: Task, worker: Worker, done: link.Done) -> None:
+        group, totals = task.group, self._cluster.totals
+        group.learn(self._cluster.speeds.timed(worker, group, done.seconds), done.size)
+        if done.scratch or group.needs.most:
+            group.needs.learn(done.scratch, done.seconds)
+        group.writes_inputs |= done.writes_inputs
+        group.report.tasks += task.steps
+        group.report.seconds += done.seconds
+        totals.tasks_finished += task.steps
+        if done.restarts:
+            group.report.restarts += done.restarts
+            totals.tasks_restarted += done.restarts
+        if task.made:
+            group.report.recomputed += task.steps
+            totals.tasks_recomputed += task.steps
+
+    def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
+        cluster = self._cluster
+        if task.in_gang or task.is_once:
+            return False
+        if failure.cause is Cause.NO_ROOM:
+            return self._capacity.may_retry(task, worker)
+        if failure.cause is Cause.MEMORY:
+            usable = (w for w in candidates(cluster, task) if w.memory_limit > worker.memory_limit)
+            if larger := [w for w in usable if not (w.retiring or w.health.out_of_room)]:
+                larger[0].missed |= all(each.shunned for each in larger)
+                cluster.steered[task.key] = [each.name for each in larger]
+            return bool(larger)
+        used = cluster.retries_used.get(task.key, 0)
+        if may := task.options is not None and used < task.options.retries:
+            self._facts.record(task.result, Fact.RETRIES, used + 1)
+        return may

@@ -1,0 +1,237 @@
+"""Saves a result in the state folder when that costs less than keeping its lineage there.
+
+A result's *lineage* is the tasks and arguments that are kept only so that it could be made again.
+In a loop that grows without end. A saved result becomes a literal, and its lineage is forgotten.
+So does one with futures in it, since a second run would give others, and one that `Keeping` wants.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import chain
+
+from slackwater.config.limits import MAX_ITEM_BYTES, PAGE
+from slackwater.core.scheduler import chores
+from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.tuning import (
+    FAILED_SAVE_SECONDS,
+    LEAST_LINEAGE,
+    LEAST_SAVE_BYTES,
+    SAVE_BUFFER_BYTES,
+    SAVING_BYTES,
+    SECOND_TRY_SECONDS,
+    SURVEY_REST_A_TASK,
+    SURVEY_REST_SECONDS,
+    TASK_BYTES,
+    TIMES_RESULT,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.records import FORGOTTEN, Result, Session, Task
+from slackwater.core.state.users import User
+
+
+@dataclass(slots=True, eq=False)
+class _Bundle:
+    """Results whose lineages overlap, so that none of it can go until all are saved."""
+
+    results: list[Result]
+    cost: int = 0
+    merged_into: _Bundle | None = None
+
+    def whole(self) -> _Bundle:
+        bundle = self
+        while bundle.merged_into is not None:
+            bundle = bundle.merged_into
+        return bundle
+
+    def merge(self, other: _Bundle) -> _Bundle:
+        small, large = sorted((self, other), key=lambda each: len(each.results))
+        large.results += small.results
+        large.cost += small.cost
+        small.merged_into = large
+        return large
+
+
+@dataclass(slots=True)
+class _Survey:
+    """One pass through the lineages of a session's results."""
+
+    bundles: list[_Bundle] = field(default_factory=list)
+    visited: dict[Task, _Bundle] = field(default_factory=dict)
+    steps: int = 0
+
+    def walk(self, root: Result) -> Chore:
+        bundle, stack = _Bundle([root]), list(root.task.deps)
+        self.bundles.append(bundle)
+        while stack:
+            self.steps += 1
+            if not self.steps % chores.TASKS_AT_ONCE:
+                yield
+            task = (result := stack.pop()).task
+            if result.refs or result.holds or task.state == FORGOTTEN:
+                continue  # its record stays whatever is saved
+            if (earlier := self.visited.get(task)) is None:
+                self.visited[task] = bundle
+                bundle.cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                stack += task.deps
+            elif earlier.whole() is not bundle:
+                bundle = bundle.merge(earlier.whole())
+
+    def worth_saving(self, least: int) -> list[Result]:
+        return [
+            result
+            for each in self.bundles
+            if each.merged_into is None and each.cost > least
+            if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
+            for result in each.results
+        ]
+
+
+class Saving:
+    """Chooses the results to save. The driver copies those that `take_due` lists, and reports each
+    to `copied`. Only the fact that is journalled after that lets a lineage go.
+    """
+
+    def __init__(self, cluster: Cluster, facts: Facts, lifecycle: Lifecycle) -> None:
+        self._cluster = cluster
+        self._facts = facts
+        self._lifecycle = lifecycle
+        self.changed: dict[Session, Result | None] = {}  # with its latest result to have finished
+        self._resting: dict[Session, float] = {}  # until when
+        self._with_futures: dict[Result, None] = {}  # that have just ended
+        self._unique: set[Result] = set()  # that are held, and whose tasks must not run again
+        self._awaited: dict[Result, list[Callable[[], object]]] = {}  # of those
+        self._chosen: deque[Result] = deque()
+        self._held: set[Result] = set()  # chosen, or being copied
+        self._copying: dict[int, tuple[int, int]] = {}  # checksums and buffers' sizes, by key
+        self._buffered = 0
+        self._failed: set[Result] = set()  # unique ones, which get one more try
+        self._second_tries: deque[tuple[float, Result]] = deque()  # and when
+        self._strays: set[int] = set()  # keys whose files came too late to be used
+
+    def has_futures(self, result: Result) -> None:
+        self._with_futures[result] = None
+
+    def secure(self, result: Result) -> None:
+        """Its copies stay until it has been saved."""
+        if not result.holders:
+            return
+        if result not in self._held:
+            self._take(result)
+        self._unique.add(result)
+
+    def is_due(self, result: Result) -> bool:
+        """Whether it is yet to be saved, and can't be had from a second run."""
+        return result in self._with_futures or result in self._unique
+
+    def postpones(self, result: Result, attempt: Callable[[], object]) -> bool:
+        """Whether a loss would still repeat its effect. If so, `attempt` is called later."""
+        if is_unsafe := result in self._unique:
+            self._awaited.setdefault(result, []).append(attempt)
+        return is_unsafe
+
+    def tick(self) -> None:
+        now = self._cluster.now
+        while self._second_tries and self._second_tries[0][0] <= now:
+            self._chosen.append(self._second_tries.popleft()[1])
+        with_futures, self._with_futures = self._with_futures, {}
+        self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
+        self._unique |= self._held.intersection(with_futures)
+        for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
+            latest = self.changed.pop(session)
+            if session.principal.stored > _least_lineage(session.principal):
+                self._resting[session] = float("inf")
+                self._lifecycle.chores.start(self._survey(session, latest))
+        self._resting = {session: until for session, until in self._resting.items() if until > now}
+        for key in [key for key in self._strays if self._cluster.result(key) is None]:
+            self._strays.remove(key)
+            self._cluster.history.dead_literals.append(key)
+
+    def take_due(self) -> list[tuple[int, int]]:
+        """The keys and checksums of results to copy into the state folder now."""
+        due = []
+        while self._chosen and self._buffered < SAVING_BYTES:
+            result = self._chosen.popleft()
+            if self._can_be_saved(result):
+                due.append((result.key, result.checksum))
+                buffer = min(max(result.size, LEAST_SAVE_BYTES), SAVE_BUFFER_BYTES)
+                self._copying[result.key] = result.checksum, buffer
+                self._buffered += buffer
+            else:
+                self._let_go(result)
+        return due
+
+    def copied(self, key: int, whole: bool) -> Result | None:
+        """Returns the result if its copy counts. The caller then commits Fact.SAVED."""
+        result, (checksum, buffer) = self._cluster.result(key), self._copying.pop(key)
+        self._buffered -= buffer
+        assert result is not None
+        counts = whole and result.checksum == checksum and self._can_be_saved(result)
+        if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
+            result.batch.made_in = self._cluster.history.taken + 1
+        if counts or result not in self._unique or result in self._failed:
+            self._let_go(result)
+        else:
+            self._failed.add(result)
+            self._second_tries.append((self._cluster.now + SECOND_TRY_SECONDS, result))
+        if not counts:
+            self._strays.add(key)
+            self.changed.setdefault(session := result.group.session)
+            self._resting[session] = self._cluster.now + FAILED_SAVE_SECONDS
+            return None
+        self._strays.discard(key)
+        for dep in result.task.deps:  # it can no longer be redone from another generation of these
+            self._facts.deliver(dep)
+        return result
+
+    def _survey(self, session: Session, latest: Result | None) -> Chore:
+        """A loop that submits ahead holds no finished result, but `latest` is one that it held."""
+        survey = _Survey()
+        newest = [latest] if latest is not None and latest.key not in session.held else []
+        for page in chain([newest], session.held.pages()):
+            for result in page:
+                is_own = result.group.session is session
+                if is_own and result.task.deps and self._is_candidate(result):
+                    yield from survey.walk(result)
+            if (steps := survey.steps + len(page)) > chores.TASKS_AT_ONCE:
+                yield
+            survey.steps = steps
+        self._choose(survey.worth_saving(_least_lineage(session.principal)))
+        rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
+        self._resting[session] = self._cluster.now + rest
+
+    def _choose(self, results: list[Result]) -> None:
+        for result in filter(self._is_candidate, results):
+            self._take(result)
+
+    def _take(self, result: Result) -> None:
+        self._lifecycle.hold(result)
+        self._held.add(result)
+        result.awaits_save = True
+        self._chosen.append(result)
+
+    def _is_candidate(self, result: Result) -> bool:
+        wanted = result.watched and result.refs > 0 and not result.task.is_incidental
+        return wanted and result not in self._held and self._can_be_saved(result)
+
+    def _can_be_saved(self, result: Result) -> bool:
+        task = result.task
+        plain = task.exchange is None and not (result.stays or result.cancelled)
+        return result.ready and not result.literal and plain
+
+    def _let_go(self, result: Result) -> None:
+        self._held.remove(result)
+        result.awaits_save = False
+        self._unique.discard(result)
+        self._failed.discard(result)
+        self._lifecycle.let_go(result)
+        for attempt in self._awaited.pop(result, ()):
+            attempt()
+
+
+def _least_lineage(user: User) -> int:
+    return min(LEAST_LINEAGE, user.state_quota // 4 or LEAST_LINEAGE)
