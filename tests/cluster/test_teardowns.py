@@ -321,6 +321,36 @@ def test_a_worker_that_is_lost_meanwhile_is_no_fault_of_a_plugins(fleet, step):
         assert len(outcome.result(60)) == 1
 
 
+@pytest.mark.parametrize("victims", [["w0"], ["scheduler", "w0"]])
+def test_the_owner_hears_of_a_worker_that_is_killed_as_a_plugin_is_unregistered(fleet, victims):
+    def upload(self, _):
+        self.note("uploading")
+        time.sleep(600)
+
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, end=upload))
+    client.submit(add, "a").result(60)
+    with ThreadPoolExecutor() as pool:
+        outcome = pool.submit(client.unregister_worker_plugin, "rows")
+        eventually((fleet.folder / "uploading").exists)
+        client.publish_dataset(written=1)  # and so is the withdrawal
+        for step in fleet.kill, fleet.restart:
+            for name in victims:
+                step(name)
+        with pytest.raises(TeardownError, match="w0: the worker was lost"):
+            outcome.result(60)
+
+
+def test_a_worker_that_is_killed_after_its_teardowns_has_lost_none(fleet):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder))
+    client.submit(add, "a").result(60)
+    client.unregister_worker_plugin("rows")
+    fleet.kill("w0")
+    eventually(lambda: not client.ask("workers"))
+    assert client.ask("status")["plugins"] == []
+
+
 def test_closing_only_warns_if_tasks_gave_the_lost_teardown_nothing(fleet):
     client = fleet.start(1)
     client.register_plugin(Rows(fleet.folder))

@@ -148,7 +148,9 @@ class SettingUp(Operations):
         complain_of_losses((each.name, each.lost_teardowns, each.has_rows) for each in own)
 
     def _with_losses(self, owner: str = "") -> list[PluginView]:
-        plugins = convert(self.ask("status")["plugins"], list[PluginView])
+        while (status := self.ask("status"))["recovering"]:
+            self.ask("workers")  # which is answered once it is known who is lost
+        plugins = convert(status["plugins"], list[PluginView])
         return [it for it in plugins if it.lost_teardowns and it.owner == (owner or self.name)]
 
     def _withdraw(self, name: str, owner: str = "") -> None:

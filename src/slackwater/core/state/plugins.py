@@ -45,7 +45,8 @@ class PluginRecords(dict[str, PluginRecord]):
         record = self.setdefault(name, PluginRecord(version))
         if is_withdrawal:
             for row, each in list(record.stakes.items()):
-                if record.processes.get(each.worker) == each.process and not each.loss:
+                is_present = record.processes.get(each.worker) == each.process
+                if is_present and not (each.loss or each.has_rows):
                     self._store(record, row, None)
             record.states, record.processes, record.withdrawn_at = {}, {}, now
         elif record.withdrawn_at is not None:
@@ -62,7 +63,8 @@ class PluginRecords(dict[str, PluginRecord]):
         old = record.stakes.get(row)
         loss = state.loss or (old.loss if old else "")
         has_rows = state.has_rows or bool(old and old.has_rows)
-        is_at_stake = loss or (state.is_owed and is_registered)
+        # Rows are at stake until their teardowns have ended, which is after the withdrawal.
+        is_at_stake = loss or (state.is_owed and (is_registered or has_rows))
         stake = StoredStake(state.name, worker, process, has_rows, loss)
         self._store(record, row, stake if is_at_stake else None)
 

@@ -6,7 +6,7 @@ begins when one of their tasks comes, and is evicted like a result.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -21,6 +21,7 @@ from slackwater.protocol.plugins import LARGE_SET_UP, Applied, PluginState
 from slackwater.protocol.slots import Context, Prepared
 from slackwater.protocol.tasks import Run
 
+MOST_WITHDRAWN = 100  # plugins whose last state is told again on each connection
 MOST_LINES = 8  # of users, beside those that are in use or have calls, which can't be made again
 MOST_WITH_CALLS = 64
 WANTED_SECONDS = 1.0  # after one of its tasks was last looked at
@@ -152,7 +153,7 @@ class SetUp:
             for source in message.sizes:
                 self._tell(source)
             return
-        process.owes = message.owes
+        paid, process.owes = set(process.owes).difference(message.owes), message.owes
         self.common.once.update(message.taken)
         self.common.repeated.difference_update(message.taken)
         self._note_once(set(message.taken))
@@ -162,6 +163,7 @@ class SetUp:
             self._tell(source, has_rows=True)
         for source, why in message.failed.items():
             self._tell(source, loss=why)
+        self._settle(paid)
 
     def finished(self, line: Line, base: Process, user: int | None) -> None:
         """Its base is idle. `user` is the one whose call it has just made."""
@@ -177,7 +179,8 @@ class SetUp:
     def ended(self, process: Process) -> None:
         for source in process.owes if process.is_used else ():
             self._tell(source, loss="a process was killed before its teardown")
-        process.owes = []
+        paid, process.owes = set(process.owes), []
+        self._settle(paid)
 
     def teardown_order(self) -> list[list[Process]]:
         """For a worker that ends: in turns, the processes that have plugins to tear down."""
@@ -193,7 +196,8 @@ class SetUp:
 
     def connected(self) -> None:
         names = {name for name, _ in self._files.registered()}
-        self._states = {name: each for name, each in self._states.items() if name in names}
+        for name in [each for each in self._states if each not in names][:-MOST_WITHDRAWN]:
+            del self._states[name]
         self._store.outbox.extend(self._states.values())
 
     def stopping(self) -> None:
@@ -205,8 +209,8 @@ class SetUp:
     def at_stake(self) -> list[PluginState]:
         """What will be lost if the worker is killed now."""
         used = (each for each in self._tree.by_index.values() if each.is_used or each.task)
-        files = (self._files.upload_of(source) for each in used for source in each.owes)
-        names, why = {file.name for file in files if file}, "the worker was killed as it tore down"
+        names = self._names(source for each in used for source in each.owes)
+        why = "the worker was killed as it tore down"
         return [replace(each, loss=why) for each in self._states.values() if each.name in names]
 
     def last_losses(self) -> list[PluginState]:
@@ -272,6 +276,20 @@ class SetUp:
     def _repeated_size(self, line: Line) -> int:
         plugins = self.common.repeated.intersection(self.everyones.settled + line.settled)
         return sum(self.common.sizes.get(each, 0) for each in plugins)
+
+    def _settle(self, paid: set[str]) -> None:
+        """Says which of these plugins no task process has to tear down any more."""
+        if not paid:
+            return
+        owing = (each for each in self._tree.by_index.values() if not self.line_at(each))
+        owed = self._names(source for each in owing for source in each.owes)
+        for name in sorted(self._names(paid) - owed):
+            if (state := self._states.get(name)) and state.is_owed:
+                self._states[name] = replace(state, is_owed=False)
+                self._store.outbox.append(self._states[name])
+
+    def _names(self, sources: Iterable[str]) -> set[str]:
+        return {file.name for file in map(self._files.upload_of, sources) if file}
 
     def _tell(
         self, source: str, is_owed: bool = False, has_rows: bool = False, loss: str = ""
