@@ -6,8 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [Teardowns that write one key to a store other than S3 overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
-- [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
+- [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [A full cluster keeps a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
@@ -129,6 +128,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
 - [A task's edit of a large container never reaches the worker's teardown](edits-in-a-large-container-are-lost.md)
+- [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
@@ -200,6 +200,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
+- [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)

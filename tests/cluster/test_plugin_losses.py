@@ -175,24 +175,27 @@ def closable(way, size):
         def close(self):
             pickle.dumps(self)
 
+    class Far(Pickler):
+        def __setitem__(self, at, count):
+            self.counts[at][0] = count
+
     ways = {
         "itself": lambda _: Counts([0] * size),
         "part": lambda _: Saver([0] * size),
         "array": lambda _: Saver(np.zeros(size)),
         "wrapped": lambda _: Wrapper(Saver([0] * size)),
         "whole": lambda _: Pickler([0] * size),
+        "whole array": lambda _: Pickler(np.zeros(size)),
+        "far": lambda _: Far([Holder([0]) for _ in range(size)]),
     }
     return Closed(ways[way])
-
-
-WHOLE = open_bug("an object that closing hands on whole is compared up to 2,000 members")
 
 
 @pytest.mark.parametrize(
     ("way", "size"),
     [
         *[("itself", 3_000), ("part", 30_000), ("array", 1 << 18), ("wrapped", 3_000)],
-        pytest.param("whole", 3_000, marks=WHOLE),
+        *[("whole", 3_000), ("whole array", 1 << 18), ("far", 1_500)],
     ],
 )
 def test_a_task_that_edits_a_large_container_that_closing_saves_fails(fleet, way, size):
@@ -307,7 +310,29 @@ def test_teardowns_write_datasets_under_names_of_their_own(fleet, existing):
         assert [parquet.read_table(each).num_rows for each in files] == [1] * kept
 
 
-@open_bug("only the clients of S3 claim keys", pytest.fail.Exception)
+@pytest.mark.parametrize("batches", ["a", "ab"])
+def test_no_teardown_replaces_anothers_rows_through_fsspec(fleet, batches):
+    class Uploading(Saving):
+        def teardown(self, worker):
+            from fsspec.asyn import AsyncFileSystem
+
+            class Store(AsyncFileSystem):  # as those of gcsfs and adlfs are
+                def _open(self, name, mode, **_):
+                    path.touch()
+                    return path.open("r+b")  # which no local claim covers
+
+            with Store().open(f"bucket/{worker.name}", "wb") as file:
+                file.write(" ".join(self.rows).encode())
+
+    client, path = fleet.start(1), fleet.folder / "rows"
+    client.register_plugin(Uploading(None))
+    gather(client, *batches)
+    with loss_if(batches):
+        client.unregister_worker_plugin("plugin")
+    assert path.read_text() in list(batches)
+
+
+@open_bug("only fsspec and the clients of S3 claim keys", pytest.fail.Exception)
 def test_no_teardown_replaces_anothers_rows_in_another_store(fleet):
     class Uploading(Saving):
         def teardown(self, worker):

@@ -79,6 +79,15 @@ class Outline:
             (self._places[at][0] for at, it in self._last.items() if it != before.get(at)), ""
         )
 
+    def left_out(self) -> Iterator[tuple[str, list[Any]]]:
+        """Of each thing that the teardown only releases, the parts too many or large to digest."""
+        for name, space, is_used in self._places:
+            if not is_used and name in space:
+                found = [space[name]]
+                large = [each for each, _ in self._walk_on(found) if _is_large(each)]
+                if parts := large + [each for each in found[_MOST:] if not _is_inert(each)]:
+                    yield name, parts
+
     def may_miss_changes(self) -> bool:
         """Whether the teardown does more than release a native object, or a very large one."""
         return any(used and self._hides_changes(it.get(name)) for name, it, used in self._places)
@@ -124,8 +133,11 @@ class Outline:
 
     def _walk(self, root: Any, most: int = _MOST) -> Iterator[tuple[Any, Any]]:
         """The objects that can be reached, each with what it shows."""
-        found, seen = [root], {id(root), *self._owners}
-        for value in itertools.islice(found, most) if id(root) not in self._owners else ():
+        return self._walk_on([root], most)
+
+    def _walk_on(self, found: list[Any], most: int = _MOST) -> Iterator[tuple[Any, Any]]:
+        seen = {id(found[0]), *self._owners}
+        for value in itertools.islice(found, most) if id(found[0]) not in self._owners else ():
             try:
                 fact, members = _look_into(value, most)
             except Exception:  # it is half made, or a proxy
@@ -271,6 +283,13 @@ def _look_into(value: Any, most: int = _MOST) -> tuple[Any, list[Any]]:
     state = object.__getattribute__(value, "__dict__")
     members = [each for name, each in list(state.items()) if "cache" not in str(name).lower()]
     return kind, members + [each for each in gc.get_referents(value) if each is not state]
+
+
+def _is_large(value: Any) -> bool:
+    """Whether `_look_into` shows only its size."""
+    if base := next((each for each in _CONTAINERS if issubclass(type(value), each)), None):
+        return base.__len__(value) > _MOST
+    return _is(value, "numpy.ndarray.") and value.nbytes > _MOST_BYTES
 
 
 def _is_inert(value: Any) -> bool:

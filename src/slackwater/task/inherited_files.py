@@ -154,7 +154,7 @@ def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")
-                was_for_staging = not (path.startswith("s3://") or os.path.exists(path))
+                was_for_staging = not ("://" in path or os.path.exists(path))
                 if int(owner) == os.getpid() and was_for_staging:
                     os.unlink(link)
 
@@ -174,6 +174,19 @@ def claim_objects(validate: Any) -> None:
         return serialize(self, parameters, operation)
 
     validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
+
+
+def claim_remote_files(spec: Any) -> None:
+    """Likewise for what fsspec opens in other stores, as GCS and Azure. Changes `fsspec.spec`."""
+    open_file = spec.AbstractFileSystem.open
+
+    @functools.wraps(open_file)
+    def claim_and_open(self: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
+        if is_claiming() and "w" in mode and self.async_impl:
+            claim(self.unstrip_protocol(self._strip_protocol(path)))
+        return open_file(self, path, mode, *args, **kwargs)
+
+    spec.AbstractFileSystem.open = claim_and_open
 
 
 def claim_arrows_objects(module: Any) -> None:

@@ -25,6 +25,7 @@ from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context
 from slackwater.serialization import describe_exception, deserialize
 from slackwater.task import inherited_files, patches, scopes
 from slackwater.task.gathering import Outline
+from slackwater.task.live.watch import Watch
 from slackwater.task.loops import Loop
 from slackwater.task.worker import Worker
 
@@ -62,6 +63,9 @@ class _Applied:
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
     may_patch: bool = True  # a search would cost each repeat a copy of its modules' pages
     patched: list[patches.Patch] = field(default_factory=list)
+    # What its outline leaves out. A base watches that, since a fork would have to copy its pages.
+    bulk: list[tuple[str, Watch]] = field(default_factory=list)
+    changed_bulk: str = ""  # the name of a watch that has seen a change, and can't be asked again
 
 
 class Plugins:
@@ -115,6 +119,7 @@ class Plugins:
             for each in self._latest:
                 self._remove(each.source)
         self._latest = []
+        self._watch_bulk()
 
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
@@ -145,7 +150,7 @@ class Plugins:
     def look_for_rows(self) -> str:
         """After a task. Says why it must fail, if no teardown will see what it has added."""
         for applied, outline in list(self._watched.items()):
-            changed = outline.changed()
+            changed = outline.changed() or _changed_bulk(applied)
             if applied.is_own and (changed or outline.may_miss_changes()):
                 del self._watched[applied]
                 applied.has_rows = True
@@ -182,6 +187,17 @@ class Plugins:
         self._told, self._latest, self._has_served = Applied([]), [], False
         for applied in self._applied.values():
             applied.is_own = False
+            for _, watch in applied.bulk:
+                watch.inherit()
+
+    def _watch_bulk(self) -> None:
+        """After each step of a base, which may itself have changed an earlier plugin's."""
+        for each in self._applied.values():
+            is_watched = each.bulk and not _changed_bulk(each)
+            if each.teardown and not (each.scope or each.is_repeated or is_watched):
+                outline = Outline(each.plugin, each.teardown, self._worker)
+                each.bulk = [(name, Watch(parts)) for name, parts in outline.left_out()]
+                each.changed_bulk = ""
 
     def _adopt(self, sources: list[str]) -> None:
         """A fork that takes a base's place takes its teardowns too."""
@@ -317,6 +333,12 @@ class Plugins:
         for source, applied in self._applied.items():
             if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
                 self._worker.plugins[name], current[name] = applied.plugin, source
+
+
+def _changed_bulk(applied: _Applied) -> str:
+    changed = (name for name, watch in applied.bulk if not watch.is_intact())
+    applied.changed_bulk = applied.changed_bulk or next(changed, "")
+    return applied.changed_bulk
 
 
 def _why_unseen(applied: _Applied) -> str:

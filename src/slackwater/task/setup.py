@@ -56,6 +56,7 @@ class SetUp:
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
         after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
+        after_import("fsspec.spec", inherited_files.claim_remote_files, needed_by="fsspec")
         after_import("pyarrow._s3fs", inherited_files.claim_arrows_objects, needed_by="pyarrow.fs")
         after_import("pyarrow.dataset", claim_datasets, needed_by="pyarrow.dataset")
         self.code = Code(folder)
@@ -127,8 +128,12 @@ class SetUp:
             outcome = _raised(error) if isinstance(outcome, Result) else outcome
             if outcome:
                 outcome.tainted = True  # or the next task would fail with what is left to flush
+        if objection and isinstance(outcome, Result):
+            outcome = _raised(RuntimeError(objection))
+            outcome.tainted = True  # or the next task would be blamed for this one's change
+            return outcome
         if not isinstance(outcome, Raised):
-            return _raised(RuntimeError(objection)) if objection and outcome else outcome
+            return outcome
         failure = outcome.failure
         advice = inherited_files.advice(failure.text)
         if self._shares_connections and self.plugins.serves_tasks and _CLOSED.search(failure.text):
