@@ -1,15 +1,18 @@
-from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Ping
-from slackwater.runtime.mail import MOST_MESSAGES, frames_of
+import random
+
+import pytest
+from msgspec.msgpack import decode
+
+from slackwater.protocol.workers import File
+from slackwater.runtime.mail import MOST_BYTES, encode, frames_of
 
 
-def test_a_large_message_ends_its_frame():
-    file, ping, value = workers.File("a.py", b""), Ping(), clients.Value(1, 1, 1, None, "")
-    few, many = clients.Collected(1, [value]), clients.Collected(2, [value] * 100)
-    assert list(frames_of([ping, file, file])) == [[ping, file], [file]]
-    assert list(frames_of([few, many, few, ping])) == [[few, many], [few, ping]]
-
-
-def test_no_frame_is_empty_or_long():
-    assert not list(frames_of([]))
-    assert list(map(len, frames_of([Ping()] * (MOST_MESSAGES + 1)))) == [MOST_MESSAGES, 1]
+@pytest.mark.parametrize("seed", range(20))
+def test_mail_keeps_its_order_and_only_a_lone_message_makes_a_large_frame(seed):
+    rng = random.Random(seed)
+    mail = [File(str(n), bytes(int(2 ** rng.uniform(0, 19)))) for n in range(1 + 3 * seed)]
+    frames = [decode(each, type=list[File]) for each in frames_of(encode(mail))]
+    assert [message for frame in frames for message in frame] == mail
+    for frame in frames:
+        assert len(frame) == 1 or 0 < sum(map(len, map(encode, frame))) <= MOST_BYTES
+    assert len(frames) <= 1 + 2 * len(encode(mail)) // MOST_BYTES

@@ -12,7 +12,7 @@ import uvloop
 from msgspec.msgpack import Decoder, encode
 
 from slackwater import Client, LocalCluster
-from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.events import Closed, WorkersSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
@@ -20,7 +20,7 @@ from slackwater.net.links import Purpose, WrongToken, connect, listen
 from slackwater.net.schedulers import SUSPECT_SECONDS
 from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
-from slackwater.protocol.trunk import Mail, Setup
+from slackwater.protocol.trunk import Setup
 from slackwater.runtime import worker, worker_links
 from slackwater.runtime.link_process import ping_seconds
 from slackwater.runtime.worker_links import WorkerLinks
@@ -66,8 +66,8 @@ class Desk:
                 self.heard += heard
 
     def said(self, link):
-        spoke = (each for each in self.events if type(each) is WorkerSpoke and each.link == link)
-        return [message for each in spoke for message in each.messages]
+        spoke = (pair for each in self.events if type(each) is WorkersSpoke for pair in each.spoke)
+        return [message for its, messages in spoke if its == link for message in messages]
 
     @property
     def process(self):
@@ -109,7 +109,7 @@ def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, k
 def test_mail_comes_before_the_close_and_a_refused_worker_is_not_heard(play):
     async def story(desk):
         channel, link = await desk.join()
-        desk.links.send([Mail(link, [workers.Keep(1)]), Mail(link, [workers.Stop()], last=True)])
+        desk.links.send([(link, [workers.Keep(1)]), (link, [workers.Stop()])], [link])
         await channel.pump(TO_WORKER, (mail := []).extend)
         assert [each for each in mail if each != Ping()] == [workers.Keep(1), workers.Stop()]
         desk.refusal = Rejected("no room")
@@ -117,7 +117,7 @@ def test_mail_comes_before_the_close_and_a_refused_worker_is_not_heard(play):
         await desk.until(lambda: channel.closed)
         assert await channel.receive(Decoder(str)) == "leader:1"
         assert await channel.receive(TO_WORKER) == [desk.refusal]
-        assert WorkerSpoke not in map(type, desk.events)
+        assert WorkersSpoke not in map(type, desk.events)
         with pytest.raises(WrongToken):
             await desk.dial(token="another cluster's")
 

@@ -10,7 +10,7 @@ import os
 import socket
 import struct
 import termios
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
@@ -131,16 +131,14 @@ class Channel(asyncio.BufferedProtocol):
 
     def send(self, message: object) -> None:
         """Encodes and queues one frame. Does nothing once the channel is closed."""
-        payload = _encode(message)
-        self.write(_LENGTH.pack(len(payload)) + payload)
+        self.send_encoded(_encode(message))
 
-    def send_each(self, messages: Iterable[object]) -> None:
-        """Queues a frame for each, in one write."""
-        self.write(b"".join([_LENGTH.pack(len(each)) + each for each in map(_encode, messages)]))
+    def send_encoded(self, payload: bytes) -> None:
+        self.write(_LENGTH.pack(len(payload)) + payload)
 
     def write(self, data: bytes) -> None:
         """Queues raw bytes. Does nothing once the channel is closed."""
-        if not self.closed:
+        if self._failure is None and not self._transport.is_closing():
             (self._tls or self._transport).write(data)
 
     async def send_bytes(self, view: memoryview) -> None:

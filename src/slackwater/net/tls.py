@@ -89,8 +89,11 @@ class TlsLayer(asyncio.Protocol):
         await self._settled.wait()
 
     def write(self, data: bytes | memoryview) -> None:
-        view, records = memoryview(data), []
         try:
+            if len(data) <= _RECORD_BYTES:
+                self._cipher.write(data)
+                return self._transport.write(self._outgoing.read())
+            view, records = memoryview(data), []
             for start in range(0, len(view), _RECORD_BYTES):
                 self._cipher.write(view[start : start + _RECORD_BYTES])
                 records.append(self._outgoing.read())

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 from slackwater.protocol.base import Message, Record
-from slackwater.protocol.workers import FromWorker, ToWorker
+from slackwater.protocol.workers import FromWorker
 
 
 class Setup(Record):
@@ -23,9 +25,11 @@ class Beat(Message):
 
 
 class Mail(Message):
-    link: int
-    messages: list[ToWorker] = []
-    last: bool = False  # the link is closed after it
+    """All that one turn of the scheduler has for a link process's workers."""
+
+    links: Sequence[int]
+    letters: Sequence[bytes]  # for each of those: an encoded list of ToWorker
+    closing: Sequence[int] = ()  # after their letters
 
 
 class Reports(Record):

@@ -6,9 +6,11 @@ import asyncio
 import gc
 import logging
 import os
+import select
 import signal
 import socket
 import sys
+import time
 from math import inf
 
 import uvloop
@@ -44,6 +46,9 @@ class LinkProcess:
         self._loop = asyncio.get_running_loop()
         self._news = asyncio.Event()
         self._board = Switchboard(setup.first_link, self._news.set)
+        self._gather = self._due = 0.0
+        self._orders = select.poll()
+        self._orders.register(trunk.descriptor, select.POLLIN)
 
     async def run(self, chute: socket.socket) -> None:
         """Returns when the scheduler has gone."""
@@ -58,9 +63,9 @@ class LinkProcess:
 
     def _obey(self, order: Beat | Mail) -> None:
         if isinstance(order, Mail):
-            self._board.send([order])
+            self._board.send(order)
         else:
-            self._board.gather = order.gather
+            self._gather = order.gather
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.PROBE:
@@ -73,11 +78,24 @@ class LinkProcess:
         board, trunk = self._board, self._trunk
         while True:
             await self._news.wait()
-            self._news.clear()
+            if self._gather:
+                await self._doze()
+            if not board.has_news or not self._gather:  # or else more is likely to come
+                self._news.clear()
             while board.has_news:
                 while trunk.unsent:  # however long the scheduler is busy
                     await asyncio.sleep(RETRY_SECONDS)
                 trunk.send(board.take())
+
+    async def _doze(self) -> None:
+        """Until reports are due, only the scheduler's mail wakes this process, and workers' frames
+        wait in the kernel. Waking for each one would cost more than reading it."""
+        await asyncio.sleep(0)  # each turn of the loop reads and writes every socket that is ready
+        while (left := self._due - time.monotonic()) > 0:
+            self._orders.poll(1000 * left)
+            await asyncio.sleep(0)
+        if gather := self._gather:  # link processes share a clock, so their frames take one turn
+            self._due = (time.monotonic() // gather + 1) * gather
 
     async def _beat(self) -> None:
         while True:

@@ -2,29 +2,28 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Sequence
+from msgspec import Raw
+from msgspec.msgpack import Decoder, Encoder
 
-from slackwater.protocol import clients, tasks, workers
-from slackwater.protocol.base import Message
-from slackwater.protocol.parts import Part
+from slackwater.config.limits import KIB
 
-MOST_MESSAGES = 512
-FEW_VALUES = 16
-MANY_FREES = 1_000
-# Each of these ends its frame, which has a limit, and which a worker holds outside its ledger.
-_LARGE = frozenset({tasks.File, clients.Failed, clients.Refused, clients.Answer, Part})
+# Of a frame with several messages. A frame has a limit, and a worker holds it outside its ledger.
+MOST_BYTES = 64 * KIB
+
+encode = Encoder().encode
+_MESSAGES = Decoder(list[Raw])
 
 
-def frames_of(mail: Sequence[Message]) -> Iterator[Sequence[Message]]:
-    start = 0
-    for end, message in enumerate(mail, 1):
-        if (
-            type(message) in _LARGE
-            or (type(message) is clients.Collected and len(message.values) > FEW_VALUES)
-            or (type(message) is workers.Free and len(message.copies) > MANY_FREES)
-            or end - start == MOST_MESSAGES
-        ):
-            yield mail[start:end]
-            start = end
-    if start < len(mail):
-        yield mail[start:]
+def frames_of(mail: bytes) -> list[bytes]:
+    """Takes an encoded list of messages."""
+    if len(mail) <= MOST_BYTES:
+        return [mail]
+    frames: list[list[Raw]] = []
+    room = 0
+    for message in _MESSAGES.decode(mail):
+        if len(message) > room:
+            frames.append([])
+            room = MOST_BYTES
+        frames[-1].append(message)
+        room -= len(message)
+    return list(map(encode, frames))

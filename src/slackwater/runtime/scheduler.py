@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from math import inf
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec.msgpack import Decoder
@@ -28,10 +28,10 @@ from slackwater.net.links import Purpose
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Output, Ping, Rejected
+from slackwater.protocol.base import Message, Output, Ping, Rejected
 from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
-from slackwater.protocol.trunk import Mail, Setup
+from slackwater.protocol.trunk import Setup
 from slackwater.runtime import StartError
 from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.dismissing import dismiss_missing
@@ -40,7 +40,7 @@ from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.link_process import HELLO_SECONDS, MOST_CONNECTIONS
 from slackwater.runtime.liveness import watch_for_ended
-from slackwater.runtime.mail import frames_of
+from slackwater.runtime.mail import encode, frames_of
 from slackwater.runtime.polling import Polling
 from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
@@ -304,25 +304,23 @@ class Scheduler:
 
     def _post(self, ready: Ready) -> None:
         """A worker's link is a number, and a client's is its channel."""
-        to_workers = []
-        may_lease = not self._leading or self._leading.is_certain
-        for link, mail in ready.mail:
-            if type(link) is int:
-                if not may_lease:  # a successor may be starting those tasks elsewhere
-                    mail = [message for message in mail if not isinstance(message, Lease)]
-                to_workers.append(Mail(link, cast("list[workers.ToWorker]", mail)))
-            elif not link.closed:
-                if link.unsent > MOST_UNSENT:
-                    mail = [message for message in mail if not isinstance(message, Output)]
-                for frame in frames_of(mail):
-                    link.send(frame)
+        to_workers = [each for each in ready.mail if type(each[0]) is int]
+        if len(to_workers) < len(ready.mail):
+            for channel, mail in [each for each in ready.mail if type(each[0]) is not int]:
+                if channel.closed:
+                    continue
+                if channel.unsent > MOST_UNSENT:
+                    mail = _without(Output, mail)
+                for frame in frames_of(encode(mail)) if mail else ():
+                    channel.send_encoded(frame)
+        if self._leading and not self._leading.is_certain:
+            # A successor may be starting those tasks elsewhere.
+            to_workers = [(to, rest) for to, mail in to_workers if (rest := _without(Lease, mail))]
+        if to_workers or ready.close:
+            self._workers.send(to_workers, [link for link in ready.close if type(link) is int])
         for link in ready.close:
-            if type(link) is int:
-                to_workers.append(Mail(link, last=True))
-            else:
+            if type(link) is not int:
                 link.close()
-        if to_workers:
-            self._workers.send(to_workers)
 
     def _report_storage(self) -> None:
         error = self._journal.error or (self._leading.error if self._leading else "")
@@ -382,3 +380,7 @@ class Scheduler:
                 self._handle(events.ClientBusy(self._sessions[channel]))
             else:
                 channel.abort()
+
+
+def _without(kind: type, mail: list[Message]) -> list[Message]:
+    return [message for message in mail if not isinstance(message, kind)]

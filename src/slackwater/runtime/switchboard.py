@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
 from math import inf
@@ -17,7 +17,7 @@ from slackwater.net.channel import Channel
 from slackwater.protocol.base import Ping
 from slackwater.protocol.trunk import Mail, Reports
 from slackwater.protocol.workers import FromWorker, Health
-from slackwater.runtime.mail import frames_of
+from slackwater.runtime.mail import encode, frames_of
 
 BEAT_SECONDS = 0.25
 PING_SECONDS = 2.0
@@ -30,6 +30,7 @@ LOSS_SECONDS = 1.0
 MOST_BYTES = 8 * KIB  # of workers' frames, past which no further link is read for one Reports
 
 _FROM_WORKER = Decoder(list[FromWorker])
+_PING = encode([Ping()])
 
 
 def until_multiple_of(seconds: float) -> float:
@@ -46,6 +47,7 @@ class _Line:
     health: Health | None = None  # the latest
     is_new: bool = True
     ended: bool = False
+    is_behind: bool = False  # further bytes wait in its channel
     size: int = 0  # of the frames read since its news was last taken
     losses: int = 0  # that had been made good at the last look
 
@@ -88,7 +90,9 @@ class Switchboard:
         line = _Line(next(self._numbers), channel, time.monotonic(), [hello])
 
         def arrived() -> None:
-            if not line.news:
+            if line.news:
+                line.is_behind = True
+            else:
                 self._read(line)
             if line.news:
                 self._queue(line)
@@ -106,7 +110,8 @@ class Switchboard:
     def _queue(self, line: _Line) -> None:
         if line not in self._unread:
             self._unread[line] = time.monotonic()
-            self._announce()
+            if not self._is_gathering:
+                self._announce()
 
     def _announce(self) -> None:
         if not self.gather:
@@ -123,7 +128,9 @@ class Switchboard:
         reports, size = Reports(time.monotonic()), 0
         while self._unread and size < MOST_BYTES:
             line, _ = self._unread.popitem(last=False)
-            self._read(line)
+            if line.is_behind:
+                line.is_behind = False
+                self._read(line)
             size, line.size = size + line.size, 0
             self._report(line, reports)
         if self._beaten < inf:
@@ -151,24 +158,26 @@ class Switchboard:
             reports.closed.append(line.number)
             del self._lines[line.number]
 
-    def send(self, mail: Iterable[Mail]) -> None:
-        now = time.monotonic()
-        for each in mail:
-            if (line := self._lines.get(each.link)) is not None:
+    def send(self, mail: Mail) -> None:
+        now, find = time.monotonic(), self._lines.get
+        for link, letter in zip(mail.links, mail.letters, strict=True):
+            if (line := find(link)) is not None:
                 line.mailed = now
-                for frame in frames_of(each.messages):
-                    line.channel.send(frame)
-                if each.last:
-                    line.channel.close()
+                for frame in frames_of(letter):
+                    line.channel.send_encoded(frame)
+        for line in filter(None, map(find, mail.closing)):
+            line.channel.close()
 
     def beat(self, ping_seconds: float = PING_SECONDS) -> None:
         """Due every BEAT_SECONDS."""
         now, lines = time.monotonic(), self._lines.values()
         due = now + BEAT_SECONDS - ping_seconds
-        self.send([Mail(line.number, [Ping()]) for line in lines if line.mailed < due])
-        lossy = self._lossy_hosts(now)
-        held_up = (line for line in lines if line.is_held_up(now, line.channel.peer_host in lossy))
-        self._heard.update(line.number for line in held_up)
+        unmailed = [line.number for line in lines if line.mailed < due]
+        self.send(Mail(unmailed, [_PING] * len(unmailed)))
+        lossy, overdue = self._lossy_hosts(now), now - OVERDUE_SECONDS
+        for line in [line for line in lines if line.channel.last_heard < overdue]:
+            if line.is_held_up(now, line.channel.peer_host in lossy):
+                self._heard.add(line.number)
         self._beaten = min(self._beaten, now)
         self._announce()
 

@@ -8,20 +8,22 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterable
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
 from math import inf
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
-from slackwater.core.scheduler.events import Closed, Event, WorkerSpoke
+from slackwater.core.scheduler.events import Closed, Event, WorkersSpoke
 from slackwater.core.scheduler.machine import TICK_SECONDS
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handover import hand_over, make_chute
-from slackwater.protocol.base import Ping, Rejected
+from slackwater.protocol.base import Message, Ping, Rejected
 from slackwater.protocol.trunk import Beat, Mail, Reports, Setup
 from slackwater.runtime.link_process import TRUNK_FRAME_BYTES
+from slackwater.runtime.mail import encode
 from slackwater.runtime.switchboard import BEAT_SECONDS, Switchboard
 from slackwater.system.cgroups import usable_cores
 
@@ -42,6 +44,7 @@ HUNG_TICKS = round(10 / TICK_SECONDS)
 
 _REPORTS = Decoder(Reports)
 _WAITING_SINCE = attrgetter("waiting_since")
+_LINK, _MESSAGES = itemgetter(0), itemgetter(1)
 
 
 class _Trunk:
@@ -85,9 +88,9 @@ class _Trunk:
         self.has_spoken |= reports is not None
         return reports
 
-    def send(self, mail: Iterable[Beat | Mail]) -> None:
+    def send(self, order: Beat | Mail) -> None:
         if self._channel is not None:
-            self._channel.send_each(mail)
+            self._channel.send(order)
 
     def close(self) -> None:
         self._watching.cancel()
@@ -183,14 +186,13 @@ class WorkerLinks:
         handle, is_open = self._handle, self.open
         for link in reports.opened:
             if refusal := self._refusal():
-                self.send([Mail(link, [refusal], last=True)])
+                self.send([(link, [refusal])], [link])
                 continue
             is_open.add(link)
             if self._announcement is not None:
-                self.send([Mail(link, [self._announcement])])
-        for link, messages in reports.spoke:
-            if link in is_open:
-                handle(WorkerSpoke(link, messages))
+                self.send([(link, [self._announcement])])
+        if spoke := [each for each in reports.spoke if each[0] in is_open]:
+            handle(WorkersSpoke(spoke))
         for link in reports.closed:
             is_open.discard(link)
             handle(Closed(link))
@@ -211,15 +213,18 @@ class WorkerLinks:
     def announce(self, ping: Ping) -> None:
         """To every worker, and to each that joins."""
         self._announcement = ping
-        self.send([Mail(link, [ping]) for link in self.open])
+        self.send([(link, [ping]) for link in self.open])
 
-    def send(self, mail: list[Mail]) -> None:
-        sorted_mail: dict[int, list[Mail]] = {}
-        for each in mail:
-            sorted_mail.setdefault(each.link >> NUMBER_BITS, []).append(each)
-        for number, some in sorted_mail.items():
-            if keeper := self._keepers.get(number):
-                keeper.send(some)
+    def send(self, mail: list[tuple[int, list[Message]]], closing: Sequence[int] = ()) -> None:
+        """Closes those links after their mail. Runs no Python for each worker."""
+        mail.sort(key=_LINK)
+        links, letters = list(map(_LINK, mail)), list(map(encode, map(_MESSAGES, mail)))
+        for number, keeper in self._keepers.items():
+            start = bisect_left(links, number << NUMBER_BITS)
+            end = bisect_left(links, (number + 1) << NUMBER_BITS)
+            last = [link for link in closing if link >> NUMBER_BITS == number]
+            if start < end or last:
+                keeper.send(Mail(links[start:end], letters[start:end], last))
 
     def tick(self) -> tuple[list[int], bool]:
         """Returns the links heard since the last tick, and whether others may have gone unheard."""
@@ -230,7 +235,7 @@ class WorkerLinks:
             self.board.gather = gather / 1000
             self.board.beat()
             for trunk in self._trunks:
-                trunk.send([Beat(self.board.gather)])
+                trunk.send(Beat(self.board.gather))
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
             if trunk.quiet_ticks >= HUNG_TICKS:

@@ -53,6 +53,13 @@ class WorkerSpoke(Event[None]):
 
 
 @dataclass(slots=True)
+class WorkersSpoke(Event[None]):
+    """Stands for a WorkerSpoke from each."""
+
+    spoke: list[tuple[Link, list[workers.FromWorker]]]
+
+
+@dataclass(slots=True)
 class WorkerExited(Event[None]):
     words: LastWords
 

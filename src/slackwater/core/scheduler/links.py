@@ -8,7 +8,7 @@ from typing import Any
 
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready, WorkerSpoke
+from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.recovering import culprits
@@ -61,21 +61,27 @@ class Links:
         self._closing: dict[Link, None] = {}
         self._replaced = False
 
-    def worker_spoke(self, event: WorkerSpoke) -> None:
-        link = event.link
-        if (worker := self.workers.get(link)) is not None:
-            self._engine.worker_said(worker, event.messages)
-        elif link not in self._closing:
-            newcomer = self._newcomers.setdefault(link, _Newcomer())
-            for message in event.messages:
-                if isinstance(message, workers.Inventory):
-                    newcomer.inventory += message.held
-                elif isinstance(message, workers.Register):
-                    message.inventory[:0] = newcomer.inventory
-                    newcomer.hello = message
-                else:
-                    newcomer.later.append(message)
-            self._consider(link, newcomer)
+    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
+        find, said = self.workers.get, self._engine.worker_said
+        for link, messages in spoke:
+            if (worker := find(link)) is not None:
+                said(worker, messages)
+            else:
+                self._newcomer_spoke(link, messages)
+
+    def _newcomer_spoke(self, link: Link, messages: list[workers.FromWorker]) -> None:
+        if link in self._closing:
+            return
+        newcomer = self._newcomers.setdefault(link, _Newcomer())
+        for message in messages:
+            if isinstance(message, workers.Inventory):
+                newcomer.inventory += message.held
+            elif isinstance(message, workers.Register):
+                message.inventory[:0] = newcomer.inventory
+                newcomer.hello = message
+            else:
+                newcomer.later.append(message)
+        self._consider(link, newcomer)
 
     def client_spoke(self, event: ClientSpoke) -> None:
         link, messages = event.link, event.messages

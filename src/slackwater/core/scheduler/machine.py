@@ -64,7 +64,8 @@ class SchedulerMachine:
         self.clients = Clients(engine, durable, intake, questions, coordination)
         self.links = links = Links(engine, durable, names, self.clients, coordination)
         self._handlers: dict[type, Callable[[Any], Any]] = {
-            events.WorkerSpoke: links.worker_spoke,
+            events.WorkerSpoke: lambda event: links.workers_spoke([(event.link, event.messages)]),
+            events.WorkersSpoke: lambda event: links.workers_spoke(event.spoke),
             events.WorkerExited: lambda event: cluster.plugins.heard_last(event.words),
             events.ClientSpoke: links.client_spoke,
             events.Closed: links.closed,
