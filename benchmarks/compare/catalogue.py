@@ -56,8 +56,30 @@ HOT = {
     "records": ".workloads.records:Records",
     "forest": ".workloads.hot:Forest",
 }
+ORDINARY = {
+    "json-events": ".ordinary.bags:JsonEvents",
+    "web-logs": ".ordinary.bags:WebLogs",
+    "bigrams": ".ordinary.bags:Bigrams",
+    "inverted-index": ".ordinary.bags:InvertedIndex",
+    "baskets": ".ordinary.bags:Baskets",
+    "bootstrap": ".ordinary.bags:Bootstrap",
+    "backtests": ".ordinary.bags:Backtests",
+    "small-csvs": ".ordinary.frames:SmallCsvs",
+    "clean-text": ".ordinary.frames:CleanText",
+    "explore": ".ordinary.frames:Explore",
+    "pivot": ".ordinary.frames:Pivot",
+    "resample": ".ordinary.frames:Resample",
+    "enrich": ".ordinary.frames:Enrich",
+    "apply-by-group": ".ordinary.frames:ApplyByGroup",
+    "invoices": ".ordinary.frames:Invoices",
+    "wide-features": ".ordinary.frames:WideFeatures",
+    "sparse-text": ".ordinary.models:SparseText",
+    "grid-search": ".ordinary.models:GridSearch",
+    "predict": ".ordinary.models:Predict",
+    "components": ".ordinary.models:Components",
+}
 TPCH = {f"tpch-{number}": f".tpch.queries:Q{number}" for number in range(1, 23)}
-WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | NIGHTS | HOT | TPCH
+WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | NIGHTS | HOT | ORDINARY | TPCH
 WORKLOADS["tpch-suite"] = ".tpch.suite:Suite"
 GROUPS = {
     "realistic": [*REALISTIC],
@@ -65,6 +87,7 @@ GROUPS = {
     "streams": [*STREAMS],
     "nights": [*NIGHTS],
     "hot": [*HOT],
+    "ordinary": [*ORDINARY],
     "tpch": [*TPCH],
     "all": [*WORKLOADS],
 }

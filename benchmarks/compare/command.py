@@ -28,6 +28,9 @@ from slackwater.deploy import machine
 from slackwater.deploy.sources import unknown
 
 FURTHER_PACKAGES = {"anomalies": "xarray", "climatology": "xarray", "forest": "sklearn"}
+FURTHER_PACKAGES |= dict.fromkeys(
+    ["sparse-text", "grid-search", "predict", "components"], "sklearn"
+)
 SHOWN_ANSWER = 60  # characters
 
 

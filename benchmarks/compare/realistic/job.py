@@ -19,6 +19,9 @@ class CollectionJob(Bounded):
     def compute(self) -> bytes:
         """The user's program, on Dask's default scheduler. Returns every byte of its result."""
 
+    def answer(self) -> str:
+        return digest(self.compute())
+
     def for_each_node(self, count: int) -> int:
         return max(2, self.scaled(count * self.size.nodes))
 
@@ -27,12 +30,12 @@ class CollectionJob(Bounded):
 
     def run(self, client: Client) -> str:
         with dask.config.set(scheduler=client.get):
-            return digest(self.compute())
+            return self.answer()
 
     def reference(self) -> str:
         # The local default shuffles through files, which is no part of the tasks' own work.
         with dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"}):
-            return digest(self.compute())
+            return self.answer()
 
     def floor(self, cores: int) -> float:
         """The whole program's time on one core, shared evenly."""
