@@ -14,8 +14,10 @@ from types import ModuleType
 from typing import Any
 
 from slackwater import program
+from slackwater.former import meanings
 from slackwater.program import CALL, CARRIED, CONSTANT, INPUT
 from slackwater.serialization import canonical, in_former_way
+from slackwater.serialization.values import former_meaning
 
 Steps = list[tuple[Any, ...]]
 
@@ -32,7 +34,23 @@ def of_member(steps: Steps, places: list[int]) -> bytes:
     return pickle.dumps(canonical.Call(_member_steps, (steps, places)), 5)
 
 
+def of_04_task(payload: bytes) -> bytes:
+    return pickle.dumps(canonical.Call(_04_steps, (payload,)), 5)
+
+
+def _04_steps(payload: bytes) -> Steps:
+    _store_as_04()
+    steps: Steps = pickle.loads(payload)
+    return steps
+
+
+def _store_as_04() -> None:
+    program.until_unloaded.append(partial(former_meaning.set, None))
+    former_meaning.set(meanings.meaning_of)
+
+
 def _store_as_formerly() -> None:
+    _store_as_04()
     program.until_unloaded.append(partial(in_former_way.set, False))
     in_former_way.set(True)
 

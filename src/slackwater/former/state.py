@@ -89,6 +89,8 @@ def _tasks(
             named = [(task := old.plain(), batch.groups[old.group])]
             if batch.format < 4 and old.literal is None and not old.sections:
                 task.payload = payloads.of_task(old.payload, old.key in exchanged)
+            elif old.literal is None and not old.sections:
+                task.payload = payloads.of_04_task(old.payload)
         for task, group in named:
             tiles.note_inputs(task)
             effects.mark(task, group, name, task.key in held)

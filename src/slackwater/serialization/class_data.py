@@ -8,7 +8,6 @@ process, a task's first load of a class replaces all that earlier tasks have lef
 
 from __future__ import annotations
 
-import contextlib
 import dis
 import functools
 import itertools
@@ -44,7 +43,8 @@ sendings = 0  # of classes, so far
 sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
-_arrivals: ContextVar[dict[type, Arrival]] = ContextVar("arrivals")
+# While a value is loaded: its classes, for `settle`, and those used before they were whole.
+loading: ContextVar[tuple[dict[type, Arrival], set[type]]] = ContextVar("loading")
 
 
 def begin_task(key: int) -> None:
@@ -98,7 +98,7 @@ def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:
 def set_later_parts(usual: Setter, stamp: bytes | Stamp, kind: type, state: Any) -> None:
     """Stored values name this function."""
     stamp = unpacked(stamp) if isinstance(stamp, bytes) else dict(stamp)
-    arrivals = _arrivals.get(None)
+    arrivals, _ = loading.get((None, None))
     # A value may be loaded twice over, and what the first load set is no change.
     arrival = (arrivals or {}).get(kind) or Arrival(kind, stamp)
     attributes, slots = state
@@ -300,16 +300,6 @@ def _ids_of_dicts(kind: type) -> dict[str, int]:
         module = namespace.get("__name__")
         ids |= {f"{module} {n}": id(v) for n, v in namespace.items() if isinstance(v, dict)}
     return ids
-
-
-@contextlib.contextmanager
-def loading() -> Iterator[dict[type, Arrival]]:
-    """Gives the arrivals for `settle`."""
-    token = _arrivals.set(arrivals := dict[type, Arrival]())
-    try:
-        yield arrivals
-    finally:
-        _arrivals.reset(token)
 
 
 def settle(arrivals: list[Arrival], value: Any) -> None:

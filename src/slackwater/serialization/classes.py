@@ -15,7 +15,6 @@ import pickle
 import sys
 from abc import ABCMeta
 from collections.abc import Callable
-from contextvars import ContextVar
 from types import MemberDescriptorType
 from typing import Any, NamedTuple, TypeVar
 
@@ -23,17 +22,20 @@ from slackwater.serialization import class_data
 
 T = TypeVar("T")
 
-_used_early: ContextVar[set[type]] = ContextVar("used_early")
+
+def _note_early_use(instance: Any) -> None:
+    if load := class_data.loading.get(None):
+        load[1].add(type(instance))
 
 
 def _early_hash(instance: Any) -> int:
-    _used_early.get(set()).add(type(instance))
+    _note_early_use(instance)
     return object.__hash__(instance)
 
 
 def _early_setstate(instance: Any, state: Any) -> None:
     """Sets what pickle would, for other objects to look at while they load."""
-    _used_early.get(set()).add(type(instance))
+    _note_early_use(instance)
     for part in state if type(state) is tuple else [state]:
         if isinstance(part, dict) and hasattr(instance, "__dict__"):
             vars(instance).update(part)
@@ -118,31 +120,25 @@ def _empty_property(kind: Any) -> Any:
 
 
 def loaded(load: Callable[[], T]) -> T:
-    """What `load()` gives, with its classes right."""
-    with class_data.loading() as arrivals:
-        value = _once_whole(load)
-    if arrivals:
-        class_data.settle(list(arrivals.values()), value)
-    return value
-
-
-def _once_whole(load: Callable[[], T]) -> T:
-    """What `load()` gives once no class is used too early."""
-    kinds: set[type] = set()  # which keeps them known to cloudpickle
-    token = _used_early.set(kinds)
+    """What `load()` gives once no class is used too early, with its classes right."""
+    arrivals: dict[type, class_data.Arrival] = {}
+    early: set[type] = set()  # which keeps them known to cloudpickle
+    token = class_data.loading.set((arrivals, early))
     try:
         try:
             value = load()
+            if early:
+                del value
         except Exception:  # perhaps over an instance that was built too early
-            if not kinds:
+            if not early:
                 raise
-        else:
-            if not kinds:
-                return value
-            del value
-        return load()
+        if early:
+            value = load()
     finally:
-        _used_early.reset(token)
+        class_data.loading.reset(token)
+    if arrivals:
+        class_data.settle(list(arrivals.values()), value)
+    return value
 
 
 def dumps(value: Any) -> bytes:

@@ -6,10 +6,16 @@ pandas' version. These reducers go by what a user can see.
 
 from __future__ import annotations
 
+from collections.abc import Iterable, Iterator
+from itertools import repeat
 from typing import Any
 
+from xxhash import xxh3_64, xxh3_64_digest
+
+from slackwater.serialization import values
 from slackwater.serialization.canonical import Reducer
 
+_TILE_ROWS, _TILE_CELLS = 32, 1 << 15
 _CACHES = "_cache", "_readonly"
 
 
@@ -22,12 +28,38 @@ def _kind(value: Any) -> Any:
     return type(value).__name__ if _is_pandas_own(value) else type(value)
 
 
-def _table(table: Any) -> Any:
+def _columns(manager: Any) -> list[Any]:
+    """A column of plain numbers is given as a digest, since a wide frame has thousands."""
+    columns: list[Any] = [None] * len(manager.items)
+    for block in manager.blocks:
+        places, cells = block.mgr_locs.as_array.tolist(), block.values
+        if values.is_array(type(cells)) and (code := values.dtype_code(cells.dtype)):
+            found: Iterable[Any] = zip(repeat(code), _digests(cells))
+        else:
+            found = map(manager.iget_values, places)
+        for place, column in zip(places, found, strict=True):
+            columns[place] = column
+    return columns
+
+
+def _digests(cells: Any) -> Iterator[bytes]:
+    """Of each row. Those with gaps are copied a tile at a time, which stays in the cache."""
+    if cells.strides[1] == cells.itemsize:
+        yield from map(xxh3_64_digest, cells.view("B"))
+        return
+    for first in range(0, len(cells), _TILE_ROWS):
+        rows = cells[first : first + _TILE_ROWS]
+        digests, width = [xxh3_64() for _ in rows], _TILE_CELLS // len(rows)
+        for start in range(0, cells.shape[1], width):
+            tile = rows[:, start : start + width].copy().view("B")
+            for digest, row in zip(digests, tile, strict=True):
+                digest.update(row)
+        yield from (each.digest() for each in digests)
+
+
+def table(table: Any, columns_of: Reducer = _columns) -> Any:
     manager = table._mgr
-    if table.ndim == 1:
-        columns = [table.name, manager.array]
-    else:
-        columns = list(map(manager.iget_values, range(table.shape[1])))
+    columns = [table.name, manager.array] if table.ndim == 1 else columns_of(manager)
     own = [] if _is_pandas_own(table) else [getattr(table, each, None) for each in table._metadata]
     notes = table.attrs, table.flags.allows_duplicate_labels, own
     return tuple, (_kind(table), table.axes, columns, notes)
@@ -101,7 +133,7 @@ def _without_caches(value: Any) -> Any:
 
 
 REDUCERS: dict[tuple[str, str], Reducer] = {
-    ("pandas", "NDFrame"): _table,
+    ("pandas", "NDFrame"): table,
     ("pandas", "Index"): _index,
     ("pandas", "ExtensionArray"): _array,
     ("pandas", "ExtensionDtype"): _dtype,

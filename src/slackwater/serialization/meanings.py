@@ -1,31 +1,46 @@
 """A digest of what a value is, by which two runs of a task are compared when their bytes differ.
 
 Equal values are often pickled differently. Pickle notes which equal parts are one object, libraries
-pickle their caches, Arrow keeps its chunks, and some bytes were never set. A *meaning* is the hash
-of a pickle that has none of that, and is never loaded.
+pickle their caches, Arrow keeps its chunks, and some bytes were never set. A *meaning* is a hash
+that has none of that. Native code walks the value, and this module tells it each type's parts.
 
 A library is imported here only when one of its objects is at hand.
 """
 
 from __future__ import annotations
 
-import contextlib
+import copyreg
 import functools
-import pickle
+import io
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextvars import ContextVar
+from operator import methodcaller
 from types import FunctionType
 from typing import Any
 
-from xxhash import xxh3_64
+from xxhash import xxh3_64, xxh3_64_digest, xxh3_64_intdigest
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import arrow, canonical, frames, masks, sets, values, views
+from slackwater.serialization import (
+    arrow,
+    canonical,
+    frames,
+    masks,
+    native,
+    picklers,
+    sets,
+    values,
+    views,
+)
+from slackwater.serialization.native import IS_LEAF, Treatment
 
 FOLLOWS_FROM_INPUTS = 1  # the meaning of what Slackwater's own code makes of its inputs alone
-MOST_GROWTH = 64  # of a pickle, when it repeats the parts that are one object
+MOST_STEPS = 16  # for each stored byte, in hashing the members of sets one by one
 
+_steps_left: ContextVar[int] = ContextVar("steps_left")
+_MOST_TYPES = 1024
 _PIECE_BYTES = MIB
 # Whether equal objects of these packages are one object depends on what their process did before.
 _BY_VALUE = frozenset({"numpy", "pandas", "pyarrow", "dateutil", "pytz", "builtins"})
@@ -34,7 +49,7 @@ _BY_VALUE = frozenset({"numpy", "pandas", "pyarrow", "dateutil", "pytz", "builti
 def serialize_result(value: Any, dense: bool = False) -> values.Serialized:
     """A task's result, with its meaning unless equal values always have equal bytes."""
     stored = values.serialize(value, dense)
-    if not stored.meaning:
+    if not (stored.is_canonical or stored.meaning):
         stored.meaning = meaning_of(value, stored.size, stored.has_sets)
     return stored
 
@@ -46,11 +61,15 @@ def meaning_of(value: Any, size: int, has_sets: bool = False) -> int:
         return int(value.meaning)
     if kind in values.SCALARS or (kind.__module__ == "numpy" and _is_plain_numpy(value)):
         return 0
-    with contextlib.suppress(Exception):
-        return _digest(value, _Budget(MOST_GROWTH * size + MIB), has_sets)
-    with contextlib.suppress(Exception):  # its lists or dicts are in a loop, or much repeated
-        return _digest(value, None, has_sets)
-    return 0
+    if (former := values.former_meaning.get()) is not None:
+        return former(value, size, has_sets)
+    token = _steps_left.set(MOST_STEPS * size + MIB)
+    try:
+        return as_checksum(_digest(value)[0])
+    except Exception:
+        return 0
+    finally:
+        _steps_left.reset(token)
 
 
 def _is_plain_numpy(value: Any) -> bool:
@@ -58,81 +77,122 @@ def _is_plain_numpy(value: Any) -> bool:
     return is_data and values.dtype_code(value.dtype) is not None
 
 
-class _Budget:
-    def __init__(self, size: int) -> None:
-        self._left = size
-
-    def spend(self, size: int) -> None:
-        self._left -= size
-        if self._left < 0:
-            raise MemoryError  # after which no other pickler is tried
+def _learn(kind: type) -> Treatment:
+    if len(_treatments) >= _MOST_TYPES:
+        _treatments.clear()
+    treatment = _treatments[kind] = _treatment(kind)
+    return treatment
 
 
-def _digest(value: Any, budget: _Budget | None, has_sets: bool) -> int:
-    output = values.dump(value, lambda: _Hashing(budget), has_sets)
-    return as_checksum(output.digest.intdigest())
+_treatments: dict[type, Treatment] = {}
+_digest = native.digester(_treatments, _learn)
 
 
-class _Hashing(values.Output):
-    """With a budget, the pickler repeats all that it meets again, except users' objects."""
+def _treatment(kind: Any) -> Treatment:
+    name = f"{kind.__module__}.{kind.__name__}"
+    if name in _SIMPLE:
+        return _SIMPLE[name]._replace(tag=xxh3_64_intdigest(name.encode()))
+    if issubclass(kind, type | FunctionType):
+        return Treatment(_definition)
+    reducer, is_by_value = reducer_for(kind)
+    flags = 0 if is_by_value or not kind.__dictoffset__ else native.HAS_IDENTITY
+    if reducer is None and (fields := _fields_of(kind)):
+        return Treatment(fields, kind, flags)
+    return Treatment(functools.partial(_reduced, reducer), None, flags)
 
-    def __init__(self, budget: _Budget | None) -> None:
-        self.digest, self._budget = xxh3_64(), budget
-        self.repeats_objects = budget is not None
-        self._met: dict[int, tuple[int, Any]] = {}
 
-    def write(self, data: Any) -> None:
-        self.digest.update(data)
-        if self._budget:
-            self._budget.spend(memoryview(data).nbytes)
-
-    def take(self, buffer: pickle.PickleBuffer) -> None:
-        self.write(buffer.raw())
-
-    def order(self, members: Any) -> list[Any] | None:
-        """Objects that hash by their address are in another order in each process."""
-        with contextlib.suppress(TypeError):
-            return sets.sorted_if_unstable(members)
-        return (
-            sorted(_digest(each, self._budget, False) for each in members) if self._budget else None
-        )
-
-    def reduce(self, value: Any, usual: Callable[[Any], Any]) -> Any:
-        kind: Any = type(value)
-        if values.is_array(kind):
-            return self._array(value)
-        if isinstance(value, type | FunctionType):
-            if (reduced := usual(value)) is NotImplemented or len(reduced) < 3:
-                return reduced
-            # A class that goes by value has a random name for cloudpickle's own use.
-            made_of = (value.__name__, value.__bases__) if isinstance(value, type) else reduced[1]
-            return self._again(value) or (tuple, made_of, reduced[2])
-        reducer, is_by_value = _treatment(kind)
-        if not is_by_value and getattr(value, "__dict__", None) and (again := self._again(value)):
-            return again
-        reduced = reducer(value)
-        return usual(value) if reduced is NotImplemented else reduced
-
-    def _again(self, value: Any) -> Any:
-        """What stands for an object that has been met before, which may be within itself."""
-        if id(value) in self._met:
-            return id, (self._met[id(value)][0],)
-        self._met[id(value)] = len(self._met), value
+def _fields_of(kind: Any) -> canonical.Reducer | None:
+    """A built-in function that gives all that pickle would save of an instance, if there is one."""
+    hooks = "__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs_ex__"
+    if kind in copyreg.dispatch_table or any(
+        getattr(kind, each, None) is not getattr(object, each, None) for each in hooks
+    ):
         return None
+    if (arguments := getattr(kind, "__getnewargs__", None)) is not None:
+        is_named_tuple = getattr(arguments, "__module__", None) == "collections"
+        return vars(tuple)["__getnewargs__"] if is_named_tuple and not kind.__dictoffset__ else None
+    has_slots = any(vars(base).get("__slots__") for base in kind.__mro__)
+    is_bare = (kind.__basicsize__, kind.__itemsize__) == (canonical.Call.__basicsize__, 0)
+    return vars if is_bare and kind.__dictoffset__ and not has_slots else None
 
-    def _array(self, array: Any) -> Any:
-        dtype = values.dtype_code(array.dtype) or array.dtype
-        items, places = array, None
-        if array.ndim > 1 and array.size and not array.flags.c_contiguous and views.has_core(array):
-            items, places = views.core_of(array)
-        if array.dtype.hasobject:
-            return tuple, (array.shape, dtype, places, items.tolist())
-        for piece in _pieces(items) if array.nbytes else ():
-            data = piece.view("B")
-            self.write(
-                canonical.without_padding(data, dtype) if canonical.is_padded(piece.dtype) else data
-            )
-        return tuple, (array.shape, dtype, places)
+
+def _reduced(reducer: canonical.Reducer | None, value: Any) -> Any:
+    reduced = NotImplemented if reducer is None else reducer(value)
+    if reduced is NotImplemented:
+        registered = copyreg.dispatch_table.get(type(value))
+        try:
+            reduced = registered(value) if registered else value.__reduce_ex__(5)
+        except TypeError:
+            reduced = picklers.cloud_pickler().dispatch_table[type(value)](value)
+    if isinstance(reduced, str):
+        return getattr(value, "__module__", None), reduced
+    return *reduced[:3], *(items and list(items) for items in reduced[3:5])
+
+
+def _definition(value: Any) -> Any:
+    """Of a class or a function."""
+    reduced = NotImplemented
+    if not picklers.is_found_by_name(value):
+        reduced = picklers.cloud_pickler()(io.BytesIO()).reduce_as_usual(value)
+    if reduced is NotImplemented:
+        return value.__module__, value.__qualname__
+    if len(reduced) < 3 or not isinstance(value, type):
+        return reduced[:3]
+    # A class that goes by value has a random name for cloudpickle's own use, and pickle's cache.
+    attributes = {name: each for name, each in reduced[2][0].items() if name != "__slotnames__"}
+    return value.__name__, value.__bases__, attributes
+
+
+def _method(method: Any) -> Any:
+    name = getattr(method, "__name__", "")
+    is_own = getattr(method.__self__, name, None) == method
+    return method.__self__, name if is_own else method.__func__
+
+
+def _members(members: Any) -> list[Any]:
+    """Objects that hash by their address are in another order in each process.
+
+    So each is hashed alone, with any such sets within it as they come.
+    """
+    try:
+        return sets.sorted_if_unstable(members) or list(members)
+    except TypeError:
+        left, digests = _steps_left.get(), []
+    _steps_left.set(0)
+    for each in members:
+        if left <= 0:
+            return list(members)
+        digest, steps = _digest(each)
+        digests.append(digest)
+        left -= steps
+    _steps_left.set(left)
+    return [sorted(digests)]
+
+
+def _array(array: Any) -> Any:
+    dtype, items, places = layout_of(array)
+    if array.dtype.hasobject:
+        return array.shape, dtype, places, items.flat if dtype.kind == "O" else items.tolist()
+    digest = xxh3_64()
+    for data in data_of(items):
+        digest.update(data)
+    return array.shape, dtype, places, digest.digest()
+
+
+def layout_of(array: Any) -> tuple[Any, Any, Any]:
+    """Its type, its items, and their places in it if it is a view."""
+    dtype = values.dtype_code(array.dtype) or array.dtype
+    if array.ndim > 1 and array.size and not array.flags.c_contiguous and views.has_core(array):
+        return dtype, *views.core_of(array)
+    return dtype, array, None
+
+
+def data_of(array: Any) -> Iterator[Any]:
+    """The bytes of its items, with no padding."""
+    is_padded = canonical.is_padded(array.dtype)
+    for piece in _pieces(array) if array.nbytes else ():
+        data = piece.view("B")
+        yield canonical.without_padding(data, array.dtype) if is_padded else data
 
 
 def _pieces(array: Any) -> Iterator[Any]:
@@ -146,20 +206,13 @@ def _pieces(array: Any) -> Iterator[Any]:
     return (array[at : at + rows].ravel() for at in range(0, len(array), rows))
 
 
-@functools.lru_cache(maxsize=1024)
-def _treatment(kind: type) -> tuple[canonical.Reducer, bool]:
+@functools.lru_cache(maxsize=_MOST_TYPES)
+def reducer_for(kind: type) -> tuple[canonical.Reducer | None, bool]:
     """How to reduce an object of this type, and whether its identity is of no account."""
     names = canonical.names_of(kind)
     reducer = next((reducer for name, reducer in _REDUCERS.items() if name in names), None)
-    if reducer is None:
-        reducer = functools.partial(_as_stored, canonical.reducer_for(kind))
-    return reducer, str(kind.__module__).partition(".")[0] in _BY_VALUE
-
-
-def _as_stored(stored: canonical.Reducer | None, value: Any) -> Any:
-    """Less the function that sets its state, for which pickle would write the object again."""
-    reduced = NotImplemented if stored is None else stored(value)
-    return reduced[:5] if type(reduced) is tuple else reduced
+    is_by_value = str(kind.__module__).partition(".")[0] in _BY_VALUE
+    return reducer or canonical.reducer_for(kind), is_by_value
 
 
 def _masked_array(array: Any) -> Any:
@@ -195,6 +248,23 @@ def _task_state(state: Any) -> Any:
     return tuple, (state.type.value, state.message, value)
 
 
+_SIMPLE = {
+    "builtins.int": Treatment(hex),  # of over 64 bits
+    "builtins.str": Treatment(methodcaller("encode", errors="surrogatepass")),
+    "builtins.bytearray": Treatment(xxh3_64_digest),
+    "builtins.set": Treatment(_members),
+    "builtins.frozenset": Treatment(_members),
+    "builtins.method": Treatment(_method),
+    "pickle.PickleBuffer": Treatment(lambda buffer: xxh3_64_digest(buffer.raw())),
+    "decimal.Decimal": Treatment(str, flags=IS_LEAF),
+    "datetime.date": Treatment(methodcaller("toordinal"), flags=IS_LEAF),
+    "datetime.datetime": Treatment(methodcaller("__reduce_ex__", 5), flags=IS_LEAF),
+    "datetime.timedelta": Treatment(methodcaller("__reduce__"), flags=IS_LEAF),
+    "numpy.float64": Treatment(float, flags=IS_LEAF),
+    "numpy.int64": Treatment(int, flags=IS_LEAF),
+    "numpy.ndarray": Treatment(_array),
+    "numpy.flatiter": Treatment(iter, flags=native.IS_ITERATOR),
+}
 _REDUCERS: dict[tuple[str, str], canonical.Reducer] = {
     ("numpy", "MaskedArray"): _masked_array,
     ("numpy", "RandomState"): _random_state,

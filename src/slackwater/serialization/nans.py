@@ -10,14 +10,18 @@ import sys
 from collections.abc import Iterable
 from typing import Any
 
+from slackwater.serialization import native
 from slackwater.serialization.canonical import Call
 
-_PICKLED = pickle.BINFLOAT + struct.pack(">d", math.nan)
+_has_nan = native.finder(pickle.BINFLOAT + struct.pack(">d", math.nan))
 
 
 def may_be_in(pickles: Iterable[Any]) -> bool:
     """What is not `bytes` is a buffer of the value's own, which pickle has handed on."""
-    return any(type(each) is bytes and _PICKLED in each for each in pickles)
+    for each in pickles:  # noqa: SIM110 (a generator takes longer than a small value's pickle)
+        if type(each) is bytes and _has_nan(each):
+            return True
+    return False
 
 
 def module_of(value: float) -> str | None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import functools
 import io
 import pickle
 import sys
@@ -12,18 +11,20 @@ from types import NoneType
 from typing import Any
 
 from slackwater.config.limits import KIB
-from slackwater.serialization import nans, set_tables
+from slackwater.serialization import nans, native, set_tables
 
 _SCALARS = frozenset({NoneType, bool, int, float, str, bytes})
+_STABLE = frozenset({bool, int, str, bytes})  # hash alike in every worker
 _OF_VALUES = ("datetime", "decimal", "fractions", "numpy", "pandas", "pathlib", "uuid")
 _NONE_HASHES_ALIKE = sys.version_info >= (3, 12)
-_SET_OPCODES = (pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK, pickle.FROZENSET + pickle.MEMOIZE)
+_has_set = native.finder(pickle.EMPTY_SET + pickle.MEMOIZE + pickle.MARK)
+_has_frozenset = native.finder(pickle.FROZENSET + pickle.MEMOIZE)
 
 
 def may_be_in(chunks: list[Any]) -> bool:
     """A chunk that is much longer than pickle's 64 KiB frames is one bytes or string."""
     for chunk in chunks:
-        if len(chunk) <= 128 * KIB and (_SET_OPCODES[0] in chunk or _SET_OPCODES[1] in chunk):
+        if len(chunk) <= 128 * KIB and (_has_set(chunk) or _has_frozenset(chunk)):
             return True
     return False
 
@@ -48,7 +49,7 @@ def sorted_if_unstable(members: Any) -> list[Any] | None:
     Other sets are left in their own order, which is the one that a single machine would see.
     Raises TypeError for members of unknown kinds.
     """
-    if set(map(type, members)) <= {str, bytes, int, bool}:
+    if _STABLE.issuperset(map(type, members)):
         return None
     keys = list(map(_sort_key, members))
     if not any(word in key for key in keys for word in ("None", "nan", "NaN", "NaT", "<class")):
@@ -58,7 +59,7 @@ def sorted_if_unstable(members: Any) -> list[Any] | None:
 
 def have_own_hashes(members: Any) -> bool:
     """Whether they hash alike in every worker, as far as can be seen, and not by address."""
-    if set(map(type, members)) <= {str, bytes, int, bool}:
+    if _STABLE.issuperset(map(type, members)):
         return True
     with contextlib.suppress(RecursionError):
         return all(map(_has_own_hash, members))
@@ -77,28 +78,6 @@ def _has_own_hash(member: Any) -> bool:
     if kind in _SCALARS or str(kind.__module__).partition(".")[0] in _OF_VALUES:
         return kind.__name__ == "NAType" or bool(member == member)  # NaN hashes by address
     return False
-
-
-@functools.cache
-def sorting(base: Any) -> Any:
-    """A subclass of the pickler `base` that writes sets and NaNs as persistent ids, if need be."""
-
-    class SortingPickler(base):  # type: ignore[misc]
-        sets: dict[int, tuple[Any, Any]]
-
-        def persistent_id(self, value: Any) -> Any:
-            kind = type(value)
-            if kind is float and value != value and self.output.names_nans:
-                return nans.module_of(value)
-            if kind is not set and kind is not frozenset:
-                return None
-            if id(value) not in self.sets:
-                parts = self.output.stand_in(value)
-                stand_in = parts and (len(self.sets), kind is set, *parts)
-                self.sets[id(value)] = (value, stand_in)
-            return self.sets[id(value)][1]
-
-    return SortingPickler
 
 
 class _ViewReader(io.RawIOBase):

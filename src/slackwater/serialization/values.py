@@ -8,47 +8,49 @@ only once a value needs it.
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import functools
 import pickle
 import struct
-import sys
 from collections.abc import Callable, Collection
 from contextvars import ContextVar
-from types import CodeType, FunctionType
-from typing import Any, TypeVar
+from typing import Any
 
-from xxhash import xxh3_64
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
-    bytecode,
     canonical,
     classes,
     masks,
     nans,
+    native,
+    numbers,
     sentinels,
     set_tables,
     sets,
     tables,
     views,
 )
+from slackwater.serialization.picklers import Output, dump
+from slackwater.serialization.picklers import goes_by_name as goes_by_name
+from slackwater.serialization.picklers import in_former_way as in_former_way
 
 VERSION = 1
 ALIGNMENT = 64
 SCALARS = tables.SCALARS
 
-# State folders 1 to 3 have the checksums of values whose views lost their gaps and whose sets lost
-# their tables, whose masked arrays were left to NumPy's pickle, and whose NaNs had no names. A task
-# from such a folder still stores its result in that way.
-in_former_way = ContextVar("in_former_way", default=False)
+# Set for a task from state folders 1 to 4, which have meanings of another kind: see `former`.
+former_meaning: ContextVar[Callable[[Any, int, bool], int] | None] = ContextVar(
+    "former_meaning", default=None
+)
 
 _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets or NaNs as persistent ids
 _BUNDLE = 2  # a flag
 _PLAIN_ARRAY = 4  # a flag: the value is one contiguous numpy array of numbers or text
+_NAMING = pickle.STACK_GLOBAL[0]  # a pickle with no such byte names no class
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
 _LONG_TEXT = 1024 * KIB
@@ -63,16 +65,19 @@ class Serialized:
     not 0. Only a task's result is given one: see `meanings`.
     """
 
-    __slots__ = ("has_sets", "kinds", "meaning", "parts", "size")
+    __slots__ = ("has_sets", "is_canonical", "kinds", "meaning", "parts", "size")
 
-    def __init__(self, parts: list[memoryview], size: int) -> None:
+    def __init__(self, parts: list[memoryview], size: int, is_canonical: bool = False) -> None:
         self.parts = parts
+        self.is_canonical = is_canonical  # an equal value is sure to have the same bytes
         self.size = size
         self.meaning = 0
         self.has_sets = False
         self.kinds: Collection[type] = ()  # of the objects in it, but for built-in ones
 
     def checksum(self) -> int:
+        if len(self.parts) == 1:
+            return as_checksum(xxh3_64_intdigest(self.parts[0]))
         digest = xxh3_64()
         for part in self.parts:
             digest.update(part)
@@ -101,33 +106,36 @@ def serialize(
     """
     kind: Any = type(value)
     is_scalar = kind in SCALARS and (kind not in (str, bytes) or len(value) < KIB)
-    if (is_scalar and value == value) or goes_by_name(value):
+    if (is_scalar and value == value) or native.needs_no_hooks(value) or goes_by_name(value):
         stream = pickle.dumps(value, 5)
         whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
-        return Serialized([memoryview(whole)], len(whole))
+        return Serialized([memoryview(whole)], len(whole), is_scalar)
+    if kind.__module__ == "numpy" and (stored := _of_numbers(value)):
+        return stored
     if kind is Packed:
         return Serialized(value.parts, value.size)
     if kind is Bundle:
         return _assemble(_BUNDLE, [], [serialize(member).parts for member in value])
     if kind is str and len(value) >= _LONG_TEXT and value.isascii():
         return _assemble(0, _pickled_in_place(value), [])
-    if is_array(kind) and value.nbytes > _IN_BAND_BYTES and value.flags.c_contiguous:
-        code = dtype_code(value.dtype)
-        if code is not None:
-            head = _array_head(kind, code, value.shape)
-            return Serialized([head, _bytes_of(value)], len(head) + value.nbytes)
     is_table = kind is dict and len(value) >= _LONG_TABLE
     if is_table and (pieces := tables.pickled(value)) and not _has_nans(pieces):
         return _assemble(0, pieces, [])
+    return _pickled(value, dense, first)
+
+
+def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = None) -> Serialized:
     chunks: list[Any] = []
 
     def start() -> _Storing:
         chunks.clear()
         return _Storing(chunks.append, dense, first=first)
 
-    output = dump(value, start)
+    looks_first = in_former_way.get() or former_meaning.get() is not None
+    output = dump(value, start, not looks_first)
     has_sets = sets.may_be_in(chunks)
-    if sort := has_sets or _has_nans(chunks):
+    sort = output.has_ids or has_sets or _has_nans(chunks)
+    if sort and looks_first:
         output.buffers.clear()
         output = dump(value, start, sort)
     result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
@@ -137,21 +145,26 @@ def serialize(
     return result
 
 
+def _of_numbers(value: Any) -> Serialized | None:
+    """A plain array or a NumPy number, all of whose bytes but its data follow from its type."""
+    kind: Any = type(value)
+    if not (is_array(kind) and value.flags.c_contiguous) and kind.__name__ not in numbers.NAMES:
+        return None
+    is_builtin = (dtype := value.dtype).isbuiltin == 1 and dtype.metadata is None
+    if (code := _code_of_builtin(dtype) if is_builtin else dtype_code(dtype)) is None:
+        return None
+    if value.nbytes > _IN_BAND_BYTES:
+        head = _array_head(kind, code, value.shape)
+        return Serialized([head, _bytes_of(value)], len(head) + value.nbytes, True)
+    stream = numbers.pickled(value, code)
+    if sets.may_be_in([stream]) or nans.may_be_in([stream]):
+        return None
+    whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
+    return Serialized([memoryview(whole)], len(whole), True)
+
+
 def _has_nans(pickles: list[Any]) -> bool:
     return not in_former_way.get() and nans.may_be_in(pickles)
-
-
-def goes_by_name(value: Any) -> bool:
-    """A quick test for a module's function, which is pickled as its name."""
-    if type(value) is not FunctionType or value.__module__ == "__main__":
-        return False
-    found = getattr(sys.modules.get(value.__module__), value.__qualname__, None)
-    return found is value and not _any_goes_by_value()
-
-
-def _any_goes_by_value() -> bool:
-    registry = getattr(sys.modules.get("cloudpickle"), "list_registry_pickle_by_value", None)
-    return bool(registry and registry())
 
 
 def deserialize(
@@ -183,6 +196,12 @@ def deserialize(
     try:
         if unpickler or flags & _SORTED_SETS:
             return classes.loaded(lambda: (unpickler or sets.Unpickler)(stream, buffers).load())
+        if length <= numbers.LONGEST_PICKLE:
+            short = stream.tobytes()
+            if _NAMING not in short:
+                return pickle.loads(short, buffers=buffers)
+            if (value := numbers.loaded(short, buffers)) is not None:
+                return value
         return classes.loaded(functools.partial(pickle.loads, stream, buffers=buffers))
     finally:
         buffers.clear()  # a module that was imported meanwhile may hold on to this frame
@@ -282,6 +301,9 @@ def dtype_code(dtype: Any) -> str | None:
     return dtype.str if plain and dtype.metadata is None and dtype.names is None else None
 
 
+_code_of_builtin = functools.cache(dtype_code)  # not for pickle, which would note each repeat
+
+
 @functools.lru_cache(maxsize=256)
 def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
     """Everything before a plain array's data, which depends only on its dtype and shape."""
@@ -292,34 +314,6 @@ def _array_head(ndarray: Any, code: str, shape: tuple[int, ...]) -> memoryview:
         size *= length
     head = _HEADER.pack(VERSION, _PLAIN_ARRAY, 1, len(stream)) + struct.pack("<Q", size) + stream
     return memoryview(head + bytes(-len(head) % ALIGNMENT))
-
-
-class Output:
-    """The file that a pickler writes to, which also tells it how to treat what it meets."""
-
-    repeats_objects = False  # an object is pickled again each time that it is met
-    names_nans = False
-
-    def write(self, data: Any) -> None:
-        raise NotImplementedError
-
-    def take(self, buffer: pickle.PickleBuffer) -> None:
-        """Is given each buffer that is left out of band."""
-        raise NotImplementedError
-
-    def order(self, members: Any) -> list[Any] | None:
-        """What to write for a set. None leaves it in its own order."""
-        with contextlib.suppress(TypeError):
-            return sets.sorted_if_unstable(members)
-        return None
-
-    def stand_in(self, members: Any) -> tuple[Any, ...] | None:
-        """A set's members and perhaps their table. None leaves it to pickle."""
-        return (ordered,) if (ordered := self.order(members)) else None
-
-    def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
-        """As `Pickler.reducer_override`, of which `usual` is the pickler's own."""
-        raise NotImplementedError
 
 
 class _Storing(Output):
@@ -363,6 +357,8 @@ class _Storing(Output):
             self.has_former_meaning, reducer = True, self._masked
         if self._is_former and reducer is canonical.reduce_block:
             reducer = None
+        if reducer is None and self._first is None:
+            self.leave_to_pickle(kind)
         reduced = NotImplemented if reducer is None else reducer(value)
         return usual(value) if reduced is NotImplemented else reduced
 
@@ -397,59 +393,3 @@ class _Storing(Output):
             self._arrays[id(data)] = _bytes_of(dense)
         dtype = dtype_code(array.dtype) or array.dtype
         return type(array), (array.shape, dtype, data, 0, strides)
-
-
-class _PlainPickler(pickle.Pickler):
-    output: Output
-
-    def reducer_override(self, value: Any) -> Any:
-        if getattr(value, "__module__", None) == "__main__":
-            raise pickle.PicklingError("another process has another __main__")
-        return self.output.reduce(value, _as_pickle_does)
-
-
-def _as_pickle_does(_: Any) -> Any:
-    return NotImplemented
-
-
-@functools.cache
-def _cloud_pickler() -> Any:
-    import cloudpickle
-
-    class CloudPickler(cloudpickle.Pickler):  # type: ignore[misc]
-        output: Output
-
-        def reducer_override(self, value: Any) -> Any:
-            usual = super().reducer_override
-            if type(value) is CodeType and not in_former_way.get():
-                return bytecode.reduce(value)
-            if isinstance(value, type | functools.cached_property) and not in_former_way.get():
-                usual = functools.partial(classes.reduce, usual)
-            return self.output.reduce(value, usual)
-
-    return CloudPickler
-
-
-_Output = TypeVar("_Output", bound=Output)
-
-
-def dump(value: Any, start: Callable[[], _Output], sort: bool = False) -> _Output:
-    """Writes a pickle, with plain pickle if that is safe. Each attempt has a new `start`."""
-
-    def attempt(kind: Any) -> _Output:
-        output = start()
-        pickler = (sets.sorting(kind) if sort else kind)(output, 5, buffer_callback=output.take)
-        pickler.output, pickler.fast = output, output.repeats_objects
-        if sort:
-            pickler.sets = {}
-        pickler.dump(value)
-        return output
-
-    if not _any_goes_by_value():
-        try:
-            return attempt(_PlainPickler)
-        except MemoryError:
-            raise
-        except Exception:
-            pass
-    return attempt(_cloud_pickler())

@@ -1,0 +1,69 @@
+"""The functions of system/native/objects, as built-in ones: a call by ctypes takes far longer."""
+
+from __future__ import annotations
+
+import ctypes
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from slackwater.system import build
+
+Hook = Callable[[Any], Any]
+
+HAS_IDENTITY = 1  # if it has attributes, it is told from an equal object elsewhere in the value
+IS_LEAF = 2  # it is not within itself, and is as quickly hashed again as looked up
+IS_ITERATOR = 4  # its items are its parts
+
+
+class Treatment(NamedTuple):
+    """How the objects of one type are hashed."""
+
+    parts_of: Hook
+    tag: Any = None  # is hashed with the parts
+    flags: int = 0
+
+
+_library = ctypes.PyDLL(str(build.library("objects")))
+_new_function = ctypes.PYFUNCTYPE(
+    ctypes.py_object, ctypes.c_void_p, ctypes.py_object, ctypes.c_void_p
+)(("PyCFunction_NewEx", ctypes.pythonapi))
+
+
+def _function(name: str, bound: Any = None) -> Hook:
+    function: Hook = _new_function(getattr(_library, name), bound, None)
+    return function
+
+
+# Whether it is a few short scalars in tuples, lists and dicts, with no NaN.
+needs_no_hooks: Callable[[Any], bool] = _function("needs_no_hooks")
+
+table_of = _function("table_of")  # these two are described in `set_tables`
+(_emptied := {0}).remove(0)
+lay_out = _function("lay_out", _emptied)
+
+
+def finder(pattern: bytes) -> Callable[[Any], bool]:
+    """Gives whether the pattern, of two bytes or more, is in some bytes."""
+    return _function("finder", pattern)
+
+
+def unless_usual(hook: Hook, usual: dict[type, bool]) -> Hook:
+    """A `reducer_override` that leaves objects of the `usual` types to pickle.
+
+    Where a type's entry is false, that is only if the object names a module other than `__main__`.
+    """
+    return _function("unless_usual", (hook, usual, "__module__"))
+
+
+def for_sets_and_nans(hook: Hook) -> Hook:
+    """A `persistent_id` that gives None for anything else."""
+    return _function("for_sets_and_nans", hook)
+
+
+def digester(
+    known: dict[type, Treatment], learn: Callable[[type], Treatment]
+) -> Callable[[Any], tuple[int, int]]:
+    """A function that gives a value's hash, and how many steps that took."""
+    return _function("digester", (known, learn, xxh3_64_intdigest, "__dict__"))
