@@ -15,11 +15,15 @@ import sys
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from slackwater.serialization import Bundle, Packed, class_data, deserialize
+from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize
+from slackwater.serialization.values import buffer_spans, pickle_bytes
 from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
+
+if TYPE_CHECKING:
+    from slackwater.system.folding import Folded
 
 Expression = Any
 
@@ -36,32 +40,54 @@ UNPACKED = 9  # packs, length, expression: those inputs are lists of so many of 
 AFTER = 10  # expression, expression: the second's value
 
 CACHED_PICKLES = 256
-
-
-def _load_fresh(data: bytes) -> Any:
-    return deserialize(memoryview(bytearray(data)))
-
+FOLD_AFTER = 16  # loads of one pickle, which together take about as long as folding it
 
 in_coroutine = ContextVar("in_coroutine", default=False)  # a task's own, whose client awaits
 latest_step = ""  # its name
 laps = Laps()
 _cached: dict[bytes, Any] = {}
+_folded: dict[bytes, Folded | int] = {}  # or how often it has been loaded so far
+# By this task. Two loads share no constant, since that could show in the bytes of its result.
+_loaded: set[Folded] = set()
 _added_attributes: list[tuple[type, str]] = []
 until_unloaded: list[Callable[[], object]] = []  # see `unload`
+
+
+def _load_fresh(data: bytes) -> Any:
+    known = _folded.get(data, 0)
+    if not isinstance(known, int):
+        if not known.is_current():
+            del _folded[data]
+        elif known not in _loaded:
+            _loaded.add(known)
+            return classes.loaded(known.load)
+    elif known <= FOLD_AFTER:
+        _remember(_folded, data, known + 1)
+        if known == FOLD_AFTER and not buffer_spans(view := memoryview(data)):
+            from slackwater.system.folding import Folded  # few processes need it
+
+            with contextlib.suppress(Exception):  # a real fault shows in the load below
+                _folded[data] = Folded(data[-pickle_bytes(view) :])
+    return deserialize(memoryview(bytearray(data)))
 
 
 def _load_cached(data: bytes) -> Any:
     """A function that was pickled by value brings its globals, closure and defaults with it.
 
-    A call may change those, so it is loaded again for each use, which takes 10 to 20 µs.
+    A call may change those, so they are made again for each use.
     """
     if (value := _cached.get(data)) is None:
-        value = _load_fresh(data)
-        if type(value) is list or is_importable(value):  # a subgraph's body is never changed
-            if len(_cached) >= CACHED_PICKLES:
-                del _cached[next(iter(_cached))]
-            _cached[data] = value
+        is_new, value = data not in _folded, _load_fresh(data)
+        if is_new and (type(value) is list or is_importable(value)):  # a body is never changed
+            _remember(_cached, data, value)
+            _folded.pop(data, None)
     return value
+
+
+def _remember(cache: dict[bytes, Any], data: bytes, value: Any) -> None:
+    cache[data] = value
+    if len(cache) > CACHED_PICKLES:
+        del cache[next(iter(cache))]
 
 
 def is_importable(function: Any) -> bool:
@@ -78,7 +104,8 @@ def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str
     load overwrites only the attributes that it brings.
     """
     class_data.has_run = True
-    before = [(kind, set(vars(kind))) for kind in pickled_classes()]
+    kinds = pickled_classes()
+    before = [(kind, set(vars(kind))) for kind in kinds] if kinds else ()
     try:
         result = function(*arguments, **keywords)
         return _awaited(result) if type(result) is CoroutineType else result
@@ -152,6 +179,7 @@ def load(payload: bytes) -> list[Step]:
             type.__delattr__(kind, name)
     if until_unloaded:
         unload()
+    _loaded.clear()
     return list(itertools.starmap(Step, pickle.loads(payload)))
 
 
@@ -164,6 +192,8 @@ def unload() -> None:
 def forget_functions() -> None:
     """Empties the cache, to free its memory or because a module has been replaced."""
     _cached.clear()
+    _folded.clear()
+    _loaded.clear()
 
 
 def split(whole: Any, select: Callable[..., Any], selections: Sequence[Sequence[Any]]) -> Bundle:
@@ -172,6 +202,15 @@ def split(whole: Any, select: Callable[..., Any], selections: Sequence[Sequence[
 
 def open_piece(bundle: Sequence[Packed], position: int) -> Any:
     return deserialize(bundle[position].parts[0], copy=True)
+
+
+def _evaluate_each(parts: Expression, carried: Any, values: Mapping[int, Any]) -> list[Any]:
+    found = []
+    for part in parts:
+        if type(part) is tuple:
+            part = values[part[1]] if part[0] == INPUT else evaluate(part, carried, values)
+        found.append(part)
+    return found
 
 
 def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) -> Any:
@@ -183,7 +222,8 @@ def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) ->
     if operation == CACHED:
         return _load_cached(expression[1])
     if operation == CALL:
-        function, *arguments = [evaluate(part, carried, values) for part in expression[2:]]
+        function = evaluate(expression[2], carried, values)
+        arguments = _evaluate_each(expression[3:], carried, values)
         if names := expression[1]:
             keywords = dict(zip(names, arguments[-len(names) :], strict=True))
             return _call(function, arguments[: -len(names)], keywords)
@@ -197,7 +237,7 @@ def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) ->
     if operation == UNPACKED:
         packs = (enumerate(values[at], at * expression[2]) for at in expression[1])
         return evaluate(expression[3], carried, dict(itertools.chain.from_iterable(packs)))
-    parts = [evaluate(part, carried, values) for part in expression[1:]]
+    parts = _evaluate_each(expression[1:], carried, values)
     if operation == LIST:
         return parts
     if operation == AFTER:

@@ -5,6 +5,8 @@ import functools
 import pytest
 from task.fake_worker import step
 
+from slackwater.program import FOLD_AFTER
+
 
 def with_a_closure():
     seen = []
@@ -59,4 +61,4 @@ def with_a_partial():
 )
 def test_every_task_starts_from_the_pickled_state(worker, make):
     same = step(make())
-    assert [worker.run(same) for _ in range(3)] == [1, 1, 1]
+    assert {worker.run(same) for _ in range(FOLD_AFTER + 4)} == {1}
