@@ -12,11 +12,10 @@ class Laps:
     """A step's time runs until the next begins. The first also has what came before it."""
 
     def __init__(self) -> None:
-        self.start(float)
+        self.waited: Callable[[], float] = float  # the seconds so far that are not the task's own
+        self.start()
 
-    def start(self, waited: Callable[[], float]) -> None:
-        """`waited` gives the seconds so far that are not the task's own."""
-        self._waited = waited
+    def start(self) -> None:
         self._started = self._began = perf_counter()
         self._step = ""
         self._slowest = "", 0.0
@@ -28,7 +27,7 @@ class Laps:
 
     @property
     def current(self) -> tuple[str, float]:
-        return sendable(self._step), perf_counter() - self._waited() - self._began
+        return sendable(self._step), perf_counter() - self.waited() - self._began
 
     def begin(self, step: str) -> None:
         if self._step:
@@ -41,7 +40,7 @@ class Laps:
         return max(self._began - self._started, 0.0)
 
     def _end_step(self) -> None:
-        seconds = perf_counter() - self._waited() - self._began
+        seconds = perf_counter() - self.waited() - self._began
         self._began += seconds
         if seconds > self._slowest[1]:
             self._slowest = self._step, seconds

@@ -25,6 +25,7 @@ class Allowance:
         os.register_at_fork(after_in_child=lambda: keep_heap(*MODEST_HEAP))
         use_one_heap()  # not through the environment, which would slow the programs that it starts
         prepare_for_programs(os.environ)
+        self._lent = 0
         self.move_to(path)
 
     def move_to(self, path: str) -> None:
@@ -49,13 +50,19 @@ class Allowance:
         if self.page.exposed:  # an earlier task has left many threads
             _gate.slackwater_settle()
 
+    def left_traces(self) -> bool:
+        """Whether the task may have left timers, children or closed streams: see traces.c."""
+        return bool(_gate.slackwater_left_traces())
+
     def claim_output(self) -> bool:
         """False if the worker may have taken back the space that it set aside for the result."""
         return bool(_gate.slackwater_begin_storing())
 
     def lend_worker(self, size: int) -> None:
         """Waits for room that the worker will need for a message. It is kept until this gets 0."""
-        _gate.slackwater_lend_worker(ctypes.c_int64(size))
+        if size or self._lent:
+            self._lent = size
+            _gate.slackwater_lend_worker(ctypes.c_int64(size))
 
     def rest(self, *, task_has_ended: bool) -> None:
         """Must come before each message that lets the worker lower the limit."""

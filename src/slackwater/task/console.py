@@ -39,9 +39,13 @@ class Console:
         warnings.showwarning = self._warn
         self._bytes = self._messages = 0
 
-    def end_task(self) -> None:
-        self._take_back()
-        self._flush()
+    def end_task(self, left_traces: bool) -> None:
+        out, err = self._files
+        are_ours = getattr(sys, "stdout", None) is out and getattr(sys, "stderr", None) is err
+        if left_traces or not are_ours or out.buffer is None or err.buffer is None:
+            self._take_back()
+        if self._pending:
+            self._flush()
         if self._warned:
             self._warned = False
             with warnings.catch_warnings():  # forgets what was shown: the next user hasn't seen it

@@ -92,9 +92,10 @@ class ArenaMap:
 
     def prepare(self, inputs: Collection[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""
-        if any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
+        if inputs and any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
             for each in inputs:
-                if each.data is None and each.size < COSTLY_TO_CHECK:
+                is_here = each.data is None and not (each.on_disk or each.is_absent)
+                if is_here and each.size < COSTLY_TO_CHECK:
                     self.touch(each.offset, each.size)
 
     def load(self, placed: Placed, only_read: bool) -> Any:
@@ -116,7 +117,8 @@ class ArenaMap:
 
     def touch(self, offset: int, size: int) -> None:
         """Takes the faults of reading a range now, so that they are not mistaken for writes."""
-        pages.populate_for_reading(self._address + offset - offset % mmap.PAGESIZE, size)
+        start = offset - offset % mmap.PAGESIZE
+        self._bytes[start : offset + size : mmap.PAGESIZE].tobytes()  # madvise takes 100 µs a MiB
 
     def unmap(self, offset: int, size: int) -> None:
         """For a range that is about to be mapped elsewhere too, since RSS would count both."""
@@ -125,12 +127,14 @@ class ArenaMap:
 
     def let_go(self) -> bool:
         """False if something still refers to the arena, whose space is about to be reused."""
+        if self._window is None and self._elders is None:
+            return not self.is_spoilt
         for generation in range(3):
             if not self.is_referred_to:
                 break
             gc.collect(generation)
         if is_free := not self.is_referred_to:
-            self._elders = None
+            self._window = self._elders = None
             self.restore()
         return is_free
 

@@ -16,7 +16,7 @@ from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.live import Stale
-from slackwater.protocol.observing import timed
+from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
     Close,
     Execute,
@@ -49,6 +49,7 @@ from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
+ZOMBIE_SECONDS = 0.01  # in which few processes can be started
 LARGE_EXCEPTION = 64 * KIB  # a smaller one fits the worker's slack
 COPIES_IN_WORKER = 4  # as it is read, decoded, encoded and sent
 
@@ -71,6 +72,8 @@ class Slot:
         self._effects = Effects(self._allowance, files.removesuffix("-files"))  # or the spill file
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
+        self._zombies_counted_at = 0.0
+        program.laps.waited = self._waited
 
     def serve(self) -> NoReturn:
         forking.note_own_files(self._kept.spill_file.path)
@@ -156,21 +159,26 @@ class Slot:
         data = [each.data or os.pread(arena, each.size, each.offset) for each in inputs]
         return pickle.dumps((order.payload, data))
 
+    def _waited(self) -> float:
+        for_memory, for_imports = self._allowance.page.waited / 1e6, self._imports.seconds
+        longer: float = for_memory if for_memory > for_imports else for_imports
+        return self._link.seconds_waited + longer
+
     def _execute(self, order: Execute) -> None:
         link, allowance, imports = self._link, self._allowance, self._imports
         may_end = not (order.sets_up or staying.kept)
         self._setup.plugins.serves_tasks = not order.sets_up
         if order.context and may_end and self._setup.code.would_leak(order.context.code):
             self._give_up()
-        if may_end and has_many_zombies():  # they go with this process
-            self._give_up()
+        if (began := time.monotonic()) > self._zombies_counted_at + ZOMBIE_SECONDS and may_end:
+            self._zombies_counted_at = began
+            if has_many_zombies():  # they go with this process
+                self._give_up()
         allowance.begin_task()
         self._console.begin_task()
         imports.reset()
         link.task, link.seconds_waited = order.key, 0.0
-        program.laps.start(
-            lambda: link.seconds_waited + max(allowance.page.waited / 1e6, imports.seconds)
-        )
+        program.laps.start()
         self._prefaulter.begin_task()
         if order.sets_up:
             self._setup.begin()
@@ -183,7 +191,6 @@ class Slot:
                 self._give_up()
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
-        began = time.monotonic()
         finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
         self._effects.begin_task(order.fenced, order.own_files)
@@ -195,7 +202,8 @@ class Slot:
         else:
             outcome = Execution(order, link, allowance, self._kept).run()
         had_effect = self._effects.end_task()
-        cancel_timers()
+        if left_traces := allowance.left_traces():
+            cancel_timers()
         outcome = self._setup.after_task(outcome)
         if staying.is_touched:
             self._kept.surrender(began)
@@ -210,14 +218,16 @@ class Slot:
             link.exchange(Raising(replace(outcome.failure, exception=shorten_exception(whole))))
             allowance.lend_worker(COPIES_IN_WORKER * len(whole))
         seconds = program.laps.stop()
-        if notable := timed(*program.laps.slowest, imports.seconds):
+        may_be_notable = seconds >= LONG_SECONDS or imports.seconds
+        if may_be_notable and (notable := timed(*program.laps.slowest, imports.seconds)):
             link.send(notable)
         tainted = not self._kept.arena.let_go()
-        self._kept.arena.end_forks()
         if tainted and staying.kept:  # so this process can't be ended
             self._kept.arena.leave_to_task()
+        elif tainted:
+            self._kept.arena.end_forks()
         with link.lock:
-            self._console.end_task()
+            self._console.end_task(left_traces)
             link.task = None
         if outcome is None:
             return self._leave_task()

@@ -228,6 +228,7 @@ static void await_answer(void) {
 
 /* Whether there is room for `next` bytes on top of what this process holds. */
 static int has_room(int64_t allocated, int64_t next) {
+    leave_trace();
     measure(allocated);
     publish(next);
     int64_t age = measured_at - surveyed_at, unseen = (faults - surveyed_faults) * page_size;
@@ -303,7 +304,7 @@ void on_tick(int number) {
 EXPORT void slackwater_rest(int task_has_ended) {
     inside = 1;
     pthread_mutex_lock(&lock);
-    measure(0);
+    if (take_trace(TO_MEASURE) || !task_has_ended || !page->in_task) measure(0);
     /* Outside a task it has shrunk or forked, and has the time to check even a small doubt. */
     int has_time = !page->in_task && written_off > MIB + resident / 64;
     if (has_time || (doubt > 2 * MOST_CREDIT && is_survey_due())) survey();

@@ -173,6 +173,7 @@ static int64_t note_closing(int file) {
 static void charge_closing(int file) {
     int saved = errno;
     int64_t size = note_closing(file);
+    leave_trace();
     watch_closing(file);
     if (size && (credit -= size) < 0) settle(0, 0);
     errno = saved;

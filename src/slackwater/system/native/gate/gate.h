@@ -10,6 +10,7 @@
  *   threads.c   a timer for the ways that make no call, and the names of threads
  *   files.c     counts closed files that are in memory
  *   effects.c   notes that a task has changed files
+ *   traces.c    notes that it may have left something to tidy
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   waits.c     keeps the signals of those from cutting a task's waits short
  *
@@ -143,6 +144,11 @@ extern cell trimmed;           /* since the last measure, which leaves holes in 
 extern cell threads;
 extern int is_root;            /* the task process itself */
 extern PER_THREAD int inside;  /* this thread is in the gate already */
+
+enum { TO_TIDY = 1, TO_MEASURE = 2 };
+void leave_trace(void);
+int take_trace(int kind);
+void time_task(void);
 
 void settle(int64_t allocated, int64_t coming);
 void on_tick(int number);

@@ -58,6 +58,7 @@ void *zeroed(char *block, int64_t size) {
 
 EXPORT void free(void *block) {
     int64_t size = is_root ? malloc_usable_size(block) : 0;
+    if (size >= LARGE) leave_trace();
     if (size < LARGE || !is_in_heap(block)) return NEXT(free)(block);
     int64_t absent = size < LEAST_LOOKED_AT ? 0 : absent_from(block, size);
     char *end = sbrk(0);
@@ -72,7 +73,7 @@ EXPORT int malloc_trim(size_t pad) {
     if (is_root) page->free_heap = 0;
     trimmed = 1;
     int released = NEXT(malloc_trim)(pad);
-    trimmed = 1;
+    leave_trace(), trimmed = 1;
     return released;
 }
 
