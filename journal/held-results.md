@@ -27,7 +27,7 @@ told of is ever undone, so nothing is owed, and nothing needs a trial. Both modu
 | Always keep the original if it comes back | It then disagrees with the file that the second run wrote. Now a differing run that was seen to write disputes the original |
 | Dispute only that task | Wrong: in 1 of 2,000 seeds a summary of the old draws was delivered beside the new files. What was lost with it is disputed too. What is still ready stands |
 | Save held results in the state folder | Not built. It would cover one machine too, but costs a file and a sync for each future |
-| A second copy on another machine | Chosen, for results that have up to 16 MiB with their siblings, so that no large collection is doubled. It uses only workers that are under half full, and the copy is dropped on demand |
+| A second copy on another machine | Chosen, for results that have up to 16 MiB with their siblings, so that no large collection is doubled. At first it used only workers that were under half full, and the copy was dropped on demand. On an overfull cluster one kill then [lost such results](bugs/full-cluster-keeps-one-copy-of-held-results.md), so the copy is now spilled instead |
 
 The walk that decides leaves a flag on every ancestor of what it found. So thousands of differing
 results with one graph after them take one walk, where trials needed a budget and a queue.

@@ -1,7 +1,5 @@
 """Hot, costly and replicated results keep their copies, and get them at no needless cost."""
 
-import pytest
-
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.replicas import orders
 from slackwater.core.replicas.policies import DropOnDemand, Safeguard
@@ -108,11 +106,24 @@ def test_a_large_collection_is_not_doubled():
     assert not rig.engine.arbiter.coming
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="its second copy is dropped on demand"
-)
-def test_a_small_held_result_stays_on_two_machines_when_its_space_is_wanted():
+def test_a_small_held_result_is_kept_on_two_machines_though_every_worker_is_full():
     rig, model = rig_with("a", "b", waits=True)
-    give_copy(rig, model, rig.cluster.workers["b"])
+    rig.finish(rig.submit(on="b", group="large"), size=GIB - MIB)
+    rig.pass_time(1)
+    answer_acquires(rig, model)
+    assert holders(model) == {"a", "b"}
     rig.say(rig.cluster.workers["b"], workers.Offer(model.key, 1))
     assert not rig.engine.arbiter.dropping
+
+
+def test_a_held_copy_that_cannot_be_spilled_moves_to_another_worker():
+    rig, model = rig_with(*"abc", waits=True)
+    a, b, _ = rig.cluster.workers.values()
+    give_copy(rig, model, b)
+    rig.pass_time(1)
+    rig.say(b, workers.Offer(model.key, 1, disk_full=True))
+    (vouch,) = sent(a, workers.Vouch)
+    rig.say(a, workers.Vouched(vouch.round, [(model.key, model.holders[a])]))
+    rig.pass_time(1)
+    answer_acquires(rig, model)
+    assert holders(model) == {"a", "c"}

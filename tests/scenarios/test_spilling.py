@@ -116,7 +116,25 @@ def test_a_worker_with_a_full_disk_finds_the_replicas_among_its_own_results():
         assert not any(client.ended.values())
 
     stage.play(program)
-    assert stage.totals.bytes_spilled == 0 < stage.totals.bytes_dropped
+    assert stage.workers["w0"].machine.store.spilled == 0 < stage.totals.bytes_dropped
+
+
+@pytest.mark.parametrize(("size", "count"), [(16 * MIB, 1), (MIB // 8, 128)])
+def test_second_copies_give_way_for_good_when_every_disk_is_full(size, count):
+    stage = Stage(2)
+    for name in stage.names:
+        stage.cause.fill_disk(name)
+
+    def program(client):
+        for name in 12 * stage.names:
+            tasks = [client.task("part", size=size, options=on(name)) for _ in range(count)]
+            yield from workloads.persist(client, tasks)
+            yield from client.sleep(0.5)
+        yield from client.sleep(10)
+        assert not any(client.ended.values())
+
+    stage.play(program)
+    assert 0 < len(stage.attempts) <= 24 * count
 
 
 def test_passes_over_data_that_does_not_fit_write_only_a_part_of_it_once():

@@ -128,6 +128,7 @@ class Offer(Message):
 
     key: int
     copy: int
+    disk_full: bool = False  # so it can't be
 
 
 class Vouched(Message):

@@ -15,6 +15,7 @@ from itertools import count, islice
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.replicas.tuning import (
     DECLINE_SECONDS,
+    FAILED_DISK_SECONDS,
     MOST_ASKED,
     REMEMBERED_DROPS,
     SLOWEST_CHECK,
@@ -95,6 +96,11 @@ class Arbiter:
         cluster.note("add", result, target, reason)
         return True
 
+    def cannot_spill(self, worker: Worker) -> bool:
+        """A worker itself forgets its disk's failure as soon as it has nothing to write."""
+        lately = self._cluster.now - worker.disk_failed_at < FAILED_DISK_SECONDS
+        return lately or worker.health.out_of_room or not worker.health.disk_room
+
     def answered(self, worker: Worker, key: int) -> None:
         """A worker has fetched a key or declined to."""
         if key not in worker.asked:
@@ -167,6 +173,8 @@ class Arbiter:
         self._transfers.lost(result, worker)
         self._cluster.totals.bytes_dropped += result.size
         self._cluster.note("drop", result, worker, reason)
+        if self.cannot_spill(worker):  # so even a safeguard may have gone
+            self._cluster.weakened[result.key] = result
         worker.dropped[result.key] = None
         if len(worker.dropped) > REMEMBERED_DROPS:
             del worker.dropped[next(iter(worker.dropped))]

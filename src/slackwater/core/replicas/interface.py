@@ -59,7 +59,8 @@ class Node:
 
     @property
     def disk_full(self) -> bool:
-        return self._worker.health.out_of_room
+        """Or failing, now or lately."""
+        return self._arbiter.cannot_spill(self._worker)
 
     def holds(self, result: Result) -> bool:
         """True also while a copy is on its way."""

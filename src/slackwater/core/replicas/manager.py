@@ -56,6 +56,8 @@ class Manager:
 
     def offered(self, worker: Worker, offer: Offer) -> None:
         arbiter, record = self._arbiter, worker.held.get(offer.key)
+        if offer.disk_full:
+            worker.disk_failed_at = self._cluster.now
         if record is None or record.holders is None or len(record.holders) < 2:
             self._cluster.tell(worker, Keep(offer.key))
             return

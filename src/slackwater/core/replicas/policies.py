@@ -17,7 +17,6 @@ from slackwater.core.replicas.tuning import (
     HOT_RESULTS,
     MOST_NODES,
     SMALL_HELD_BYTES,
-    SPARE_LOAD,
 )
 
 
@@ -38,6 +37,10 @@ def _is_precious(result: Result, view: View) -> bool:
     if result.siblings > FEW_SIBLINGS or result.size <= KIB or result.block:
         return False
     return result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate)
+
+
+def _is_small_and_held(result: Result) -> bool:
+    return result.held and result.size * result.siblings <= SMALL_HELD_BYTES
 
 
 def _roomy(view: View, below: float) -> Iterator[Node]:
@@ -72,8 +75,8 @@ class Spread(Policy):
 class Safeguard(Policy):
     """Keeps hot and costly results on two machines, so that losing one costs little.
 
-    So it does with small results that users hold, in memory that is to spare. If one of those is
-    lost, and comes out differently, nothing can take its place.
+    So it does with small results that users hold. If one of those is lost, and comes out
+    differently, nothing can take its place.
     """
 
     def __init__(self) -> None:
@@ -87,7 +90,8 @@ class Safeguard(Policy):
         self._held.update(dict.fromkeys(view.newly_held(SMALL_HELD_BYTES)))
         if not self._held:
             return
-        roomy = list(islice(_roomy(view, SPARE_LOAD), MOST_NODES)) if view.machines > 1 else []
+        able = (each for each in _roomy(view, below=inf) if not each.disk_full)
+        roomy = list(islice(able, MOST_NODES)) if view.machines > 1 else []
         targets = cycle(roomy)
         for result in list(islice(self._held, HELD_AT_ONCE)):
             del self._held[result]
@@ -97,7 +101,8 @@ class Safeguard(Policy):
             home = next(result.holders()).machine
             others = (each for each in islice(targets, len(roomy)) if each.machine != home)
             if not result.coming and (target := next(others, None)):
-                yield Add(result, target, "a user holds it, and it is small and on one machine")
+                reason = "a user holds it, and it is small and on one machine"
+                yield Add(result, target, reason, to_disk=True)
 
     def _copy_precious(self, view: View) -> Iterator[Suggestion]:
         new = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
@@ -131,7 +136,8 @@ class DropOnDemand(Policy):
     def offered(self, view: View, result: Result, node: Node) -> str | None:
         if node.disk_full:
             return "its space is needed and the disk is full"
-        several = view.machines > 1 and _is_precious(result, view) and _on_several_machines(result)
+        is_guarded = _is_precious(result, view) or _is_small_and_held(result)
+        several = view.machines > 1 and is_guarded and _on_several_machines(result)
         if several and not _on_several_machines(result, without=node):
             return None
         # A hot result that will be back is better written once, and then only read.

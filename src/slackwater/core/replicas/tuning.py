@@ -9,6 +9,7 @@ SLOWEST_CHECK = 2 * MIB  # a second; below any working disk, since a timeout onl
 VOUCHERS_COMPARED = 16  # of a result's holders, who may be every worker
 MOST_ASKED = 256  # copies on their way to one worker
 DECLINE_SECONDS = 0.5  # a worker that declined is left alone for this long
+FAILED_DISK_SECONDS = 60.0  # for which a worker that could not spill is spared second copies
 REMEMBERED_DROPS = 256  # for each worker, to notice a copy that goes and comes back
 
 # --- Sources
@@ -32,7 +33,6 @@ COSTLY_SECONDS = 2.0  # to make; a result that took longer may be worth a second
 FEW_SIBLINGS = 16  # with more, a second copy of each would double a collection
 SMALL_HELD_BYTES = 16 * MIB  # of a held result and its siblings, for each to get a second copy
 HELD_AT_ONCE = 512  # of those, that are looked at in one cycle
-SPARE_LOAD = 0.5  # of a worker, below which it takes such copies
 ASSUMED_DISK_RATE = 500e6  # bytes a second, until a worker has measured its own
 
 # --- Users' orders

@@ -441,6 +441,7 @@ class Worker:
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0
     declined_at: float = float("-inf")
+    disk_failed_at: float = float("-inf")  # as its latest such Offer said
     sending: int = 0
     dropped: dict[int, None] = field(default_factory=dict)  # its latest drops
 

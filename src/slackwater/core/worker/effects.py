@@ -40,6 +40,7 @@ class Copy(Struct, gc=False, eq=False):
     pins: int = 0  # running tasks and peers that are reading it
     hot: bool = False
     elsewhere: bool = False  # another worker may hold it too
+    was_kept: bool = False  # when it was offered, but the disk could still take it then
     asked_for: bool = False  # by the scheduler, not by a task
     next_use: int = 0
     touched: float = 0.0

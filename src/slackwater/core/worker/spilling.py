@@ -88,7 +88,8 @@ class Spilling(Holdings):
             self._begin(copy, Busy.OFFERED)
             vouching = min(self.leaving / VOUCHING_RATE, MOST_VOUCHING_SECONDS)
             self.offers[copy] = self.now + OFFER_SECONDS + vouching
-            self.outbox.append(link.Offer(copy.key, copy.number))
+            copy.was_kept = not self.disk.error  # unless it is freed
+            self.outbox.append(link.Offer(copy.key, copy.number, bool(self.disk.error)))
         else:
             needed = bool(copy.number) or copy.key in self.uses
             if (start := self.reserve_disk(copy.size, packed=True, needed=needed)) is None:
@@ -185,5 +186,8 @@ class Spilling(Holdings):
 
     def _is_spare(self, copy: Copy) -> bool:
         """Whether it may leave memory without a write."""
-        worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
+        if self.disk.error:
+            worth_asking = (copy.elsewhere or copy.was_kept) and self.connected
+        else:
+            worth_asking = copy.elsewhere and copy.size >= LEAST_OFFERED and self.connected
         return copy.disk >= 0 or (worth_asking and copy.number > 0 and copy.key not in self.uses)
