@@ -118,7 +118,8 @@ def test_a_closed_link_is_waited_for_unless_its_process_has_ended(second_run, se
     (process,) = rig.engine.failures.suspects()
     if seen_to_end:
         rig.engine.failures.absences.process_ended(process)
-    rig.pass_time(rig.cluster.settings.worker_timeout + 1 if seen_to_end else 20 * RETURN_SECONDS)
+    settings = rig.cluster.settings
+    rig.pass_time(settings.worker_timeout + 1 if seen_to_end else settings.holder_timeout - 1)
     assert state(model) == ("failed" if seen_to_end else "missing")
 
 
@@ -194,13 +195,15 @@ def test_a_result_is_not_made_again_on_top_of_its_only_copy():
     assert not sent(rig.session, Collected)
 
 
-def test_a_reader_waits_for_as_long_as_the_only_copy_is_there():
+def test_a_reader_waits_for_the_only_copy_until_the_holder_timeout():
     rig = Rig("a", "b")
     model = rig.made(on="a")
     reader = rig.submit(model, on="b")
-    fail_to_read(rig, model, 1000)
+    fail_to_read(rig, model, 176)
     assert reader.error is None
     assert rig.engine.reachability.awaited() == {rig.cluster.workers["a"]: [model]}
+    fail_to_read(rig, model, 20)
+    assert reader.error.cause is Cause.LOST and model.holders
 
 
 @pytest.mark.parametrize("end", ["read", "damaged", "given up", "restarted without it"])
@@ -210,7 +213,7 @@ def test_a_copy_that_is_set_aside_is_awaited_until_its_fate_is_known(second_run,
     holder, original = rig.cluster.workers["a"], copy_of(model)
     rig.say(holder, Damaged(model.key, model.holders[holder], True, FIRST))
     second_run(rig, model)
-    rig.pass_time(1000)
+    rig.pass_time(rig.cluster.settings.holder_timeout - 10)
     assert state(model) == "missing"
     if end == "read":
         rig.say(holder, Fetched(model.key, original.copy + 1, FIRST, model.size))

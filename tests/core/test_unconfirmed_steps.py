@@ -63,7 +63,7 @@ def test_a_silent_task_keeps_others_waiting_only_while_its_worker_is_there():
     assert outcome(waiter, 1) is None
     desk.handle(events.Closed("w"))
     desk.wait(10)
-    assert outcome(waiter, 1).silent_holder
+    assert outcome(waiter, 1).done
 
 
 def test_changes_wait_for_a_state_folder_that_is_briefly_failing():

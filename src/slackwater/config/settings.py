@@ -46,6 +46,7 @@ class SchedulerSettings:
     # A scheduler may be away this long before running tasks are killed. It is also the longest that
     # tasks wait if most of a jury, or the only worker, vanishes unseen. See journal/truces.md.
     longest_outage: float = _setting(300.0, "most seconds for which tasks run on with no scheduler")
+    holder_timeout: float = _setting(180.0, "most seconds to wait for an irreplaceable result")
     client_grace: float = _setting(60.0, "seconds for which a vanished client's work is kept")
     recovery_wait: float = _setting(10.0, "most seconds to wait for workers after a restart")
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")

@@ -21,6 +21,7 @@ from slackwater.core.scheduler.again.rescue import remake_awaited
 from slackwater.core.scheduler.again.retries import Retries
 from slackwater.core.scheduler.again.second_runs import SecondRuns
 from slackwater.core.scheduler.fleet.membership import Membership
+from slackwater.core.scheduler.fleet.misfits import Misfits
 from slackwater.core.scheduler.fleet.reachability import Reachability
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.placement.capacity import Capacity
@@ -143,6 +144,8 @@ class Engine:
             self.second_runs,
             self.retries,
         )
+        self.misfits = Misfits(cluster, members)
+        outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
         claims.erred = outcomes.erred
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
@@ -280,6 +283,7 @@ class Engine:
         self.exchanges.tick()
         self.generations.tick()
         self.retries.tick()
+        self.misfits.tick()
         self.capacity.cycle(elapsed)
         self.placement.tick()
         remake_awaited(cluster, self.lifecycle)

@@ -15,7 +15,8 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import Event, Lead, Ready, Write
 from slackwater.core.scheduler.links import Links
-from slackwater.core.scheduler.naming.coordination import Coordination, is_beside
+from slackwater.core.scheduler.naming.coordination import Coordination
+from slackwater.core.scheduler.naming.fencing import is_beside
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.running.intake import Intake
 from slackwater.core.scheduler.serving.clients import Clients
@@ -60,7 +61,9 @@ class SchedulerMachine:
         self.reports = reports = Reports(engine, durable)
         self.questions = questions = Questions(engine, durable, names, reports)
         intake = Intake(engine, durable, names)
-        self.coordination = coordination = Coordination(cluster, durable, engine.quota, names)
+        self.coordination = coordination = Coordination(
+            cluster, durable, engine.quota, names, engine.states.strays
+        )
         self.clients = Clients(engine, durable, intake, questions, coordination)
         self.links = links = Links(engine, durable, names, self.clients, coordination)
         self._handlers: dict[type, Callable[[Any], Any]] = {

@@ -411,7 +411,8 @@ class Worker:
     alive: bool = True
     open: bool = True  # alive, and not paused, retiring or shunned
     retiring: bool = False
-    shunned: bool = False  # its data links fail, so it is given no work for a while
+    shunned: bool = False  # its data links or its tasks fail, so it gets no work for a while
+    shunned_for: str = ""
     times_shunned: int = 0
     missed: bool = False  # while it was shunned, by a task that no other worker can run
     unreachable: bool = False  # the scheduler has lately failed to read from it

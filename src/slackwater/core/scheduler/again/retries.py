@@ -2,13 +2,28 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
 from slackwater.core.scheduler.again.descent import too_late
+from slackwater.core.scheduler.recovering.absences import Absence
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETRY_INPUTS_SHARE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FAILED, Result, Task, Worker
+from slackwater.core.state.records import FAILED, Job, Result, Task, Worker
+from slackwater.protocol.base import Cause, Failure
+
+
+@dataclass(slots=True)
+class _Stalled:
+    """What is kept of a job that has given up waiting for a holder."""
+
+    unmade: list[Task] = field(default_factory=list)  # that fail for it
+    held: list[Result] = field(default_factory=list)
+    after: set[Task] = field(default_factory=set)  # visited, from the lost results onwards
+    before: set[Task] = field(default_factory=set)  # and back from those
 
 
 class Retries:
@@ -17,6 +32,8 @@ class Retries:
     If a result which must stand has come of it, the retry takes it, as another might differ.
     Otherwise it is made afresh, as what it was read from may have been mended.
     """
+
+    steer: Callable[[Task], None]  # see Misfits
 
     def __init__(
         self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle, failures: Failures
@@ -27,6 +44,8 @@ class Retries:
         self._failures = failures
         self._inputs: dict[Result, tuple[int, list[Task]]] = {}  # its size, and who failed with it
         self._bytes = 0
+        self._stalled: dict[Job, _Stalled] = {}
+        failures.timed_out = self._timed_out
 
     def raised(self, task: Task, worker: Worker) -> None:
         """It is about to fail, and let its inputs go."""
@@ -39,6 +58,36 @@ class Retries:
                 self._bytes += dep.size
                 self._lifecycle.hold(dep)
 
+    def _timed_out(self, task: Task, failure: Failure, holder: Absence) -> None:
+        """It is about to fail, though its holder may yet return. The results that can't be replaced
+        stay needed meanwhile, here or away, or its return would be of no use."""
+        if failure.cause is not Cause.RAISED and "holder_timeout" not in failure.text:
+            failure.text += (
+                f". {holder.worker.name} has {task.name}, but has been out of reach for over "
+                f"{self._cluster.settings.holder_timeout:g} s (holder_timeout). "
+                "If it returns, `retry` uses its copy"
+            )
+        stalled = self._stalled.setdefault(task.group.job, _Stalled())
+        stack, doomed, inputs = [task], [], list[Result]()
+        while stack:
+            if (each := stack.pop()).active and each not in stalled.after:
+                stalled.after.add(each)
+                doomed.append(each)
+                stack += (user for result in each.results for user in result.dependents or ())
+        stack = [each for each in doomed if not each.made]
+        stalled.unmade += stack
+        while stack:
+            for dep in (each for each in stack.pop().deps if each.task not in stalled.before):
+                stalled.before.add(dep.task)
+                if dep.checksum and dep.task.exchange is None:
+                    inputs.append(dep)
+                elif dep.task.keeps_inputs:
+                    stack.append(dep.task)
+        needed = too_late(inputs)
+        for result in (each for each in inputs if each in needed):
+            stalled.held.append(result)
+            self._lifecycle.hold(result)
+
     def retry(self, results: list[Result]) -> None:
         retried = self._failures.retry(results)
         inputs = dict.fromkeys(dep for task in retried for dep in task.deps if dep in self._inputs)
@@ -48,10 +97,17 @@ class Retries:
             self._lifecycle.undo(result.task)
         for task in retried:
             self._states.once.clear(task)
+            self.steer(task)
 
     def tick(self) -> None:
         if self._lifecycle.activating:  # so a retried task may not have taken its inputs yet
             return
+        for job, stalled in list(self._stalled.items()):
+            while stalled.unmade and stalled.unmade[-1].state != FAILED:
+                stalled.after.discard(stalled.unmade.pop())
+            if not stalled.unmade:
+                for result in self._stalled.pop(job).held:
+                    self._lifecycle.let_go(result)
         for result, (_, tasks) in list(self._inputs.items()):
             while tasks and tasks[-1].state != FAILED:
                 tasks.pop()

@@ -186,16 +186,16 @@ class Membership:
             self._cluster.retiring.pop(worker, None)
             self._update_open(worker)
 
-    def shun(self, worker: Worker) -> None:
-        """Stops giving work to a worker whose data links fail, for twice as long each time."""
+    def shun(self, worker: Worker, reason: str = SHUN_REASON) -> None:
+        """Stops giving work to a worker whose links or tasks fail, for twice as long each time."""
         if worker.shunned:
             return
         cluster = self._cluster
         if any(each.worth_waiting_for and each is not worker for each in cluster.workers.values()):
             self._shunned[worker] = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
-            worker.shunned = True
+            worker.shunned, worker.shunned_for = True, reason
             worker.times_shunned = min(worker.times_shunned + 1, MOST_DOUBLINGS)
-            cluster.note("pause", None, worker, SHUN_REASON)
+            cluster.note("pause", None, worker, reason)
             cluster.recall(worker, list(worker.assigned))
             self._update_open(worker)
 

@@ -30,7 +30,7 @@ class Reachability:
 
     A last copy on it stays on record, and the result is made a second time elsewhere. If that
     fails or gives other bytes, the original is still the result, and its users wait for it,
-    until an operator gives it up.
+    until `holder_timeout` has passed or an operator gives it up.
     """
 
     def __init__(
@@ -90,6 +90,8 @@ class Reachability:
             key, _Failing(now, now, now + patience)
         )
         failing.latest = now
+        if now - failing.first > self._cluster.settings.holder_timeout:
+            self.give_up(worker)
         if now >= failing.next_attempt:
             failing.next_attempt = now + max(now - failing.first, FAILED_RELAY_SECONDS)
             self._work_around(worker, result)

@@ -1,7 +1,8 @@
 """Carries out the steps of locks, semaphores, events, variables and queues.
 
 A lease ends only when its holder releases it or says goodbye, when its process is seen to have
-ended, or when a user clears it. Silence proves nothing, so it only fails those who wait.
+ended, when it is a task's and that task's worker has been fenced, or when a user clears it.
+Silence proves nothing, so it only fails those who wait.
 
 An item leaves its queue only when its getter says that it has it, and the getter uses it only once
 that is on disk. So silence neither loses an item nor hands it out twice. A lease that was waited
@@ -17,7 +18,9 @@ from math import inf
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_ITEM_BYTES, MIB
+from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.naming.fencing import Fencing
 from slackwater.core.scheduler.naming.lock_witnesses import LockWitnesses
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.serving.quota import Quota
@@ -76,12 +79,9 @@ class Coordination:
     """Those who wait for a name are served in the order in which they came."""
 
     def __init__(
-        self,
-        cluster: Cluster,
-        durable: Durable,
-        quota: Quota,
-        names: Names,
+        self, cluster: Cluster, durable: Durable, quota: Quota, names: Names, strays: Strays
     ) -> None:
+        self._fencing = Fencing(cluster, strays)
         self._cluster = cluster
         self._durable = durable
         self._shared = durable.shared
@@ -219,8 +219,10 @@ class Coordination:
         self.witnesses.appoint()
         holders = {self._owner(number) for number, _ in self._leases()}
         self._silence = {each: self._silence.get(each, 0) + elapsed for each in holders}
+        fenced = self._fencing.fenced(lease.process for _, lease in self._leases())
         for number, lease in list(self._leases()):
-            if lease.tentative and self._silence[self._owner(number)] > SUSPECT_SECONDS:
+            is_silent = self._silence[self._owner(number)] > SUSPECT_SECONDS
+            if is_silent and (lease.tentative or lease.process in fenced):
                 self.settle(number, undo=True)
         if max(self._silence.values(), default=0) > SILENT_SECONDS:
             for waiter in list(self._waiters.values()):
@@ -266,7 +268,7 @@ class Coordination:
                 lease
                 for number, lease in leases.items()
                 if self._silence.get(self._owner(number), 0) > SILENT_SECONDS
-                and not self._is_vouched_for(lease.process)
+                and lease.process not in self._fencing.followed
             ]
             if len(silent) >= step.limit:
                 described.append(
@@ -274,11 +276,6 @@ class Coordination:
                     f"which has been silent for over {SILENT_SECONDS:g} s"
                 )
         return described[0] if len(names) - len(described) < step.needed and described else ""
-
-    def _is_vouched_for(self, process: Process | None) -> bool:
-        """A task that keeps the interpreter's lock can't speak, but its worker does."""
-        worker = self._cluster.workers.get(process.worker) if process else None
-        return bool(process and worker and is_beside(worker, process))
 
     def _serve(self) -> None:
         while self._changed:
@@ -375,6 +372,7 @@ class Coordination:
         if len(free) < step.needed:
             return None
         self._names.leased()
+        self._fencing.took(step.process)
         lease = StoredReceipt(waiter.session.user, free[: step.needed], step.limit, step.process)
         return self._record(waiter, replace(lease, tentative=not at_once))
 
@@ -470,10 +468,6 @@ class Coordination:
             self._names.items_changed(shared.items[receipt.added].name)
             self._durable.commit(Shelf.ITEM, receipt.added, None)
         self._commit(number, None)
-
-
-def is_beside(worker: Worker, process: Process) -> bool:
-    return worker.identity is not None and worker.identity.place == process.place
 
 
 def _check_current(item: StoredItem) -> None:

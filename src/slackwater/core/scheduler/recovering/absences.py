@@ -24,6 +24,7 @@ class Absence:
     has_ended: bool = False  # its process has, though another may be started in its place
     was_leaving: bool = False
     awaited_until: float = 0.0  # even with no copies, as a place for others' results
+    is_overdue: bool = False  # so no task waits for it any more
 
     @property
     def is_peer(self) -> bool:
@@ -40,7 +41,8 @@ def row_of_worker(name: str) -> int:
 
 class Absences:
     """No time shows that a worker is gone, and nor does a closed link. Three things do: the end of
-    its process, another worker with its name or address, and an operator's word.
+    its process, another worker with its name or address, and an operator's word. Time only
+    makes it *overdue*, so that a job ends with nobody awake.
 
     Every worker has a row in the journal until then, so that a later scheduler waits for it too.
     """
@@ -72,8 +74,10 @@ class Absences:
         self._note_if_empty(absence)
 
     def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
-        """Its disk may give this back. A bad sector never will, so an operator can end the wait."""
+        """Its disk may give this back. A bad sector never will, so this wait ends too."""
         absence = self._unreadable.setdefault(worker.name, Absence(_stored(worker), {}, 0.0))
+        if key not in absence.copies:
+            absence.since, absence.is_overdue = self._listened, False
         absence.copies[key] = checksum
 
     def was_read(self, worker: Worker, key: int) -> None:
@@ -101,16 +105,21 @@ class Absences:
                     absence.copies, absence.awaited_until = {}, self._listened + SILENT_SECONDS
 
     def holder(self, result: Result, last: Absence | None = None) -> Absence | None:
-        """A worker that may be back with this result. `last` is the previous answer."""
-        if last is not None and last.copies and self._absent.get(last.worker.name) is last:
+        """A worker that may be back with this result, and is not overdue unless all such are.
+
+        `last` is the previous answer.
+        """
+        is_awaited = last is not None and last.copies and not last.is_overdue
+        if last and is_awaited and self._absent.get(last.worker.name) is last:
             return last
         key, absences = result.key, chain(self._absent.values(), self._unreadable.values())
-        return next((each for each in absences if each.copies.get(key) == result.checksum), None)
+        holders = (each for each in absences if each.copies.get(key) == result.checksum)
+        return min(holders, key=lambda each: each.is_overdue, default=None)
 
     def larger(self, cap: int, names: list[str]) -> Absence | None:
         """A worker with more memory that may be back. With `names`, it must be one of those."""
         pool = [each for name in names for each in self.named(name)]
-        absences = pool if names else self._absent.values()
+        absences = (e for e in (pool if names else self._absent.values()) if not e.is_overdue)
         return next((each for each in absences if each.worker.memory_limit > cap), None)
 
     def larger_worker(self, cap: int, names: list[str]) -> StoredWorker | None:
@@ -142,6 +151,9 @@ class Absences:
 
     def tick(self, listened: float) -> None:
         self._listened += listened
+        due = self._listened - self._cluster.settings.holder_timeout
+        for absence in chain(self._absent.values(), self._unreadable.values()):
+            absence.is_overdue = absence.since < due
         if not self._absent:
             return
         cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE

@@ -51,11 +51,12 @@ class Failures:
     """A task that has been made before does not fail while its original can still be had.
 
     If a copy is still on record, that copy is used. If one left with a worker, the task is MISSING
-    until that worker is back or known to be gone. Even after that, the original's return clears
+    until that worker is back, overdue or known to be gone. Even then, the original's return clears
     the failure. A task that lacks memory waits in the same way for a larger worker.
     """
 
     report_job: Callable[[Job, Failure], None]  # see Delivery
+    timed_out: Callable[[Task, Failure, Absence], None]  # see Retries
 
     def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
         self._cluster = cluster
@@ -211,7 +212,7 @@ class Failures:
 
     def _may_return(self, task: Task, wait: _Wait) -> bool:
         wait.holder = self.absences.holder(task.result, wait.holder)
-        return wait.holder is not None or self._after_restart > 0
+        return (wait.holder is not None and not wait.holder.is_overdue) or self._after_restart > 0
 
     def _awaits_room(self, task: Task, failure: Failure) -> bool:
         if (
@@ -253,6 +254,8 @@ class Failures:
                 self._states.set_aside(task, MISSING)
             self._missing[task] = wait
         else:
+            if task.needed and wait.holder is not None:
+                self.timed_out(task, failure, wait.holder)
             return False
         return True
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import partial
 from itertools import zip_longest
 
@@ -34,6 +35,8 @@ from slackwater.protocol.base import Cause, Failure, Output
 
 class Outcomes:
     """Follows each task from its assignment to its worker's report, and decides what is next."""
+
+    failed_on: Callable[[Task, Worker, Failure], None]  # see Misfits
 
     def __init__(
         self,
@@ -182,6 +185,8 @@ class Outcomes:
             self._blame(task, worker, erred.failure)
 
     def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
+        if failure.cause in (Cause.RAISED, Cause.CRASHED):
+            self.failed_on(task, worker, failure)
         if self._may_retry(task, worker, failure):
             self._lifecycle.requeue(task)
         else:

@@ -20,7 +20,6 @@ from slackwater.core.scheduler.chores import consume
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.fleet.demand import Demand
-from slackwater.core.scheduler.fleet.membership import SHUN_REASON
 from slackwater.core.scheduler.naming import plugins
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.core.state.stored import StoredWorker
@@ -260,7 +259,7 @@ class Reports:
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:
         health = worker.health
-        paused = health.paused or (SHUN_REASON if worker.shunned else "")
+        paused = health.paused or (worker.shunned_for if worker.shunned else "")
         state = "retiring" if worker.retiring else "paused" if paused else "running"
         if (silent := self._engine.membership.silence(worker)) < SILENT_SECONDS:
             silent = 0.0
