@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -16,7 +16,7 @@ from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards
+from slackwater.graph import aliases, bags, deals, hazards, native
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -36,18 +36,19 @@ from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.marks import assign_marks
+from slackwater.graph.moulds import BLANK, blank_node
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
 from slackwater.graph.procedures import procedures
 from slackwater.graph.sizes import node_bytes
 from slackwater.graph.topology import Topology
 from slackwater.program import CALL, CARRIED, Expression
-from slackwater.protocol.clients import Options
+from slackwater.protocol.clients import Options, TaskSpec
 from slackwater.serialization import loans, serialize
 from slackwater.system.collector import collector_paused
 
 _CARRIED = (CARRIED,)
-_CONSTANT, _INSIDE_CHAIN = -1, -2  # in place of a position in the running order
+_INSIDE_CHAIN, _FIRST_CONSTANT = -1, -2  # in place of a cluster key. Constants count down by node
 SHOWN_CYCLE_KEYS = 10
 
 
@@ -113,6 +114,16 @@ def compile_graph(
         )
 
 
+def _sources(topology: Topology, last_nodes: Numbers, first_key: int) -> Any:
+    """By node: the cluster key of its result, if it has one."""
+    sources = np.full(len(topology.live), _INSIDE_CHAIN, np.int64)
+    sources[last_nodes] = np.arange(len(last_nodes)) + first_key
+    for number, value in topology.constants.items():
+        sources[number] = value.id if isinstance(value, Handle) else _FIRST_CONSTANT - number
+    sources[topology.aliases] = sources[topology.target[topology.aliases]]
+    return sources
+
+
 class Compiled:
     """A graph that is known to be sound. A task's cluster key follows its place in the order."""
 
@@ -162,7 +173,7 @@ class Compiled:
             widest = int(inputs.argmax())
             refuse_many_inputs(name_of(topology.keys[chains.last[widest]]), int(inputs[widest]))
         try:
-            sequence = np.asarray(order(chains.edges, compact(outputs), sizes))
+            sequence = order(chains.edges, outputs, sizes)
         except Cycle as cycle:
             raise self._cycle_error(chains.last[cycle.members].tolist(), chains.previous) from None
         self._homes: dict[int, Team] = {}  # by node
@@ -177,16 +188,17 @@ class Compiled:
         self._starts = compact(topology.starts)
         self._next_reference = -1  # of a plain call, which are resolved in order with no look-up
         self._previous = compact(chains.previous)
-        place = np.where(topology.live, _INSIDE_CHAIN, _CONSTANT).astype(np.int32)
-        place[last_nodes] = np.arange(len(sequence))
-        self._places = compact(place[topology.target])
+        self._references = compact(topology.references)
+        place = np.full(len(topology.live), -1, np.int32)
+        place[last_nodes] = np.arange(len(sequence), dtype=np.int32)
+        places = compact(place)
 
         self._outputs: dict[int, list[Hashable]] = {}
         for key, number in zip(keys, topology.outputs.tolist(), strict=True):
             if number in topology.constants:
                 self.existing[key] = topology.constants[number]
             else:
-                self._outputs.setdefault(self._places[number], []).append(key)
+                self._outputs.setdefault(places[number], []).append(key)
 
         of_chain = place[chains.last]
         edges = Edges(len(sequence), of_chain[chains.edges.owners], of_chain[chains.edges.needed])
@@ -195,83 +207,120 @@ class Compiled:
         np.maximum.at(self._last_user, edges.needed, edges.owners)
         self._last_user[list(self._outputs)] = -1  # the client holds these itself
         self._first_key = first = reserve(len(sequence))
-        self._teams = {first + self._places[each]: team for each, team in exchanges.teams.items()}
+        self._teams = {
+            first + places[topology.target[each]]: team for each, team in exchanges.teams.items()
+        }
+        self._are_alike = not (self._kinds or self._writers or self._homes or self._teams)
+        self._sources = memoryview(_sources(topology, last_nodes, first))
+        arrays = self._previous, self._starts, self._references, self._sources
+        addresses = (np.asarray(each).ctypes.data for each in arrays)
+        self._for_casting = topology.keys, topology.nodes, *addresses
+        self._cast = native.builtin("cast_chain")
 
     def batches(self) -> Iterator[Batch]:
         """If a task can't be pickled, this raises, and the caller must release what it holds."""
         encoder = Encoder(self._reserve, self._topology.reader)
         resolve = self._resolver(encoder)
-        total, first, nodes = len(self._last_nodes), self._first_key, self._topology.nodes
-        by_last_user = np.argsort(self._last_user, kind="stable")
-        last_users = self._last_user[by_last_user]
+        total, first = len(self._last_nodes), self._first_key
+        places = np.arange(total, dtype=np.int32)
+        by_last_user, ends = Edges(total + 1, self._last_user + 1, places).sorted()
         start = 0
         while start < total:
             with collector_paused():
                 stop = start
                 while stop < total and not encoder.full:
-                    if type(nodes[self._last_nodes[stop]]) is Meeting:
-                        stop += self._encode_exchange(stop, encoder, resolve)
-                    else:
-                        self._encode(stop, encoder, resolve)
-                    stop += 1
+                    stop += self._encode(stop, encoder, resolve)
                 held = np.flatnonzero(self._last_user[start:stop] >= stop)
-                low, high = last_users.searchsorted(np.array([start, stop], dtype=np.int32))
-                ended = by_last_user[low:high]
+                ended = by_last_user.needed[ends[start + 1] : ends[stop + 1]].astype(np.int64)
                 encoder.batch.hold += (held + (first + start)).tolist()
                 encoder.batch.release += (ended[ended < start] + first).tolist()
                 batches = encoder.flush(last=stop == total)
             yield from batches
             start = stop
 
-    def _resolver(self, encoder: Encoder) -> Resolve:
-        topology, first, places = self._topology, self._first_key, self._places
-        references = compact(topology.references)
+    def _resolver(self, encoder: Encoder, is_blank: bool = False) -> Resolve:
+        topology, sources, references = self._topology, self._sources, self._references
 
         def resolve(scope: Scope, key: Hashable) -> Expression:
             if (at := self._next_reference) < 0:
                 number = topology.index[key]
             else:
                 number, self._next_reference = references[at], at + 1
-            if (place := places[number]) >= 0:
-                return scope.take(first + place)
-            if place == _INSIDE_CHAIN:
+            if (source := sources[number]) >= 0:
+                return scope.take(~source if is_blank else source)
+            if source == _INSIDE_CHAIN:
                 return _CARRIED
-            number = int(topology.target[number])
+            number = _FIRST_CONSTANT - source
             name, uses = name_of(topology.keys[number]), int(topology.uses[number])
             return encoder.value(topology.constants[number], scope, name, uses)
 
         return resolve
 
-    def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> None:
-        first, nodes, keys = self._first_key, self._topology.nodes, self._topology.keys
+    def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
+        """Returns how many places the task takes."""
+        key, last, uses = self._first_key + place, self._last_nodes[place], self._uses[place]
+        # Whether a bag's task makes a partition depends on more of its key than its shape does.
+        cast = None if self._is_partition else self._cast(encoder.moulds, self._for_casting, last)
+        task = None
+        if type(cast) is tuple:
+            options = self._choices[0] if self._are_alike else self._options(place, cast[2])
+            task = encoder.add_cast(key, cast, uses, options)
+        elif type(self._topology.nodes[last]) is Meeting:
+            return 1 + self._encode_exchange(place, encoder, resolve)
+        if task is None:
+            task = self._encode_chain(place, encoder, resolve)
+            if type(cast) is bytes and encoder.moulds.is_due(cast):
+                self._make_mould(place, encoder, cast)
+        if place in self._outputs:
+            encoder.batch.outputs.update(dict.fromkeys(names := self._outputs[place], key))
+            if task is not None:  # so that `explain` knows it by its future's key
+                task.name = name_of(names[0])
+        return 1
+
+    def _encode_chain(self, place: int, encoder: Encoder, resolve: Resolve) -> TaskSpec | None:
+        """None if it is a literal."""
+        key, nodes, keys = self._first_key + place, self._topology.nodes, self._topology.keys
         members = self._members(self._last_nodes[place], self._previous)
         group = self._layers.group_of([keys[number] for number in members])
-        if place in self._outputs:
-            encoder.batch.outputs.update(dict.fromkeys(self._outputs[place], first + place))
         if type(node := nodes[members[0]]) is DataNode:
             name = name_of(keys[members[0]])
             try:
                 data = loans.lend(node.value, serialize(node.value), encoder.batch.owners)
-                return encoder.add_literal(first + place, name, group, data, self._uses[place], 1)
+                encoder.add_literal(key, name, group, data, self._uses[place], 1)
+                return None
             except BuriedHandle:
                 pass
             except Exception as error:
                 raise unpicklable(name, error) from error
-        scope = Scope(resolve)
-        steps = self._steps(place, members, encoder, scope)
-        options = self._choices[self._kinds[members[-1]] if self._kinds else 0]
-        if members[-1] in self._writers:
-            options = replace(options or Options(), writes=True, opens=self._writers[members[-1]])
-        if team := self._homes.get(members[-1]):
+        steps = self._steps(place, members, encoder, scope := Scope(resolve))
+        options = self._options(place, scope.positions)
+        return encoder.add_task(key, group, steps, scope, self._uses[place], options)
+
+    def _make_mould(self, place: int, encoder: Encoder, shape: bytes) -> None:
+        nodes, keys = self._topology.nodes, self._topology.keys
+        members = self._members(self._last_nodes[place], self._previous)
+        scope, blanks = Scope(self._resolver(encoder, is_blank=True)), list[EncodedStep]()
+        for number in members:
+            self._next_reference = self._starts[number]
+            expression = encoder.step(keys[number], blank_node(nodes[number]), scope)
+            blanks.append((BLANK, tuple(scope.used), expression))
+            scope.used.clear()
+        group = self._layers.group_of([keys[number] for number in members])
+        encoder.add_mould(shape, group, blanks, scope, [nodes[number] for number in members])
+
+    def _options(self, place: int, inputs: Iterable[int]) -> Options | None:
+        last = self._last_nodes[place]
+        options = self._choices[self._kinds[last] if self._kinds else 0]
+        if last in self._writers:
+            options = replace(options or Options(), writes=True, opens=self._writers[last])
+        if team := self._homes.get(last):
             options = replace(options or Options(), team=team)
         elif self._teams:
-            taken = next(filter(None, map(self._teams.get, scope.positions)), None)
-            made = self._teams.get(first + place)
+            taken = next(filter(None, map(self._teams.get, inputs)), None)
+            made = self._teams.get(self._first_key + place)
             if where := taken.then(made) if taken and made else taken or made:
                 options = replace(options or Options(), **where._asdict())
-        encoder.add_task(first + place, group, steps, scope, self._uses[place], options)
-        if place in self._outputs:  # so that `explain` knows it by its future's key
-            encoder.batch.tasks[-1].name = name_of(self._outputs[place][0])
+        return options
 
     def _steps(
         self, place: int, members: list[int], encoder: Encoder, scope: Scope

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from array import array
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,9 +22,13 @@ class Edges:
     needed: Numbers
 
     def where(self, chosen: NDArray[np.bool_] | NDArray[np.integer]) -> Edges:
-        if chosen.dtype == np.bool_ and chosen.all():
+        if chosen.dtype != np.bool_:
+            return Edges(self.size, self.owners.take(chosen), self.needed.take(chosen))
+        if (count := np.count_nonzero(chosen)) == len(self.owners):
             return self
-        return Edges(self.size, self.owners[chosen], self.needed[chosen])
+        owners, needed = np.empty((2, count + 1), np.int32)
+        native.call("keep_chosen", len(chosen), chosen, self.owners, self.needed, owners, needed)
+        return Edges(self.size, owners[:-1], needed[:-1])
 
     def distinct(self) -> Edges:
         count, seen = len(self.owners), np.full(self.size, -1, np.int32)
@@ -32,13 +36,15 @@ class Edges:
         native.call("mark_distinct", count, places, self.owners, self.needed, seen, is_first)
         return self.where(is_first)
 
-    def uses(self) -> NDArray[np.intp]:
-        return np.bincount(self.needed, minlength=self.size)
+    def uses(self) -> Numbers:
+        counts = np.zeros(self.size, np.int32)
+        native.call("count_each", len(self.needed), self.needed, counts)
+        return counts
 
     def reversed(self) -> Edges:
         return Edges(self.size, self.needed, self.owners)
 
-    def by_owner(self) -> tuple[array[int], array[int]]:
+    def by_owner(self) -> tuple[Sequence[int], Sequence[int]]:
         """Returns (starts, needed), where node n needs `needed[starts[n] : starts[n + 1]]`."""
         edges, starts = self.sorted()
         return compact(starts), compact(edges.needed)
@@ -50,14 +56,14 @@ class Edges:
 
     def _places(self) -> tuple[Numbers, Numbers]:
         starts, places = np.zeros(self.size + 1, np.int32), np.empty(len(self.owners), np.int32)
-        np.cumsum(np.bincount(self.owners, minlength=self.size), out=starts[1:])
+        np.cumsum(self.reversed().uses(), dtype=np.int32, out=starts[1:])
         native.call("sort_by_owner", len(places), self.owners, starts.copy(), places)
         return places, starts
 
 
-def compact(numbers: NDArray[np.integer]) -> array[int]:
+def compact(numbers: NDArray[np.integer]) -> Sequence[int]:
     """For loops in Python: quicker to index than numpy, and a ninth the size of a list."""
-    return array("i", numbers.astype(np.int32, copy=False).tobytes())
+    return np.ascontiguousarray(numbers, np.int32).data
 
 
 def follow(successor: Numbers) -> tuple[Numbers, Numbers]:

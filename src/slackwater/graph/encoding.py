@@ -37,8 +37,10 @@ from slackwater.graph.batch import (
     Reserve,
     split,
 )
+from slackwater.graph.moulds import Cast, Moulds
 from slackwater.graph.nodes import (
     ATOMS,
+    FEW_ITEMS,
     INERT,
     MEMO_ENTRIES,
     SUBGRAPH_ARGUMENTS,
@@ -46,6 +48,7 @@ from slackwater.graph.nodes import (
     Layout,
     Reader,
     is_fused,
+    is_plain,
 )
 from slackwater.program import (
     AFTER,
@@ -67,8 +70,6 @@ from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
-SHORT_TEXT = 256
-FEW_ITEMS = 8
 FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
 BATCH_UPLOAD_BYTES = 4 * MIB  # so that workers fetch one batch while the next is uploaded
 KEY_BYTES = 9
@@ -98,12 +99,6 @@ def refuse_many_inputs(name: str, inputs: int) -> None:
         )
 
 
-def _payload(steps: list[EncodedStep]) -> bytes:
-    as_here = [(*step, False, True) for step in steps] if uses_numexpr() else steps
-    payload = pickle.dumps(as_here, 5)
-    return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
-
-
 def _no_graph(scope: Scope, key: Hashable) -> Expression:
     raise KeyError(key)
 
@@ -130,10 +125,13 @@ class Encoder:
 
     def __init__(self, reserve: Reserve, reader: Reader | None = None) -> None:
         self.batch = Batch()
+        self.moulds = Moulds()
         self._reserve = reserve
+        self._numexpr = uses_numexpr()
         self._reader = reader
         self._naming = Naming()
         self._bulletin = Bulletin()
+        self._has_bulletin = bool(self._bulletin)
         self._groups: dict[str, int] = {}
         self._room = FIRST_BATCH_TASKS
         self._bytes = self._upload_bytes = 0
@@ -177,16 +175,35 @@ class Encoder:
         scope: Scope,
         uses: int,
         options: Options | None,
-    ) -> None:
-        if self._bulletin and scope.positions:
+    ) -> TaskSpec:
+        if self._has_bulletin and scope.positions:
             steps = self._with_news(steps, scope)
         refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
-        if len(payload := _payload(steps)) > MAX_PAYLOAD_BYTES:
-            payload = _payload(self._lifted(steps, scope))
+        if len(payload := self._payload(steps)) > MAX_PAYLOAD_BYTES:
+            payload = self._payload(self._lifted(steps, scope))
         deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
-        self._add(TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options))
+        spec = TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options)
+        return self._add(spec)
+
+    def add_cast(self, key: int, cast: Cast, uses: int, options: Options | None) -> TaskSpec | None:
+        """None if the task must be encoded after all, since there is news for it."""
+        (_, _, group, steps, _), name, deps, payload = cast
+        if self._has_bulletin and self._bulletin.news_for(deps):
+            return None
+        index = self._groups.setdefault(group, len(self._groups))
+        return self._add(TaskSpec(key, name, index, deps, payload, uses, steps, options))
+
+    def add_mould(
+        self, shape: bytes, group: str, blanks: list[EncodedStep], scope: Scope, example: list[Any]
+    ) -> None:
+        self.moulds.add(shape, self._payload(blanks), scope.positions, group, example)
+
+    def _payload(self, steps: list[EncodedStep]) -> bytes:
+        as_here = [(*step, False, True) for step in steps] if self._numexpr else steps
+        payload = pickle.dumps(as_here, 5)
+        return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
 
     def _with_news(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
         """Has them catch up with changes to the classes that their inputs may hold."""
@@ -312,7 +329,7 @@ class Encoder:
         if entry := self._small.get(id(value)):
             return entry[0]
         kind = type(value)
-        if _is_plain(value):
+        if is_plain(value):
             return (CONSTANT, value) if kind is tuple else value
         if kind is list and len(value) <= FEW_ITEMS and ATOMS.issuperset(map(type, value)):
             return LIST, *value
@@ -459,6 +476,7 @@ class Encoder:
         return body, list(inner.positions)
 
 
+_STANDING_IN = GraphNode, TaskRef, Handle
 _REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
 
 
@@ -474,7 +492,7 @@ def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expres
     places: dict[int, int] = {}
     distinct, inputs = [function], []
     for argument, part in zip(arguments, parts, strict=True):
-        is_object = type(argument) not in INERT and not isinstance(argument, GraphNode | TaskRef)
+        is_object = type(argument) not in INERT and not isinstance(argument, _STANDING_IN)
         place = places.setdefault(id(argument), len(distinct)) if is_object else len(distinct)
         distinct += [part] if place == len(distinct) else []
         inputs.append((INPUT, place))
@@ -483,21 +501,9 @@ def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expres
     return SUBGRAPH, [(-1, (CALL, keywords, (INPUT, 0), *inputs), ())], *distinct
 
 
-def _is_plain(value: Any, nested: bool = False) -> bool:
-    """Small and immutable, like most indexes, shapes and names: it can be written as it is."""
-    kind = type(value)
-    if kind is str:
-        return len(value) <= SHORT_TEXT
-    if kind is slice:
-        return ATOMS.issuperset(map(type, (value.start, value.stop, value.step)))
-    if kind is tuple and not nested and len(value) <= FEW_ITEMS:
-        return all(type(item) in ATOMS or _is_plain(item, nested=True) for item in value)
-    return kind in ATOMS
-
-
 def _may_share(value: Any) -> bool:
     """Whether it is an object that a task could change."""
-    if _is_plain(value) or _is_function(value):
+    if is_plain(value) or _is_function(value):
         return False
     return not isinstance(value, str | bytes | Handle)
 

@@ -24,6 +24,8 @@ TRANSPARENT = frozenset({Task, List, Tuple, Set, Dict})  # these only call `func
 SUBGRAPH_ARGUMENTS = 3  # a fused task's graph, output key and input keys precede its inputs
 MEMO_ENTRIES = 4_096  # a memo keyed by identity starts afresh at this size
 MAX_NAME_LENGTH = 1_000
+SHORT_TEXT = 256
+FEW_ITEMS = 8
 
 
 def name_of(key: Hashable) -> str:
@@ -31,6 +33,18 @@ def name_of(key: Hashable) -> str:
     if len(name) > MAX_NAME_LENGTH or not name.isascii():
         return name[:MAX_NAME_LENGTH].encode(errors="backslashreplace").decode()
     return name
+
+
+def is_plain(value: Any, nested: bool = False) -> bool:
+    """Small and immutable, like most indexes, shapes and names: it can be written as it is."""
+    kind = type(value)
+    if kind is str:
+        return len(value) <= SHORT_TEXT
+    if kind is slice:
+        return ATOMS.issuperset(map(type, (value.start, value.stop, value.step)))
+    if kind is tuple and not nested and len(value) <= FEW_ITEMS:
+        return all(type(item) in ATOMS or is_plain(item, nested=True) for item in value)
+    return kind in ATOMS
 
 
 def qualified_name(function: Any) -> str:

@@ -8,20 +8,17 @@ never leads to a further detour, or the walk would race along a stencil and leav
 
 from __future__ import annotations
 
-from array import array
-from collections.abc import Iterable
-
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from slackwater.graph.edges import Edges, Numbers, compact
+from slackwater.graph import native
+from slackwater.graph.edges import Edges, Numbers
 from slackwater.graph.fusion import WIDELY_SHARED
 
 DETOUR_TASKS = 12  # the most that is brought forward so that one result can be let go
 CROSSED_USES = 4  # a task whose inputs all have this many users is unlikely to free any
 ALIVE_A_SUM = 3  # parts of a reduction that are waiting at a time
 
-_NEW, _OPEN, _DONE = range(3)
 Sizes = NDArray[np.float64]
 
 
@@ -30,78 +27,37 @@ class Cycle(Exception):
         self.members = members
 
 
-def order(edges: Edges, outputs: Iterable[int], sizes: Sizes | None = None) -> array[int]:
+def order(edges: Edges, outputs: ArrayLike, sizes: Sizes | None = None) -> Numbers:
     """Returns the nodes that `outputs` need, each after its inputs. Raises Cycle.
 
     `sizes` has the bytes of each node's result, or NaN where that isn't known.
     """
     uses, inputs = edges.uses(), edges.reversed().uses()
-    depth = np.asarray(_depths(edges, compact(inputs)))
-    deepest_first = edges.where(np.argsort(-depth[edges.needed], kind="stable"))
-    starts, needed = deepest_first.by_owner()
+    depth = _depths(edges, inputs.copy())
+    height = depth.max(initial=0) - depth.take(edges.needed)
+    by_height, _ = Edges(edges.size, height, np.arange(len(height), dtype=np.int32)).sorted()
+    deepest_first = edges.where(by_height.needed)
 
     hurried = _worth_hurrying(edges, uses, inputs)
-    counts = np.bincount(edges.needed[hurried], minlength=edges.size)
+    counts = edges.where(hurried).uses()
     leads = (counts > 1) & (counts < WIDELY_SHARED)
     if sizes is not None:
         reducing = _reducing(edges, inputs, sizes)
         hurried |= reducing
         leads[edges.needed[reducing]] = True
-    starts_detours = leads.tobytes()
-    user_starts, users = edges.where(hurried).reversed().by_owner()
-    state, result = bytearray(edges.size), array("i")
-    cursor = starts[:-1]  # each node's inputs before this one are done
+    return walk(deepest_first, edges.where(hurried), leads, np.asarray(outputs, np.int32))
 
-    def is_ready(node: int) -> bool:
-        at, end = cursor[node], starts[node + 1]
-        while at < end and state[needed[at]] == _DONE:
-            at += 1
-        cursor[node] = at
-        return at == end
 
-    def detour(goal: int) -> list[int]:
-        """What `goal` still needs, itself last; nothing if that is much, or is under way."""
-        path: dict[int, None] = {}
-        stack = [goal]
-        while stack:
-            node = stack[-1]
-            if len(path) + len(stack) + starts[node + 1] - cursor[node] > DETOUR_TASKS:
-                return []
-            for other in needed[cursor[node] : starts[node + 1]]:
-                if state[other] == _OPEN:
-                    return []
-                if state[other] == _NEW and other not in path:
-                    stack.append(other)
-                    break
-            else:
-                path[stack.pop()] = None
-        return list(path)
-
-    def take(pending: list[int]) -> None:
-        """Runs those that are ready, last first, and whatever that makes ready."""
-        while pending:
-            node = pending.pop()
-            if state[node] != _DONE and is_ready(node):
-                state[node] = _DONE
-                result.append(node)
-                pending += users[user_starts[node] : user_starts[node + 1]][::-1]
-
-    for output in outputs:
-        stack = [output]
-        while stack:
-            node = stack[-1]
-            if state[node] == _DONE:
-                stack.pop()
-            elif not is_ready(node):
-                state[node] = _OPEN
-                stack.append(needed[cursor[node]])
-            else:
-                take([node])
-                if starts_detours[node]:
-                    for user in users[user_starts[node] : user_starts[node + 1]]:
-                        if state[user] == _NEW:
-                            take(detour(user)[::-1])
-    return result
+def walk(edges: Edges, hurried: Edges, leads: NDArray[np.bool_], outputs: Numbers) -> Numbers:
+    """Takes users along the `hurried` edges, and makes detours to those of a node that `leads`."""
+    (edges, starts), (users, user_starts) = edges.sorted(), hurried.reversed().sorted()
+    stack, result = np.empty((2, edges.size), np.int32)
+    pending = np.empty(len(users.needed) + DETOUR_TASKS + 1, np.int32)
+    graph = starts, edges.needed, user_starts, users.needed, leads
+    scratch = starts.copy(), np.zeros(edges.size, np.uint8), stack, pending
+    given = len(outputs), outputs, *graph, DETOUR_TASKS, *scratch, result
+    found: Numbers = result[: native.call("walk_in_order", *given)]
+    return found
 
 
 def just_in_time(edges: Edges, sequence: Numbers, chosen: NDArray[np.bool_]) -> Numbers:
@@ -113,7 +69,7 @@ def just_in_time(edges: Edges, sequence: Numbers, chosen: NDArray[np.bool_]) -> 
     return sequence[np.argsort(place[sequence], kind="stable")]
 
 
-def _reducing(edges: Edges, inputs: NDArray[np.intp], sizes: Sizes) -> NDArray[np.bool_]:
+def _reducing(edges: Edges, inputs: Numbers, sizes: Sizes) -> NDArray[np.bool_]:
     """The edges into tasks whose every input is larger than all that is made from it.
 
     However many they are, as in `x.T @ x` with many columns of blocks, running them frees memory.
@@ -123,9 +79,7 @@ def _reducing(edges: Edges, inputs: NDArray[np.intp], sizes: Sizes) -> NDArray[n
     return np.equal(other_inputs[edges.owners], 0)
 
 
-def _worth_hurrying(
-    edges: Edges, uses: NDArray[np.intp], inputs: NDArray[np.intp]
-) -> NDArray[np.bool_]:
+def _worth_hurrying(edges: Edges, uses: Numbers, inputs: Numbers) -> NDArray[np.bool_]:
     """The edges along which finishing the input is a reason to run its user next."""
     wide = uses >= WIDELY_SHARED
     narrow = ~wide[edges.needed]
@@ -138,7 +92,7 @@ def _worth_hurrying(
     return np.where(_crossing(edges, uses, narrow_inputs > 1)[edges.owners], False, worthwhile)
 
 
-def _crossing(edges: Edges, uses: NDArray[np.intp], joins: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def _crossing(edges: Edges, uses: Numbers, joins: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Tasks that pair each with each, as in a matrix product, and would outnumber their inputs.
 
     Hurrying them frees the inputs, but starts a sum for every pair. That pays in a long product
@@ -153,26 +107,20 @@ def _crossing(edges: Edges, uses: NDArray[np.intp], joins: NDArray[np.bool_]) ->
     return all_have(max(CROSSED_USES, (blocks / ALIVE_A_SUM) ** 0.5))
 
 
-def _depths(edges: Edges, waiting: array[int]) -> array[int]:
+def _depths(edges: Edges, waiting: Numbers) -> Numbers:
     """The longest path from each node back to a root."""
-    starts, users = edges.reversed().by_owner()
-    depth = array("i", bytes(4 * edges.size))
-    ready = compact(np.flatnonzero(np.asarray(waiting) == 0))
-    for node in ready:  # grows as we go, a level at a time
-        for user in users[starts[node] : starts[node + 1]]:
-            waiting[user] = left = waiting[user] - 1
-            if not left:
-                depth[user] = depth[node] + 1
-                ready.append(user)
-    if len(ready) < edges.size:
+    users, starts = edges.reversed().sorted()
+    ready, depth = np.empty(edges.size, np.int32), np.zeros(edges.size, np.int32)
+    reached = native.call("find_depths", edges.size, starts, users.needed, waiting, ready, depth)
+    if reached < edges.size:
         raise Cycle(_find_cycle(edges, waiting))
     return depth
 
 
-def _find_cycle(edges: Edges, waiting: array[int]) -> list[int]:
+def _find_cycle(edges: Edges, waiting: Numbers) -> list[int]:
     starts, needed = edges.by_owner()
     path: dict[int, int] = {}
-    node = int(np.flatnonzero(np.asarray(waiting))[0])
+    node = int(np.flatnonzero(waiting)[0])
     while node not in path:
         path[node] = len(path)
         node = next(n for n in needed[starts[node] : starts[node + 1]] if waiting[n])

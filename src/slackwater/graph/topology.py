@@ -4,21 +4,18 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Mapping, Sequence
 from functools import cached_property
-from itertools import chain, compress
-from operator import attrgetter
+from itertools import chain
 from typing import Any
 
 import numpy as np
-from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 
-from slackwater.dask_compat.private import execute_subgraph
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
 from slackwater.graph.nodes import Reader, modernise
 
-READ_AT_ONCE = 1 << 16  # nodes, after which other threads get the interpreter
-_KNOWN = Task, TaskRef, GraphNode, execute_subgraph, "func", "args", "kwargs", "key"
+READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
 
 
 class Topology:
@@ -48,7 +45,7 @@ class Topology:
         owners, needed = self._read(graph)
         self.asked = self._numbers(list(wanted))
         aliased = self._numbers(list(self._aliases.values()))
-        size = len(self.keys)
+        size, self.aliases = len(self.keys), list(self._aliases)
 
         self.target = self._look_through_aliases(size, aliased)
         self.outputs: Numbers = self.target[self.asked]
@@ -70,40 +67,40 @@ class Topology:
         """Each key's number. A graph of plain calls does without it."""
         return dict(zip(self.keys, range(len(self.keys)), strict=True))
 
-    @cached_property
+    @property
     def functions(self) -> list[Any]:
         """The distinct ones that the graph calls."""
-        called = list(map(attrgetter("func"), compress(self.nodes, (self.starts >= 0).tolist())))
-        distinct = dict(zip(map(id, called), called, strict=True)) | self.reader.functions
-        return list(distinct.values())
+        return list(self.reader.functions.values())
 
     def _read(self, graph: Mapping[Hashable, Any]) -> tuple[Numbers, Numbers]:
         """Every reference, as its owner and what it names. Plain calls are read natively."""
-        size = self._given
+        size, functions = self._given, list[Any]()
         counts, parts = np.empty(size, np.int32), []
+
+        def modern(number: int) -> Any:
+            node = modernise(self.nodes[number], graph)
+            is_node = isinstance(node, GraphNode | TaskRef)
+            return node if is_node else DataNode(self.keys[number], node)
+
         for at in range(0, size, READ_AT_ONCE):
             wanted: list[Hashable] = []
             stop = min(at + READ_AT_ONCE, size)
-            native.call("read_calls", self.nodes, _KNOWN, at, stop, counts, wanted)
+            native.call("read_calls", self.nodes, at, stop, modern, counts, wanted, functions)
             parts.append(self._numbers(wanted))
+        self.reader.functions.update(zip(map(id, functions), functions, strict=True))
         self.others = np.flatnonzero(counts < 0).astype(np.int32)  # nodes that are no plain calls
         counts[self.others] = 0
         # Where a plain call's references begin, and -1 for any other node.
         self.starts = np.cumsum(counts, dtype=np.int32) - counts
         self.starts[self.others] = -1
-        found = [self._read_node(number, graph) for number in self.others.tolist()]
+        found = list(map(self._read_node, self.others.tolist()))
         parts.append(self._numbers(list(chain.from_iterable(found))))
         plain = np.repeat(np.arange(size, dtype=np.int32), counts)
         others = np.repeat(self.others, np.fromiter(map(len, found), np.intp, len(found)))
         return np.concatenate([plain, others]), np.concatenate(parts)
 
-    def _read_node(self, number: int, graph: Mapping[Hashable, Any]) -> list[Hashable]:
+    def _read_node(self, number: int) -> list[Hashable]:
         node = self.nodes[number]
-        if not isinstance(node, GraphNode):
-            node = modernise(node, graph)
-            if not isinstance(node, GraphNode | TaskRef):
-                node = DataNode(self.keys[number], node)
-            self.nodes[number] = node
         found: list[Hashable] = []
         self.reader.references(node, found)
         if type(node) is DataNode:
@@ -134,7 +131,7 @@ class Topology:
     def _look_through_aliases(self, size: int, aliased: Numbers) -> Numbers:
         target = np.arange(size, dtype=np.int32)
         if self._aliases:
-            target[list(self._aliases)] = aliased
+            target[self.aliases] = aliased
             target, _ = follow(target)
             for number in self._aliases:
                 if (end := int(target[number])) in self._aliases:

@@ -3,24 +3,26 @@
    A dict of millions of keys misses the cache three times for each. This table's entries are eight
    bytes, and are fetched ahead. */
 
-#include <stdint.h>
-#include <sys/types.h>
+#include "objects.h"
 
-#define EXPORTED __attribute__((visibility("default")))
 #define AHEAD 16 /* keys whose entries are on their way into the cache */
 #define EQUAL 2  /* Py_EQ */
+#define RECENT 251 /* functions that need not be listed again */
 
-/* Only CPython's stable interface is used, so no header is needed. */
-typedef struct object {
-    ssize_t references;
-    struct object *type;
-} object;
-object *PyObject_GetAttr(object *, object *);
-object *PyList_GetItem(object *, ssize_t), *PyTuple_GetItem(object *, ssize_t);
-ssize_t PyTuple_Size(object *), PyDict_Size(object *), PyObject_Hash(object *);
-int PyType_IsSubtype(object *, object *), PyObject_RichCompareBool(object *, object *, int);
-int PyList_Append(object *, object *);
-void Py_DecRef(object *);
+object *known[KNOWN];
+int slots[SLOTS];
+
+/* `examples` has, for each slot, an object and the value that it has there. */
+EXPORTED void learn(object *classes, object *examples) {
+    for (int at = 0; at < KNOWN; at++) known[at] = PyTuple_GetItem(classes, at);
+    for (int at = 0; at < SLOTS; at++) {
+        object *example = PyList_GetItem(examples, at);
+        object **words = (object **)PyTuple_GetItem(example, 0);
+        int word = 2;
+        while (words[word] != PyTuple_GetItem(example, 1)) word++;
+        slots[at] = word;
+    }
+}
 
 struct entry {
     uint32_t hash;
@@ -46,6 +48,7 @@ static void visit(struct entry *table, uint32_t mask, object *keys, object *want
             if (found) found[number] = table[place].number - 1;
             else table[place] = (struct entry){hash, number + 1};
         }
+        if (next + AHEAD < stop) __builtin_prefetch(PyList_GetItem(wanted, next + AHEAD));
         if (next < stop) {
             ssize_t hash = PyObject_Hash(PyList_GetItem(wanted, next));
             if (hash == -1) return;
@@ -64,39 +67,49 @@ EXPORTED void find_keys(struct entry *table, int mask, object *keys, object *wan
     visit(table, mask, keys, wanted, 0, count, found);
 }
 
-enum { TASK, TASK_REF, GRAPH_NODE, FUSED, FUNC, ARGS, KWARGS, KEY }; /* the items of `known` */
-
-/* The attribute is a slot, so its owner keeps it alive. NULL leaves an exception set. */
-static object *slot(object *owner, object *name) {
-    object *value = PyObject_GetAttr(owner, name);
-    Py_DecRef(value);
-    return value;
+/* Appends the keys that a node refers to, and its functions. 0 if Python has to read it. */
+static int read_node(object *node, object *wanted, object *functions, object **recent, int depth) {
+    object *item = referent(node);
+    if (item) return !PyList_Append(wanted, item);
+    if (!is_transparent(node)) return node->type == known[DATA_NODE] || !is_node(node);
+    if (depth == DEEPEST) return 0;
+    object *func = slot(node, FUNC), *args = slot(node, ARGS);
+    object **seen = recent + (uintptr_t)func % RECENT;
+    if (*seen != func && PyList_Append(functions, *seen = func)) return 0;
+    for (ssize_t at = 0, length = PyTuple_Size(args); at < length; at++)
+        if (!read_node(PyTuple_GetItem(args, at), wanted, functions, recent, depth + 1)) return 0;
+    if (node->type != known[TASK]) return 1;
+    for (ssize_t at = 0; PyDict_Next(slot(node, KWARGS), &at, 0, &item);)
+        if (!read_node(item, wanted, functions, recent, depth + 1)) return 0;
+    return 1;
 }
 
 /* Appends to `wanted` the keys that the plain calls among nodes[at:stop] refer to. `counts` gets
-   how many each has, or -1 for a node that Python has to read. */
-EXPORTED void read_calls(object *nodes, object *known, int at, int stop, int32_t *counts,
-                         object *wanted) {
-    object *k[KEY + 1];
-    for (int i = 0; i <= KEY; i++) k[i] = PyTuple_GetItem(known, i);
+   how many each has, or -1 for a node that Python has to read. `modern(number)` gives the node for
+   a value that is none. An exception is left set. */
+EXPORTED void read_calls(object *nodes, int at, int stop, object *modern, int32_t *counts,
+                         object *wanted, object *functions) {
+    object *recent[RECENT] = {0};
     for (; at < stop; at++) {
-        object *node = PyList_GetItem(nodes, at), *func, *args, *kwargs, *key;
-        counts[at] = -1;
-        if (node->type != k[TASK]) continue;
-        if (!(func = slot(node, k[FUNC])) || !(args = slot(node, k[ARGS]))) return;
-        if (!(kwargs = slot(node, k[KWARGS]))) return;
-        ssize_t length = PyTuple_Size(args), i = 0;
-        for (; i < length; i++) {
-            object *kind = PyTuple_GetItem(args, i)->type;
-            if (kind == k[TASK_REF]) continue;
-            if (PyType_IsSubtype(kind, k[GRAPH_NODE]) || PyType_IsSubtype(kind, k[TASK_REF])) break;
+        if (at + AHEAD < stop) {
+            __builtin_prefetch(PyList_GetItem(nodes, at + AHEAD));
+            object *soon = PyList_GetItem(nodes, at + AHEAD / 2);
+            if (soon->type == known[TASK]) {
+                __builtin_prefetch(slot(soon, ARGS));
+                __builtin_prefetch(slot(soon, KWARGS));
+            }
         }
-        if (i < length || func == k[FUSED] || PyDict_Size(kwargs)) continue;
-        for (counts[at] = i = 0; i < length; i++) {
-            object *argument = PyTuple_GetItem(args, i);
-            if (argument->type != k[TASK_REF]) continue;
-            if (!(key = slot(argument, k[KEY])) || PyList_Append(wanted, key)) return;
-            counts[at]++;
+        object *node = PyList_GetItem(nodes, at);
+        if (node->type != known[TASK] && !is_node(node)) {
+            if (!(node = PyObject_CallFunction(modern, "i", at))) return;
+            PyList_SetItem(nodes, at, node);
+        }
+        ssize_t before = PyList_Size(wanted);
+        if (is_transparent(node) && read_node(node, wanted, functions, recent, 0)) {
+            counts[at] = PyList_Size(wanted) - before;
+        } else {
+            if (PyErr_Occurred() || PyList_SetSlice(wanted, before, PyList_Size(wanted), 0)) return;
+            counts[at] = -1;
         }
     }
 }

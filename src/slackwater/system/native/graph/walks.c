@@ -29,3 +29,16 @@ EXPORTED void find_levels(int nodes, const int32_t *order, const int32_t *starts
         level[node] = most;
     }
 }
+
+EXPORTED void count_each(int count, const int32_t *numbers, int32_t *counts) {
+    for (int at = 0; at < count; at++) counts[numbers[at]]++;
+}
+
+/* The outputs have room for one more than are chosen, so the loop needs no branch. */
+EXPORTED void keep_chosen(int edges, const uint8_t *chosen, const int32_t *owners,
+                          const int32_t *needed, int32_t *kept_owners, int32_t *kept_needed) {
+    for (int edge = 0, kept = 0; edge < edges; kept += chosen[edge++] != 0) {
+        kept_owners[kept] = owners[edge];
+        kept_needed[kept] = needed[edge];
+    }
+}

@@ -1,0 +1,67 @@
+/* What this library uses of CPython and of Dask's task classes.
+
+   Only CPython's stable interface is called, so none of its headers is needed. */
+
+#include <stdint.h>
+#include <string.h>
+#include <sys/types.h>
+
+#define EXPORTED __attribute__((visibility("default")))
+#define DEEPEST 32 /* tasks within tasks; Python reads deeper ones */
+
+typedef struct object {
+    ssize_t references;
+    struct object *type;
+} object;
+
+extern object PyLong_Type, PyFloat_Type, PyBool_Type, PyComplex_Type, PyUnicode_Type, PyTuple_Type,
+    PySlice_Type, PyDict_Type, _Py_NoneStruct, _Py_TrueStruct;
+object *PyList_GetItem(object *, ssize_t), *PyTuple_GetItem(object *, ssize_t);
+object *PyDict_GetItem(object *, object *), *PyObject_Repr(object *), *PyList_New(ssize_t);
+object *PyObject_CallFunction(object *, const char *, ...), *Py_BuildValue(const char *, ...);
+object *PyBytes_FromStringAndSize(const char *, ssize_t), *PyLong_FromLongLong(long long);
+object *PyUnicode_FromStringAndSize(const char *, ssize_t), *Py_NewRef(object *);
+object *PyErr_Occurred(void);
+ssize_t PyTuple_Size(object *), PyDict_Size(object *), PyObject_Hash(object *);
+ssize_t PyBytes_Size(object *), PyUnicode_GetLength(object *), PyList_Size(object *);
+int PyType_IsSubtype(object *, object *), PyObject_RichCompareBool(object *, object *, int);
+int PyList_Append(object *, object *), PyList_SetItem(object *, ssize_t, object *);
+int PyDict_Next(object *, ssize_t *, object **, object **);
+int PyList_SetSlice(object *, ssize_t, ssize_t, object *);
+long long PyLong_AsLongLongAndOverflow(object *, int *), PyLong_AsLongLong(object *);
+const char *PyUnicode_AsUTF8AndSize(object *, ssize_t *);
+char *PyBytes_AsString(object *);
+double PyFloat_AsDouble(object *);
+void Py_DecRef(object *), PyErr_Clear(void), *PyLong_AsVoidPtr(object *);
+
+/* Both lists are in the order of graph/native.py, which fills them in. */
+enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, HANDLE, FUSED, KNOWN };
+enum { FUNC, ARGS, KWARGS, KEY, TARGET, VALUE, ID, START, STOP, STEP, SLOTS };
+extern object *known[KNOWN];
+extern int slots[SLOTS];
+
+/* NULL if it was never set. */
+static inline object *slot(object *owner, int name) { return ((object **)owner)[slots[name]]; }
+
+/* Whether it only calls its function on its arguments. */
+static inline int is_transparent(object *node) {
+    for (int kind = TASK; kind <= DICT; kind++) {
+        if (node->type != known[kind]) continue;
+        object *func = slot(node, FUNC), *args = slot(node, ARGS), *kwargs = slot(node, KWARGS);
+        return func && func != known[FUSED] && args && args->type == &PyTuple_Type && kwargs &&
+               kwargs->type == &PyDict_Type;
+    }
+    return 0;
+}
+
+/* The key that it stands for, or NULL. */
+static inline object *referent(object *node) {
+    if (node->type == known[TASK_REF]) return slot(node, KEY);
+    return node->type == known[ALIAS] ? slot(node, TARGET) : 0;
+}
+
+static inline int is_node(object *value) {
+    object *kind = value->type;
+    if (kind == &PyLong_Type || kind == &PyUnicode_Type || kind == &PyTuple_Type) return 0;
+    return PyType_IsSubtype(kind, known[GRAPH_NODE]) || PyType_IsSubtype(kind, known[TASK_REF]);
+}
