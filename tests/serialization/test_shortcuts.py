@@ -173,3 +173,34 @@ def test_a_task_of_version_04_gives_the_meaning_that_its_folder_has():
     stored = serialize_result(value)
     program.unload()
     assert stored.meaning == 7772450401172227296 != serialize_result(value).meaning
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_decimals_and_dates_come_back_as_from_pickle(seed):
+    rng = random.Random(seed)
+    odd = ["NaN", "-sNaN7", "-0", "0E-30", "-Infinity", "1.10", "1E+400", "9" * 60]
+    makers = [
+        lambda: Decimal(rng.choice([*odd, rng.random()])),
+        lambda: datetime.date.fromordinal(rng.randint(1, datetime.date.max.toordinal())),
+    ]
+    others = [lambda: None, lambda: np.nan, lambda: pd.NA, rng.random, lambda: rng.choice(items)]
+    makers = rng.sample(makers, rng.randint(1, 2)) * 5 + rng.sample(others, rng.randrange(4))
+    items = [makers[0]()]
+    items += (rng.choice(makers)() for _ in range(rng.choice([1199, 19_999])))
+    array = np.array(items, object).reshape(rng.choice([1, 2, 4]), -1, order=rng.choice("CF"))
+
+    def described(cells):
+        shown, firsts = list(map(repr, cells.flat)), {}
+        ones = [firsts.setdefault(id(e), len(firsts)) for e in cells.flat if type(e) is not float]
+        return shown, ones, cells.shape, cells.flags.f_contiguous, cells.flags.writeable
+
+    data = serialize(array).tobytes()
+    assert b"serialization.cells" in data
+    assert described(deserialize(memoryview(data))) == described(pickle.loads(pickle.dumps(array)))
+
+
+def test_an_array_of_decimals_may_hold_itself():
+    array = np.array([Decimal(n) for n in range(2000)])
+    array[1] = Box(array)
+    copy = deserialize(memoryview(serialize(array).tobytes()))
+    assert copy[1].item is copy

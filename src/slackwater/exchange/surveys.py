@@ -22,9 +22,10 @@ from typing import Any
 import numpy as np
 import pandas as pd
 
-from slackwater.exchange import orders
+from slackwater.exchange import orders, sharing
 from slackwater.exchange.notes import Note, Outline, Route, is_spaced, unspaced
 from slackwater.exchange.rows import Numbers, Rows, notes_of
+from slackwater.serialization import in_former_way, meaning_of
 
 Pieces = list[tuple[Any, Numbers]]  # an output's frames, with their rows' sources
 
@@ -107,18 +108,36 @@ def _differences(notes: list[Note], route: Route, bounds: list[int]) -> Differen
     is_any_spaced = any(note.outline and note.outline.spaced is not None for note in used)
     types = {str(note.samples.dtype) for note in used if note.samples is not None}
     is_mixed = (len(types) > 1 or "object" in types) and all(n.samples is not None for n in notes)
-    forms = {note.form for note in used}
+    first_like = _first_alike([*dict.fromkeys(note.form for note in notes)])
+    forms = {first_like[note.form] for note in used}
     if len(forms) == 1 and not (is_any_spaced or is_mixed or _has_leftovers(route, notes)):
         return None
-    numbers = {form: at for at, form in enumerate(dict.fromkeys(note.form for note in notes))}
+    numbers = {form: at for at, form in enumerate(dict.fromkeys(first_like.values()))}
     return Differences(
         bounds,
         list(numbers),
-        np.array([numbers[note.form] for note in notes]),
+        np.array([numbers[first_like[note.form]] for note in notes]),
         _bits(note.reach for note in notes),
         [note.outline for note in notes if is_any_spaced],
         [(note.samples, _bits(note.sample_reaches or [note.reach])) for note in notes if is_mixed],
     )
+
+
+def _first_alike(forms: list[bytes]) -> dict[bytes, bytes]:
+    """For each form, the first that is equal. Their pickles vary with their processes' pasts."""
+    if len(forms) == 1 or in_former_way.get():
+        return {form: form for form in forms}
+    firsts: dict[object, bytes] = {}
+    return {form: firsts.setdefault(_meaning(form) or form, form) for form in forms}
+
+
+def _meaning(layout: bytes) -> int:
+    form, groups = sharing.read(layout)
+    if not form:
+        return 0
+    empty, levels = pickle.loads(form)
+    blocks = [block.mgr_locs.as_array for block in empty._mgr.blocks]
+    return meaning_of([empty, levels, blocks, groups], len(form))
 
 
 def concatenate(frames: list[Any]) -> Any:

@@ -22,6 +22,7 @@ from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     canonical,
+    cells,
     classes,
     masks,
     nans,
@@ -131,7 +132,7 @@ def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = 
         chunks.clear()
         return _Storing(chunks.append, dense, first=first)
 
-    looks_first = in_former_way.get() or former_meaning.get() is not None
+    looks_first = _is_of_a_release()
     output = dump(value, start, not looks_first)
     has_sets = sets.may_be_in(chunks)
     sort = output.has_ids or has_sets or _has_nans(chunks)
@@ -161,6 +162,11 @@ def _of_numbers(value: Any) -> Serialized | None:
         return None
     whole = _HEADER.pack(VERSION, 0, 0, len(stream)) + stream
     return Serialized([memoryview(whole)], len(whole), True)
+
+
+def _is_of_a_release() -> bool:
+    """Whether the running task is from state folders 1 to 4, which have its result's checksum."""
+    return in_former_way.get() or former_meaning.get() is not None
 
 
 def _has_nans(pickles: list[Any]) -> bool:
@@ -370,6 +376,8 @@ class _Storing(Output):
             reduced = views.reduce_broadcast(array)
         if reduced is not NotImplemented:
             return reduced
+        if array.dtype.hasobject and not _is_of_a_release():
+            return cells.reduce(array)
         if array.dtype.hasobject or not array.dtype.itemsize:
             return NotImplemented
         dense, strides = array, None
