@@ -3,9 +3,11 @@
 from collections import Counter
 from functools import partial
 
+import pytest
 from scenarios.stage import Stage, make, on
 
 from benchmarks.compare.workloads.replicas import farthest_next_use_bytes
+from benchmarks.thrash import Tables
 from simulator import workloads
 from slackwater.config.limits import MIB
 from slackwater.policy import Add, Policy
@@ -94,3 +96,19 @@ def test_a_returning_hot_key_is_read_from_disk_when_links_are_slow():
 
     stage.play(program)
     assert max(Counter((each.worker, each.key) for each in stage.attempts).values()) <= 2
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [Tables((24,) * 6, 12, 20.0), Tables(tuple(48 / rank for rank in range(1, 21)), 12, 20.0)],
+    ids=["equal", "zipf"],
+)
+def test_users_settle_on_workers_and_still_get_their_shares(tables):
+    figures = tables.run()
+    assert figures.refetched + figures.read_back < 0.05 * figures.copied
+    assert figures.least_share > 0.6 and figures.seconds < 1.1 * tables.seconds
+
+
+def test_one_job_settles_though_it_has_more_sets_of_hot_inputs_than_are_compared():
+    figures = Tables((16,) * 10, 8, 40.0, mixed=True, pairs=True).run()
+    assert figures.refetched < 0.1 * figures.copied

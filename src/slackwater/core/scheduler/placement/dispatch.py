@@ -12,6 +12,7 @@ from slackwater.core.scheduler.placement.following import follows_input, partner
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import priority
+from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams
@@ -50,6 +51,7 @@ class Placement:
         self._backlogs = Backlogs(cluster)
         self._teams = Teams(cluster, self._backlogs)
         self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
+        self._settling = Settling(cluster, self._shares, self._lanes, self._backlogs)
         self._stealing = Stealing(cluster, self._backlogs)
         self.pacing = Pacing(cluster)
         self.turns = Turns()
@@ -170,6 +172,7 @@ class Placement:
         self._teams.reset()
         self._backlogs.tick()
         self._shares.tick()
+        self._settling.tick()
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
@@ -214,6 +217,7 @@ class Placement:
         if not urgent and self._shares.is_owed_a_turn(share):
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
+            urgent = urgent and not self._settling.keeps_in_lane(task)
         if urgent and worker is None and not backlogs.idle:
             worker = self._soonest_free(task)
         is_plain = worker is None and is_alone and not (task.deps or self._lanes)
@@ -351,19 +355,12 @@ class Placement:
             (share,) = queues
             if not (share.has_priorities or lanes.has_others_than(share)):
                 return share
+        if lanes.crowded:
+            return self._settling.next_share(backlog, from_lanes)
         if not (from_lanes and lanes):
             return min(queues, key=Share.usage) if queues else None
-        for share in sorted([*queues, *lanes.next_in_turn()], key=Share.usage):
-            while share in lanes and (share not in queues or share.has_priorities):
-                if (choice := lanes.choose(share, backlog.worker)) is None:
-                    break
-                own = queues[share].first() if share in queues else None
-                if own is not None and priority(choice[1]) <= priority(own):
-                    break
-                lanes.take_run(choice[0], backlog.worker)
-            if share in queues:
-                return share
-        return None
+        in_turn = sorted([*queues, *lanes.next_in_turn()], key=Share.usage)
+        return next((share for share in in_turn if lanes.stock(share, backlog)), None)
 
     def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
         self._enter_window(task, share, backlog, urgent)

@@ -5,24 +5,32 @@ Workers keep to the lanes whose inputs they hold [models], and take runs of neig
 
 from __future__ import annotations
 
+from heapq import nsmallest
 from itertools import islice
 
-from slackwater.core.scheduler.placement.backlogs import Backlogs
+from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
 from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
+    CROWDED_RUN_SECONDS,
     LANE_INPUT,
     LEAST_WAITING,
     LONGEST_RUN,
+    MOST_LANES_SEARCHED,
     RUN_ROOM,
     SAMPLE,
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task, Worker
+
+
+def hot_inputs(task: Task) -> tuple[Result, ...]:
+    """Those that are large enough to draw it to a worker that has them."""
+    return tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
 
 
 class Lane(Queue):
@@ -52,13 +60,14 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self._shares = shares
         self._backlogs = backlogs
         self._teams = teams
+        self.crowded = False  # see Settling, which sets it
         self.grown: dict[Lane, None] = {}  # since they were offered to idle workers
         # The clients that have lanes: of each user, the longest unserved first; and at each depth.
         self._turns: dict[UserShare, dict[Share, None]] = {}
         self._nested: dict[int, dict[Share, None]] = {}
 
     def add(self, task: Task, share: Share) -> Lane:
-        hot = tuple([dep for dep in task.deps if dep.hot and dep.size >= LANE_INPUT])
+        hot = hot_inputs(task)
         if (lanes := self.get(share)) is None:
             lanes = self[share] = {}
             self._turns.setdefault(share.user, {})[share] = None
@@ -87,10 +96,22 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         users = islice(self._turns.values(), SAMPLE)
         return [share for shares in users for share in islice(shares, each)]
 
+    def stock(self, share: Share, backlog: Backlog) -> bool:
+        """Puts a client's best task for a worker in its backlog. False if it has none."""
+        queues = backlog.queues
+        while share in self and (share not in queues or share.has_priorities):
+            if (choice := self.choose(share, backlog.worker)) is None:
+                break
+            own = queues[share].first() if share in queues else None
+            if own is not None and priority(choice[1]) <= priority(own):
+                break
+            self.take_run(choice[0], backlog.worker)
+        return share in queues
+
     def choose(self, share: Share, worker: Worker) -> tuple[Lane, Task] | None:
         """The earliest lane whose inputs are here, or else the one that is shortest of workers."""
         heads = []
-        for lane in list(islice(self[share].values(), SAMPLE)):
+        for lane in self._compared(share, worker):
             if (head := lane.first()) is None:
                 self._close(lane)
             else:
@@ -104,6 +125,15 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             if all(each.key in worker.held and each.key not in worker.on_disk for each in lane.hot):
                 return lane, head
         return max(heads, key=lambda each: _want_of_workers(each[0], worker), default=None)
+
+    def _compared(self, share: Share, worker: Worker) -> list[Lane]:
+        """The first lanes. If they are long enough to pay for a search, also the nearest others."""
+        lanes = self[share]
+        first = list(islice(lanes.values(), SAMPLE))
+        if len(lanes) > SAMPLE and (tasks := sum(map(len, first))) > 2 * SAMPLE:
+            later = islice(lanes.values(), SAMPLE, min(tasks, MOST_LANES_SEARCHED))
+            first += nsmallest(2, later, key=lambda each: missing_bytes(each.hot, worker))
+        return first
 
     def is_worth_joining(self, lane: Lane, worker: Worker) -> bool:
         """Whether its first task would end here before others ran them all. [dear-table]"""
@@ -139,6 +169,13 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self._backlogs.add(task, share, worker)
         return True
 
+    def longest_run(self, head: Task, worker: Worker) -> int:
+        """A long one would tie most of a small share's tasks to one worker."""
+        if not (self.crowded and hot_inputs(head)):
+            return LONGEST_RUN
+        seconds = max(head.group.seconds / worker.slots, CROWDED_RUN_SECONDS / LONGEST_RUN)
+        return max(int(CROWDED_RUN_SECONDS / seconds), 1)
+
     def take_run(self, lane: Lane, worker: Worker) -> None:
         """Moves a worker's part of a lane, from its front, to that worker's backlog."""
         cluster, share, turns = self._cluster, lane.share, self._turns
@@ -155,7 +192,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                     self._backlogs.idle.pop(member, None)
         elif head is not None:
             part = worker.slots / cluster.slots
-            length = min(max(round(lane.foreseen(head) * part), 1), LONGEST_RUN)
+            length = min(max(round(lane.foreseen(head) * part), 1), self.longest_run(head, worker))
             for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
                 self._backlogs.add(task, share, worker)
                 lane.dealt += 1

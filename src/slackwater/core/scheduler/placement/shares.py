@@ -76,6 +76,14 @@ class Shares:
             user.clients -= 1
             self._weight -= 0.0 if user.clients else user.weight
 
+    def waiting(self) -> list[Share]:
+        """The clients that have ready tasks beyond those that are out."""
+        return [
+            share
+            for (session, _), share in self._shares.items()
+            if sum(job.runnable for job in session.jobs.values()) > share.sent
+        ]
+
     def slots_due(self, user: UserShare) -> float:
         weight = self._weight if user.clients else self._weight + user.weight
         return self._cluster.slots * user.weight / max(weight, user.weight)
