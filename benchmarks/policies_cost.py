@@ -11,7 +11,7 @@ from simulator.world import default_policies
 from slackwater.config.limits import KIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
-from slackwater.core.state.records import NO_RESULT, Batch, Group, Job, Result, Session, Task
+from slackwater.core.state.records import Batch, Group, Job, Session, make_task
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Health, Register
 
@@ -35,8 +35,9 @@ class State:
 
     def result(self, size, holders):
         key = next(self._keys)
-        task = Task(key, f"part-{key}", self._group, Batch(key), (), b"", 1, None, NO_RESULT)
-        result = task.result = Result(key, task, self._group, ready=True, size=size)
+        task = make_task(key, f"part-{key}", self._group, Batch(key), (), b"", None)
+        result = task.result
+        result.ready, result.size = True, size
         self.machine.cluster.tasks[key] = task
         for worker in holders:
             self.machine.cluster.record(result, worker, key)

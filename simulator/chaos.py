@@ -133,7 +133,7 @@ def _thin_slices(seed: int) -> ExitStack:
         (chores, "INPUTS_AT_ONCE", [1, 2, 5, 30]),
         (saving, "TASK_BYTES", [100, 100 * MIB]),
         (saving, "LEAST_LINEAGE", [1, 1, 8 * MIB]),
-        (keymap, "PAGE_BITS", [0, 1, 3]),
+        (keymap, "KEYS_AT_ONCE", [1, 2, 8]),
         (transitions, "CROWD", [0, 2, 30]),
         (tuning, "WORKERS_AT_ONCE", [1, 2, 128]),
         (tuning, "WORKERS_WHEN_BEHIND", [1, 2]),

@@ -9,17 +9,11 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Worker
+from slackwater.core.state.records import Batch, Worker, make_task
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Acquire, Health, Keep, Vouch, Vouched
 
 KEY = 1
-
-
-class Table(SimpleNamespace):
-    """Stands for a result of 8 MiB."""
-
-    __hash__ = object.__hash__
 
 
 class Bench:
@@ -28,10 +22,8 @@ class Bench:
         self.arbiter = Arbiter(cluster, Transfers(cluster))
         job = SimpleNamespace(spilled_bytes=0, in_memory=0, peak=0, session=None)
         group = SimpleNamespace(job=job, in_memory=0, spilled_bytes=0, report=GroupReport("table"))
-        self.table = Table(
-            key=KEY, name="table", size=8 * MIB, checksum=7, group=group, holders=None
-        )
-        self.table.ready, self.table.hot, self.table.stays = True, False, False
+        self.table = make_task(KEY, "table", group, Batch(KEY), (), b"", None).result
+        self.table.ready, self.table.size, self.table.checksum = True, 8 * MIB, 7
         for name in holders + others:
             worker = Worker(name, f"{name}:1", name, 1, 1, GIB, {}, Health(room=GIB))
             cluster.workers[name] = worker

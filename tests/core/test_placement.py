@@ -13,7 +13,7 @@ from slackwater.core.scheduler.placement.tuning import HOT_USES
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Batch, Group, Job, Session, Task, Worker
+from slackwater.core.state.records import Batch, Group, Job, Session, Worker
 from slackwater.protocol.clients import Options
 from slackwater.protocol.views import GroupReport
 from slackwater.protocol.workers import Health, Recall
@@ -55,10 +55,7 @@ class Scene:
         kind.live += 1
         client.tasks += 1
         options = Options(**options) if options else None
-        task = Task(
-            key, f"{group}-{key}", kind, Batch(key), inputs, b"", 1, options, records.NO_RESULT
-        )
-        task.result = records.Result(key, task, kind)
+        task = records.make_task(key, f"{group}-{key}", kind, Batch(key), inputs, b"", options)
         self.cluster.tasks[key] = task
         for each in inputs:
             each.refs += 1

@@ -140,15 +140,21 @@ def test_a_move_that_is_not_in_the_table_is_refused():
     result = rig.made()
     assert QUEUED not in transitions.ALLOWED[DONE]
     with pytest.raises(KeyError):
-        rig.engine.states.queue([result.task])
+        rig.engine.states.book(result.task)
 
 
-@pytest.mark.parametrize(
-    ("field", "value"), [("refs", 5), ("children", 0), ("ready", False), ("holders", None)]
-)
+@pytest.mark.parametrize(("field", "value"), [("refs", 5), ("children", 0), ("ready", False)])
 def test_validation_notices_a_wrong_record(field, value):
     rig = Rig("a")
     rig.submit(source := rig.made())
     setattr(source, field, value)
     with pytest.raises(AssertionError):
+        rig.engine.validate()
+
+
+def test_validation_notices_a_ready_result_with_no_holder():
+    rig = Rig("a")
+    rig.submit(source := rig.made())
+    rig.cluster.strike_all(source)
+    with pytest.raises(AssertionError, match="is nowhere"):
         rig.engine.validate()

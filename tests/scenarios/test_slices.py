@@ -25,7 +25,7 @@ FIRST = 1 << 32
 def small_slices(monkeypatch):
     monkeypatch.setattr(chores, "TASKS_AT_ONCE", SLICE)
     monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 2 * SLICE)
-    monkeypatch.setattr(keymap, "PAGE_BITS", 3)
+    monkeypatch.setattr(keymap, "KEYS_AT_ONCE", 8)
 
 
 class Driver:
@@ -137,7 +137,7 @@ def test_a_long_lineage_is_revived_in_slices(small_slices):
 def test_faults_between_the_thinnest_slices_break_no_promise(monkeypatch, seed):
     monkeypatch.setattr(chores, "TASKS_AT_ONCE", 1 + seed % 3)
     monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 1 + seed % 5)
-    monkeypatch.setattr(keymap, "PAGE_BITS", seed % 4)
+    monkeypatch.setattr(keymap, "KEYS_AT_ONCE", 1 << seed % 4)
     monkeypatch.setattr(tuning, "WORKERS_AT_ONCE", 1 + seed % 2)
     chaos.run(chaos.build(seed))
 
@@ -156,13 +156,3 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
         assert (paged.get(key), key in paged) == (plain.get(key), key in plain)
         assert (dict(paged), len(paged), bool(paged)) == (plain, len(plain), bool(plain))
         assert sorted(each for page in paged.pages() for each in page) == sorted(plain.values())
-
-
-@pytest.mark.parametrize("width", [1, 5, 8, 30])
-def test_the_nearest_key_is_found_across_pages(small_slices, width):
-    keys = set(random.Random(width).sample(range(200), 15))
-    mapping = keymap.KeyMap()
-    mapping.update({key: key for key in keys})
-    for key in range(240):
-        near = [each for each in keys if key - width < each <= key]
-        assert mapping.nearest(key, width) == max(near, default=None)

@@ -80,7 +80,7 @@ class Engine:
         self.placement = placement = Placement(cluster, by_memory=bool(policies))
         self.facts = facts = Facts(cluster)
         self.reservations = reservations = Reservations(cluster, placement)
-        self.states = states = Transitions(cluster, placement, reservations, transfers.gone)
+        self.states = states = Transitions(cluster, placement, reservations, transfers)
         self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states)
         forgetting = Forgetting(cluster, facts, states)

@@ -11,10 +11,10 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.attempts import ON_STOP
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.native import native
 from slackwater.core.state.past_jobs import PastJobs
 from slackwater.core.state.plugins import PluginRecords
 from slackwater.core.state.records import (
-    NO_RESULT,
     Group,
     Job,
     Meaning,
@@ -98,6 +98,11 @@ class Cluster:
         self.history = History()  # as mail, but for the state folder
         self.plugins = PluginRecords(self.history)
         self._least_large = 0
+        self._notes = (  # a key leaves each of these as its task is forgotten
+            *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
+            *(self.progress, self.finishing_runs, self.begun),
+            *(self.requested_copies, self.guest_copies),
+        )
 
     @property
     def staying(self) -> int:
@@ -107,57 +112,22 @@ class Cluster:
     def stored(self) -> int:
         return self.in_memory + self.spilled_bytes
 
-    def result(self, key: int) -> Result | None:
-        task = self.tasks.get(key)
-        return self.further_results.get(key) if task is None else task.result
+    @native
+    def result(self, key: int) -> Result | None: ...
 
     def results(self, keys: Iterable[int]) -> list[Result]:
         """Those that are known."""
         return list(filter(None, map(self.result, keys)))
 
-    def remove(self, task: Task) -> None:
-        """Takes a forgotten task and its results out of every index and count."""
-        del self.tasks[task.key]
-        for result in task.results:
-            if result.key != task.key:
-                del self.further_results[result.key]
-            if result.hot:
-                del self.hot[result.key]
-            if self.requested_copies:
-                self.requested_copies.pop(result.key, None)
-            if self.guest_copies:
-                self.guest_copies.pop(result.key, None)
-        if self.meanings or self.steered or self.retries_used or self.crashes or self.remaking:
-            for notes in (
-                self.meanings,
-                self.steered,
-                self.retries_used,
-                self.crashes,
-                self.remaking,
-            ):
-                notes.pop(task.key, None)
-        if self.progress or self.finishing_runs:
-            self.progress.pop(task.key, None)
-            self.finishing_runs.pop(task.key, None)
-        if self.begun:
-            self.begun.pop(task.key, None)
+    def _leave_parent(self, task: Task) -> None:
+        """It is being forgotten."""
         if task.options is not None and (siblings := self.offspring.get(task.options.parent)):
             siblings.pop(task, None)
             if not siblings:
                 del self.offspring[task.options.parent]
-        task.deps, task.payload, task.result = (), b"", NO_RESULT
-        task.exchange = None
-        group = task.group
-        group.live -= 1
-        group.job.live -= 1
-        group.session.tasks -= 1
-        task.batch.live -= 1
-        if not group.job.live:
-            self.turned[group.job] = None
 
-    def tell(self, worker: Worker, message: ToWorker) -> None:
-        worker.outbox.append(message)
-        self.worker_mail[worker] = None
+    @native
+    def tell(self, worker: Worker, message: ToWorker) -> None: ...
 
     def recall(
         self,
@@ -213,39 +183,16 @@ class Cluster:
         result.stays = stays
         self.any_stays |= stays
 
+    @native
     def record(self, result: Result, worker: Worker, copy: int) -> None:
         """From here on the copy counts: promise 1."""
-        if (holders := result.holders) is None:
-            result.holders = {worker: copy}
-            if result.size > self._least_large:
-                self._track_large(result)
-        else:
-            is_known, holders[worker] = worker in holders, copy
-            if is_known:
-                return
-        worker.held[result.key] = result
-        self._count_in_memory(result, worker, result.size)
 
+    @native
     def strike(self, result: Result, worker: Worker) -> None:
         """Takes a copy off the record for good, and has it deleted."""
-        key, holders = result.key, result.holders
-        assert holders is not None
-        worker.struck.append((key, holders.pop(worker)))
-        self.struck[worker] = None
-        del worker.held[key]
-        if worker.on_disk and key in worker.on_disk:
-            worker.on_disk.remove(key)
-            self._count_on_disk(result, worker, -result.size)
-        else:
-            self._count_in_memory(result, worker, -result.size)
-        if not holders:
-            result.holders = None
-            if self.largest.pop(key, None) and len(self.largest) < TRACKED_LARGEST // 4:
-                self._least_large = 0
 
-    def strike_all(self, result: Result) -> None:
-        for worker in list(result.holders or ()):
-            self.strike(result, worker)
+    @native
+    def strike_all(self, result: Result) -> None: ...
 
     def discard(self, worker: Worker, key: int, copy: int) -> None:
         """Has a copy that is not on record deleted."""
@@ -289,18 +236,8 @@ class Cluster:
             result.hot = True
             self.hot[result.key] = result
 
-    def _count_in_memory(self, result: Result, worker: Worker, change: int) -> None:
-        group = result.group
-        job = group.job
-        self.in_memory += change
-        worker.in_memory += change
-        group.in_memory += change
-        job.in_memory += change
-        if change > 0:
-            if group.in_memory > group.report.peak_bytes:
-                group.report.peak_bytes = group.in_memory
-            if job.in_memory > job.peak:
-                job.peak = job.in_memory
+    @native
+    def _count_in_memory(self, result: Result, worker: Worker, change: int) -> None: ...
 
     def _count_on_disk(self, result: Result, worker: Worker, change: int) -> None:
         self.spilled_bytes += change

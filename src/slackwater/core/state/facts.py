@@ -6,7 +6,8 @@ from enum import IntEnum
 from functools import partial
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Job, Meaning, Result, Task
+from slackwater.core.state.native import native
+from slackwater.core.state.records import Batch, Job, Meaning, Result, Task
 from slackwater.protocol.base import COUNTER_BITS, Failure
 
 
@@ -57,9 +58,6 @@ class Begun(IntEnum):
     SINCE_BACKUP = -2
 
 
-_KEPT = int(Fact.KEPT)
-
-
 def process_mark(process: int) -> int:
     return 1 + process % (1 << 62)
 
@@ -83,31 +81,15 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         else:
             task.failure = value
     elif isinstance(value, bytes):
-        batch, size = task.batch, len(value)
-        if fact == _KEPT:
-            result.kept, result.data, result.size = True, value, size
+        if fact == Fact.KEPT:
+            _apply_kept(result, value)
         elif fact == Fact.PROGRESS:
             cluster.progress[task.key] = value
+            _charge(task.batch, len(value))
         else:
             raise TypeError(f"fact {fact} has no bytes")
-        batch.kept += size
-        batch.user.stored += size
-        batch.user.retained += size
-    elif not fact:  # CHECKSUM, which every task has
-        if result is task.result and bool(value) != bool(result.checksum):
-            job = task.group.job
-            if value:
-                job.finished += task.steps - job.finished_once.pop(task.key, 0)
-            else:
-                job.finished_once[task.key] = task.steps
-        result.checksum = value
-        if result.kept:  # those were another generation's bytes
-            result.kept, result.data = False, result.data if result.ready else None
-        if value:
-            task.made = True
-        else:
-            cluster.meanings.pop(result.key, None)
-            cluster.progress.pop(result.key, None)
+    elif fact == Fact.CHECKSUM:
+        _apply_checksum(cluster, result, value)
     elif fact == Fact.EFFECT:
         task.has_effect = True
         task.batch.saved += value
@@ -152,6 +134,20 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         cluster.meanings[result.key] = Meaning(value)
     elif fact == Fact.EQUIVALENT:
         cluster.meanings[result.key].checksums += (value,)
+
+
+@native
+def _apply_checksum(cluster: Cluster, result: Result, checksum: int) -> None:
+    """Its job counts it as finished, once. Any kept bytes were another generation's."""
+
+
+@native
+def _apply_kept(result: Result, data: bytes) -> None: ...
+
+
+@native
+def _charge(batch: Batch, size: int) -> None:
+    """For bytes of results in the journal."""
 
 
 def _take_back_error(cluster: Cluster, job: Job) -> None:

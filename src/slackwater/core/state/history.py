@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
@@ -61,13 +62,8 @@ class History:
         self._next.size += size
         self.unwritten_bytes += size
 
-    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
-        batch = result.task.batch
-        if not batch.facts:
-            self._changed.append(batch)
-        batch.facts.append((fact, result.key, value))
-        if not fact:  # a checksum
-            batch.made_in = self.taken + 1
+    @native
+    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None: ...
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)

@@ -4,77 +4,58 @@ from __future__ import annotations
 
 from collections.abc import Iterator, MutableMapping
 from itertools import chain
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
+
+from slackwater.core.state.native import native_type
 
 V = TypeVar("V")
 
-PAGE_BITS = 13  # a client's keys are consecutive, so neighbours share a page
+PAGE_KEYS = 32  # neighbours, as in keymap.c
+KEYS_AT_ONCE = 4_096
 
 
-class KeyMap(MutableMapping[int, V]):
-    __slots__ = ("_pages",)
+@native_type
+class Index:
+    def __getitem__(self, key: int) -> Any: ...
+    def __setitem__(self, key: int, value: Any) -> None: ...
+    def __delitem__(self, key: int) -> None: ...
+    def __contains__(self, key: object) -> bool: ...
+    def __len__(self) -> int: ...
+    def _page_numbers(self) -> list[int]: ...
+    def _keys_in(self, pages: list[int]) -> list[int]: ...
+    def _values_in(self, pages: list[int]) -> list[Any]: ...
 
-    def __init__(self) -> None:
-        self._pages: dict[int, dict[int, V]] = {}
 
-    def __getitem__(self, key: int) -> V:
-        return self._pages[key >> PAGE_BITS][key]
+class KeyMap(Index, MutableMapping[int, V]):
+    """Pages come in the order in which they were begun, and their keys in rising order."""
 
-    def get(self, key: int) -> V | None:  # type: ignore[override]
-        page = self._pages.get(key >> PAGE_BITS)
-        return page.get(key) if page else None
+    __slots__ = ()
 
-    def nearest(self, key: int, width: int) -> V | None:
-        """The value of the greatest of the `width` keys that end with this one."""
-        least = key - width + 1
-        for number in range(key >> PAGE_BITS, (least >> PAGE_BITS) - 1, -1):
-            if page := self._pages.get(number):
-                for found in filter(page.__contains__, range(key, least - 1, -1)):
-                    return page[found]
-        return None
+    if TYPE_CHECKING:
 
-    def __contains__(self, key: Any) -> bool:
-        return key in self._pages.get(key >> PAGE_BITS, ())
+        def get(self, key: int) -> V | None: ...  # type: ignore[override]
 
-    def __setitem__(self, key: int, value: V) -> None:
-        try:
-            self._pages[key >> PAGE_BITS][key] = value
-        except KeyError:
-            self._pages[key >> PAGE_BITS] = {key: value}
-
-    def take(self, key: int) -> V | None:
-        """Removes a key, if it is there, and returns its value."""
-        if not (page := self._pages.get(key >> PAGE_BITS)):
-            return None
-        value = page.pop(key, None)
-        if not page:
-            del self._pages[key >> PAGE_BITS]
-        return value
-
-    def __delitem__(self, key: int) -> None:
-        page = self._pages[key >> PAGE_BITS]
-        del page[key]
-        if not page:
-            del self._pages[key >> PAGE_BITS]
+        def take(self, key: int) -> V | None:
+            """Removes a key, if it is there, and returns its value."""
 
     def __iter__(self) -> Iterator[int]:
-        return chain.from_iterable(self._pages.values())
-
-    def __len__(self) -> int:
-        return sum(map(len, self._pages.values()))
-
-    def __bool__(self) -> bool:
-        return bool(self._pages)
-
-    def has_any(self, keys: set[int]) -> bool:
-        numbers = {key >> PAGE_BITS for key in keys}
-        return not all(self._pages.get(number, {}).keys().isdisjoint(keys) for number in numbers)
+        return chain.from_iterable(map(self._keys_in, self._slices()))
 
     def values(self) -> Iterator[V]:  # type: ignore[override]
-        return chain.from_iterable(map(dict.values, self._pages.values()))
+        return chain.from_iterable(map(self._values_in, self._slices()))
 
     def pages(self) -> Iterator[list[V]]:
         """The values, a few thousand at a time. The map may change between one and the next."""
-        for number in list(self._pages):
-            if page := self._pages.get(number):
-                yield list(page.values())
+        for keys in map(self._keys_in, self._slices()):
+            for at in range(0, len(keys), KEYS_AT_ONCE):
+                found = map(self.get, keys[at : at + KEYS_AT_ONCE])
+                if values := [each for each in found if each is not None]:
+                    yield values
+
+    def has_any(self, keys: set[int]) -> bool:
+        return any(map(self.__contains__, keys))
+
+    def _slices(self) -> Iterator[list[int]]:
+        numbers, count = self._page_numbers(), -(-KEYS_AT_ONCE // PAGE_KEYS)
+        for at in range(0, len(numbers), count):
+            yield numbers[at : at + count]

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-from bisect import bisect_right
 from dataclasses import dataclass
 
-RECENT = 32  # tasks
+from slackwater.core.state.native import native
+
 FEW = 8  # fewer than one task in this many are not planned for
 ALIKE = 1.5  # needs within this factor count as one
 LONG_SECONDS = 3.0  # a task that waited so long for another's memory might be started again
@@ -21,13 +21,7 @@ class Needs:
 
     usual: int = 0
     most: int = 0  # a decaying maximum
-    _recent: tuple[int, ...] = ()
-    _of_long: tuple[int, ...] = ()  # the same, with 0 for each short task
+    _recent: bytes = b""  # the needs of its last 32 tasks, and which of those were long
 
-    def learn(self, need: int, seconds: float) -> None:
-        self._recent = (*self._recent[1 - RECENT :], need)
-        self._of_long = (*self._of_long[1 - RECENT :], need if seconds > LONG_SECONDS else 0)
-        self.most = max(need, self.most * 255 // 256)
-        needs, few = sorted(self._recent), len(self._recent) // FEW
-        bound = ALIKE * max(needs[few], sorted(self._of_long)[-1 - few])
-        self.usual = needs[bisect_right(needs, bound) - 1]
+    @native
+    def learn(self, need: int, seconds: float) -> None: ...

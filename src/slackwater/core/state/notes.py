@@ -3,14 +3,13 @@
 from __future__ import annotations
 
 import re
-from collections import Counter
+from collections.abc import Iterable
 from functools import lru_cache
 from heapq import nlargest
-from itertools import chain
 from operator import attrgetter
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.records import Result, Task, Worker
 from slackwater.protocol.base import Failure
 from slackwater.protocol.observing import MOST_SLOWEST, Seen, Timed
 from slackwater.protocol.views import JobError, TaskTime
@@ -53,11 +52,9 @@ def note_parked(task: Task) -> None:
         task.group.job.parked.setdefault(demand, {})[task.key] = None
 
 
-def note_reads(tasks: list[Task]) -> None:
-    """Counts what new tasks take."""
-    taken = [task.deps for task in tasks]
-    for result, count in Counter(chain.from_iterable(taken)).items():
-        result.reads += count
+def note_reads(results: Iterable[Result]) -> None:
+    """New tasks take these."""
+    for result in results:
         if result.reads >= MUCH_READ:
             job = result.group.job
             job.much_read[result.key] = result

@@ -1,6 +1,7 @@
 """The scheduler's records.
 
-The garbage collector skips tasks and results, of which there are millions.
+Tasks and results, of which there are millions, are in the native table. Their fields begin as zero,
+False or None. The garbage collector skips them.
 """
 
 from __future__ import annotations
@@ -10,12 +11,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
-from typing import Final, NamedTuple, cast
+from typing import Final, NamedTuple
 
 from msgspec import Struct
 
 from slackwater.core.state.attempts import STOPPED, STOPPING
 from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.native import native, native_type
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
@@ -46,35 +48,36 @@ STATE_NAMES = (
 UNKNOWN_SECONDS = 0.1  # assumed of a group until one of its tasks has finished
 
 
-class Result(Struct, gc=False, eq=False):
+@native_type
+class Result:
     """What a task makes. Tasks depend on results, clients hold them, and workers keep copies."""
 
     key: int
     task: Task
     group: Group
-    uses: int = 0  # tasks of the whole graph that take it, where the client knows
-    literal: bool = False  # supplied by a client or saved, and kept in the state folder
-    ready: bool = False  # it can be read: from its holders, from the scheduler, or by assembly
-    size: int = 0
-    checksum: int = 0  # outlives the bytes, so that a different recomputation is noticed
-    data: bytes | None = None  # the bytes themselves, if they are tiny
-    kept: bool = False  # those are journalled, and stay while it is released: see `Keeping`
-    holders: dict[Worker, int] | None = None  # with the numbers of their copies
-    hot: bool = False
-    refs: int = 0  # who needs it: its holds unless it is cancelled, and its active dependents
-    holds: int = 0  # by sessions and names
-    children: int = 0  # dependents that still take it
-    mentions: int = 0  # results whose values have a future for it, and one more if it lingers
-    reads: int = 0  # users' tasks that ever have
-    dependents: list[Task] | None = None  # one with no deps has been forgotten, or saved
-    waiters: list[Task] | None = None  # waiting tasks that are checked once it is ready
-    watchers: list[Callable[[Result], None]] | None = None
-    watched: bool = False  # a client has asked to hear of its end
-    asked: int = 0  # since then, whether its program saw that: see `core.scheduler.again.unseen`
-    awaits_save: bool = False  # so one of its holds is the scheduler's own
-    stays: bool = False  # in the process that made it; the copy on record is only a stub
-    delivered: int = 0  # once a user has it, or something made from it: the write that says so
-    cancelled: Failure | None = None
+    uses: int  # tasks of the whole graph that take it, where the client knows
+    literal: bool  # supplied by a client or saved, and kept in the state folder
+    ready: bool  # it can be read: from its holders, from the scheduler, or by assembly
+    size: int
+    checksum: int  # outlives the bytes, so that a different recomputation is noticed
+    data: bytes | None  # the bytes themselves, if they are tiny
+    kept: bool  # those are journalled, and stay while it is released: see `Keeping`
+    holders: dict[Worker, int] | None  # with the numbers of their copies; only to be read
+    hot: bool
+    refs: int  # who needs it: its holds unless it is cancelled, and its active dependents
+    holds: int  # by sessions and names
+    children: int  # dependents that still take it
+    mentions: int  # results whose values have a future for it, and one more if it lingers
+    reads: int  # users' tasks that ever have
+    dependents: Sequence[Task] | None  # one with no deps has been forgotten, or saved
+    waiters: Sequence[Task] | None  # waiting tasks that are checked once it is ready
+    watchers: list[Callable[[Result], None]] | None
+    watched: bool  # a client has asked to hear of its end
+    asked: int  # since then, whether its program saw that: see `core.scheduler.again.unseen`
+    awaits_save: bool  # so one of its holds is the scheduler's own
+    stays: bool  # in the process that made it; the copy on record is only a stub
+    delivered: int  # once a user has it, or something made from it: the write that says so
+    cancelled: Failure | None
 
     @property
     def name(self) -> str:
@@ -98,12 +101,8 @@ class Result(Struct, gc=False, eq=False):
         return f"<Result {self.name if self.key else None}>"
 
 
-# Stands in before a task's result is built, and after it is forgotten. The collector does not see
-# these records, so a task and its result must not be left referring to each other.
-NO_RESULT = Result(0, cast("Task", None), cast("Group", None))
-
-
-class Task(Struct, gc=False, eq=False):
+@native_type
+class Task:
     """A step of a graph. It has one result, unless it is an exchange."""
 
     key: int  # also that of its first result
@@ -114,17 +113,17 @@ class Task(Struct, gc=False, eq=False):
     payload: bytes
     steps: int
     options: Options | None
-    result: Result  # its first
-    exchange: Exchange | None = None
-    state: int = IDLE
-    unchecked: int = 0  # how many of its deps are not yet known to be ready
-    worker: Worker | None = None  # where it is queued or running
-    made: bool = False  # it has finished at some time
-    has_effect: bool = False  # it has finished, and was declared or seen to write
-    own_files: bytes = b""  # as in its latest Done. A restart forgets them
-    is_built_on: bool = False  # something that can't be undone is known to have come from it
-    failure: Failure | None = None
-    sent_to: int | None = None  # the worker's process that this scheduler last had run it
+    result: Result  # its first, or an empty one once it is forgotten
+    exchange: Exchange | None
+    state: int
+    unchecked: int  # how many of its deps are not yet known to be ready
+    worker: Worker | None  # where it is queued or running
+    made: bool  # it has finished at some time
+    has_effect: bool  # it has finished, and was declared or seen to write
+    own_files: bytes  # as in its latest Done. A restart forgets them
+    is_built_on: bool  # something that can't be undone is known to have come from it
+    failure: Failure | None
+    sent_to: int | None  # the worker's process that this scheduler last had run it
 
     @property
     def results(self) -> Sequence[Result]:
@@ -160,20 +159,18 @@ class Task(Struct, gc=False, eq=False):
         return self.options is not None and self.options.repeatable
 
     @property
+    @native
     def is_writer(self) -> bool:
         """Whether it is declared to have an effect."""
-        return self.options is not None and (self.options.writes or self.options.once)
 
     @property
     def in_gang(self) -> bool:
         return self.options is not None and self.options.gang is not None
 
     @property
+    @native
     def reserves(self) -> bool:
         """Whether it needs more of a worker than a slot, so that it can't be queued or stolen."""
-        if (options := self.options) is not None and (options.gang or options.resources):
-            return True
-        return any(dep.stays for dep in self.deps)
 
     @property
     def needed(self) -> bool:
@@ -188,6 +185,12 @@ class Task(Struct, gc=False, eq=False):
             return _is_referenced(self.result)
         return self.exchange.has(_is_referenced)
 
+    @native
+    def clear_deps(self) -> None: ...
+
+    @native
+    def clear_payload(self) -> None: ...
+
     def __repr__(self) -> str:
         return f"<Task {self.name} {STATE_NAMES[self.state]}>"
 
@@ -200,10 +203,21 @@ def _is_referenced(result: Result) -> bool:
     return bool(result.refs or result.holds or result.children or result.mentions)
 
 
-# A Struct's own setter is there for the collector's sake, and makes each store three times slower.
-for _method in ("__setattr__", "__delattr__"):
-    setattr(Task, _method, getattr(object, _method))
-    setattr(Result, _method, getattr(object, _method))
+@native
+def make_task(
+    key: int,
+    name: str,
+    group: Group,
+    batch: Batch,
+    deps: tuple[Result, ...],
+    payload: bytes,
+    options: Options | None,
+) -> Task:
+    """With its first result, but in no index or count."""
+
+
+@native
+def further_result(key: int, task: Task) -> Result: ...
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -270,16 +284,6 @@ class Group:
     needs: Needs = field(default_factory=Needs)
     writes_inputs: bool = False
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
-
-    def learn(self, seconds: float, size: int) -> None:
-        if not self.report.tasks:  # what it knows is an earlier job's, which only shared its name
-            self.size = 0
-        if self.size:
-            seconds = 0.75 * self.seconds + 0.25 * seconds
-        self.seconds = seconds
-        self.report.runs += 1
-        if size != self.size:
-            self.size = max(size, self.size - (self.size >> 3))
 
 
 @dataclass(slots=True, eq=False, repr=False)

@@ -15,6 +15,7 @@ from math import inf
 from statistics import fmean, median, median_high, median_low
 from typing import Protocol
 
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import Health
@@ -198,27 +199,18 @@ class Speeds:
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
+    @native
     def timed(self, worker: Worker, group: Group, seconds: float) -> float:
         """Learns from a finished task. Returns how long it would have taken on most workers."""
-        longest = group.longest
-        if seconds > longest:
-            group.longest = seconds
-        if group.report.tasks >= LEAST_SIBLINGS and seconds + group.seconds > 2 * NOISE_SECONDS:
-            times = pace = (seconds + NOISE_SECONDS) / (group.seconds + NOISE_SECONDS)
-            is_unheard_of = seconds >= UNHEARD_OF * (longest + NOISE_SECONDS)
-            is_second = worker.one_slow_task and times >= SLOW_TASKS * self._typical
-            was_slow = is_second or worker.pace >= SLOW_TASKS * self._typical
-            worker.one_slow_task = is_unheard_of and not was_slow
-            if worker.one_slow_task and len(named := group.job.slowed_by) < MOST_NAMED:
-                took = f"took {times:.0f} times as long as those like it"
-                named.setdefault(worker.host, f"one task on {worker.name}, which {took}")
-            if not (is_unheard_of or is_second):
-                # A geometric mean, which one ordinary task brings most of the way back.
-                pace = min(worker.pace * min(times / worker.pace, MOST_SURPRISE) ** 0.25, 2 * times)
-            worker.pace, worker.pace_lapses = pace, self._cluster.now + 2 * seconds
-            if (slow := worker.slow) or pace >= SLOW_TASKS * self._typical:
-                self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
-        return seconds if worker.slow is None else seconds / worker.slow.tasks
+
+    def _name_slow_task(self, worker: Worker, group: Group, times: float) -> None:
+        if len(named := group.job.slowed_by) < MOST_NAMED:
+            took = f"took {times:.0f} times as long as those like it"
+            named.setdefault(worker.host, f"one task on {worker.name}, which {took}")
+
+    def _judge_pace(self, worker: Worker) -> None:
+        slow = worker.slow
+        self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
 
     def lags(self, worker: Worker) -> bool:
         """This never lapses, since it costs a worker only the tasks that others are free for."""

@@ -7,8 +7,6 @@ or has written from any of that, the new generation is refused instead.
 
 from __future__ import annotations
 
-from operator import attrgetter
-
 from slackwater.core.scheduler.again.descent import (
     DISPUTED,
     derived_from,
@@ -21,18 +19,15 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.base import basis_of
 
 _CHECKSUM = int(Fact.CHECKSUM)
-_checksum_of = attrgetter("checksum")
 
 
-def made_from_current_inputs(task: Task, basis: int) -> bool:
-    if len(task.deps) == 1:
-        return basis == task.deps[0].checksum > 0  # the basis of one checksum is itself
-    checksums = list(map(_checksum_of, task.deps))
-    return basis == basis_of(checksums) and 0 not in checksums
+@native
+def made_from_current_inputs(task: Task, basis: int) -> bool: ...
 
 
 class Generations:
@@ -74,9 +69,12 @@ class Generations:
             else:
                 self._replace(result)
             self._facts.record(result, _CHECKSUM, checksum)
+        self.learn_meaning(result, meaning)
+        return True
+
+    def learn_meaning(self, result: Result, meaning: int) -> None:
         if meaning and meaning != self._meaning(result):
             self._facts.record(result, Fact.MEANING, meaning)
-        return True
 
     def refuse(self, task: Task, wrote: bool) -> None:
         """Its second run differed, and does not count. If that run `wrote`, the original would

@@ -31,6 +31,7 @@ class Reruns:
         self._cluster = cluster
         self._facts = Facts(cluster)
         self._is_restoring = False
+        # The table takes a task out of `_sent` and `_originals` as it finishes or is forgotten.
         self._sent: Counter[Task] = Counter()  # runs since it last finished, that may have begun
         self._behind: tuple[float, set[Task]] | None = None  # as of when
         self._next_look = 0.0
@@ -74,15 +75,7 @@ class Reruns:
             self._note(task, Remaking.NEEDED)
 
     def finished(self, task: Task) -> None:
-        if self._cluster.remaking:
-            self._note(task, Remaking.OVER)
-        self.end(task)
-
-    def end(self, task: Task) -> None:
-        """It has finished, or is forgotten."""
-        if self._sent or self._originals:
-            self._sent.pop(task, None)
-            self._originals.pop(task, None)
+        self._note(task, Remaking.OVER)
 
     def is_unfinished(self, task: Task) -> bool:
         return task in self._sent

@@ -15,13 +15,6 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Done, Returned
 
 
-def may_have_run(cluster: Cluster, task: Task) -> bool:
-    key = task.key
-    if task.made or key in cluster.waits or key in cluster.inherited:
-        return True
-    return key in cluster.offspring or key in cluster.begun
-
-
 class SecondRuns:
     def __init__(
         self,

@@ -13,6 +13,7 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Attempt, Job, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
@@ -113,16 +114,14 @@ class Strays:
         """By an earlier scheduler."""
         return name in self._given_up_earlier
 
+    @native
     def reported(self, worker: Worker, key: int, number: int) -> Task | None:
         """A run has ended. Returns its task, unless that had moved on."""
-        if (attempt := worker.runs.get(key)) is not None and number in (attempt.number, 0):
-            attempt.stage = ON_END[attempt.stage]
-            del worker.runs[key]
-            return attempt.task
+
+    def _stray_reported(self, worker: Worker, key: int) -> None:
         if (attempt := worker.strays.get(key)) is not None:
             attempt.stage = ON_END[attempt.stage]
             self._end(worker, key)
-        return None
 
     def left(self, worker: Worker) -> None:
         """Its tasks have just been taken from it."""

@@ -87,9 +87,7 @@ class Durable:
             case Shelf.BATCH:
                 self._add_batch(name, value, size)
             case Shelf.FACTS:
-                for fact, key, argument in value or ():
-                    if result := self._cluster.result(key):
-                        self.holds.apply(result, fact, argument)
+                self.holds.apply_all(value or ())
             case Shelf.WANTS:
                 self.holds.read_wants(name, value)
             case Shelf.DATASET:

@@ -10,6 +10,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import StoredWants
 from slackwater.protocol.base import Failure
@@ -61,6 +62,10 @@ class Holds:
         elif not value and result.key in self.detached:
             del self.detached[result.key]
             self._lifecycle.let_go(result)
+
+    @native
+    def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
+        """Each is a fact, a key and a value. Those about forgotten results are passed over."""
 
     def session(self, number: int) -> Session:
         """A session's own row is rewritten with each change, so others may mention it first."""

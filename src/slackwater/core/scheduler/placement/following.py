@@ -9,7 +9,8 @@ from __future__ import annotations
 
 from slackwater.core.scheduler.placement.estimate import memory_growth
 from slackwater.core.scheduler.placement.pacing import is_large
-from slackwater.core.scheduler.placement.tuning import FEW_USERS, FILLING, SAMPLE, SMALL_PART
+from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE, SMALL_PART
+from slackwater.core.state.native import native
 from slackwater.core.state.records import QUEUED, WAITING, Task, Worker
 
 
@@ -24,15 +25,9 @@ def follows_input(task: Task, worker: Worker) -> bool:
     return False
 
 
+@native
 def follower(task: Task) -> Task | None:
     """The task of a later job that will let this one's result go, if it waits for no barrier."""
-    result = task.result
-    if result.holds or not result.dependents:
-        return None
-    user = result.dependents[-1]
-    if user.group.job is task.group.job or len(user.deps) > SAMPLE:
-        return None
-    return user if all(dep.ready or dep.refs <= FEW_USERS for dep in user.deps) else None
 
 
 def partners(task: Task, worker: Worker) -> list[Task]:

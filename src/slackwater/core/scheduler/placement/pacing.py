@@ -29,16 +29,13 @@ from slackwater.core.scheduler.placement.tuning import (
     UNCHECKED,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Session, Task, Worker
 
 
+@native
 def last_use(result: Result) -> int:
     """The key of a result's last user, or 0 if it is kept for users that are not yet known."""
-    if result.holds or not result.dependents:
-        return 0
-    user = result.dependents[-1]
-    # An exchange reads its blocks until the last of its own results has been used.
-    return user.key if user.exchange is None else last_use(user.results[-1])
 
 
 def is_large(task: Task, worker: Worker) -> bool:

@@ -14,9 +14,9 @@ from slackwater.core.scheduler.running.forgetting import Forgetting
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.native import native
 from slackwater.core.state.notes import note_reads
 from slackwater.core.state.records import (
-    NO_RESULT,
     Batch,
     Exchange,
     Group,
@@ -24,6 +24,7 @@ from slackwater.core.state.records import (
     Result,
     Session,
     Task,
+    further_result,
 )
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
@@ -31,19 +32,6 @@ from slackwater.protocol.clients import Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
-
-
-class _Results(dict[int, Result]):
-    """Those that one batch takes. Most are found again here, with no call in Python."""
-
-    def __init__(self, cluster: Cluster) -> None:
-        self._find = cluster.result
-
-    def __missing__(self, key: int) -> Result:
-        if (result := self._find(key)) is None:
-            raise KeyError(key)
-        self[key] = result
-        return result
 
 
 class Batches:
@@ -71,71 +59,47 @@ class Batches:
         """`hold` is called for each key that the batch holds, with whether its end is wanted."""
         job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
-        tasks = self._insert(job, groups, submit.tasks, batch)
+        tasks, orphans, shared = self._insert(job, groups, submit.tasks, batch)
+        batch.live += len(tasks)
+        job.live += len(tasks)
+        session.tasks += len(tasks)
+        for task in orphans:
+            self._failures.orphan(task)
+        much_used = (r for r in shared if r.children > 1 and max(r.children, r.uses) >= HOT_USES)
+        mark_much_used(self._cluster, sorted(much_used, key=attrgetter("key")))
         for keys, wanted in ((submit.hold, False), (submit.want, True)):
             for result in filter(None, map(self._cluster.result, keys)):
                 hold(result, wanted)
-        note_reads(tasks)
+        note_reads(shared)
         self._lifecycle.added(tasks)
 
+    @native
     def _insert(
         self, job: Job, groups: list[Group], specs: list[TaskSpec], batch: Batch
-    ) -> list[Task]:
-        """Makes idle tasks. One that names a forgotten input fails.
+    ) -> tuple[list[Task], list[Task], dict[Result, None]]:
+        """Makes idle tasks. Returns them, their orphans, and the inputs that several tasks take.
 
-        After a restart that is also so of a task that was saved, until the fact that says so is
-        read.
+        An orphan names a forgotten input. After a restart that is also so of a task that was
+        saved, until the fact that says so is read.
         """
-        cluster, results = self._cluster, _Results(self._cluster)
-        find, tasks, shared, orphans = results.__getitem__, dict[int, Task](), set(), []
-        for spec in specs:
-            try:
-                deps = tuple(map(find, spec.deps)) if spec.deps else ()
-            except KeyError:
-                deps = ()
-                orphans.append(spec.key)
-            key, group = spec.key, groups[spec.group]
-            task = tasks[key] = cluster.tasks[key] = Task(
-                *(key, spec.name, group, batch, deps, spec.payload, spec.steps, spec.options),
-                NO_RESULT,
-            )
-            task.result = results[key] = Result(
-                key, task, group, spec.uses, spec.literal is not None
-            )
-            if spec.sections:
-                further = {
-                    k: Result(k, task, group) for k in range(key + 1, key + len(spec.sections))
-                }
-                task.exchange = Exchange(spec.sections, [task.result, *further.values()])
-                cluster.further_results.update(further)
-            elif (literal := spec.literal) is not None:
-                self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
-                data = spec.payload if literal.size <= INLINE_BYTES else None
-                self._lifecycle.supply(task, literal.size, data)
-            elif spec.options is not None and spec.options.gang:
-                self._gangs.add(task)
-            if spec.options is not None and spec.options.parent:
-                cluster.offspring.setdefault(spec.options.parent, {})[task] = None
-                job.session.parent = session_of(spec.options.parent)
-            for dep in deps:
-                dep.children += 1
-                if dep.dependents is None:
-                    dep.dependents = [task]
-                else:
-                    dep.dependents.append(task)
-                    if dep.children >= HOT_USES or dep.uses >= HOT_USES:
-                        shared.add(dep)
-            group.live += 1
-            group.last_key = max(key, group.last_key)
-            job.received += spec.steps
-        batch.live += len(tasks)
-        batch.keys.extend(tasks)
-        job.live += len(tasks)
-        job.session.tasks += len(tasks)
-        for key in orphans:
-            self._failures.orphan(tasks[key])
-        mark_much_used(cluster, sorted(shared, key=attrgetter("key")))
-        return list(tasks.values())
+
+    def _set_up(self, task: Task, spec: TaskSpec) -> None:
+        """The rest of making an exchange, a literal, a rank, or a task's child."""
+        cluster, options = self._cluster, spec.options
+        if spec.sections:
+            keys = range(task.key + 1, task.key + len(spec.sections))
+            further = {key: further_result(key, task) for key in keys}
+            task.exchange = Exchange(spec.sections, [task.result, *further.values()])
+            cluster.further_results.update(further)
+        elif (literal := spec.literal) is not None:
+            self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
+            data = spec.payload if literal.size <= INLINE_BYTES else None
+            self._lifecycle.supply(task, literal.size, data)
+        elif options is not None and options.gang:
+            self._gangs.add(task)
+        if options is not None and options.parent:
+            cluster.offspring.setdefault(options.parent, {})[task] = None
+            task.group.session.parent = session_of(options.parent)
 
     def drop(self, batch: Batch) -> None:
         """Forgets what is left of a batch that the journal has deleted, while recovering."""

@@ -86,7 +86,7 @@ class Failures:
     def orphan(self, task: Task) -> None:
         """A new task names an input that has been forgotten."""
         failure = Failure(Cause.LOST, "an input has been released", task=task.name)
-        task.payload = b""
+        task.clear_payload()
         self._facts.record(task.result, Fact.FAILED, failure)
         if not self._cluster.recovering:
             self._enter_failed(task, failure)

@@ -5,11 +5,12 @@ from __future__ import annotations
 from collections import deque
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.chores import Chore, consume, some_of
+from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
+from slackwater.core.state.native import native
+from slackwater.core.state.records import Result, Task
 
 
 class Forgetting:
@@ -29,11 +30,8 @@ class Forgetting:
         self._compacting: set[Result] = set()
         self._may_have_run: set[Task] = set()
 
-    def advance(self) -> None:
-        if self.candidates:
-            for task in some_of(self.candidates):
-                if task.state not in (RUNNING, FORGOTTEN) and not task.referenced:
-                    self._forget(task)
+    @native
+    def advance(self) -> None: ...
 
     def mention(self, container: Result, result: Result) -> None:
         contents = self.contents.setdefault(container, {})
@@ -58,7 +56,8 @@ class Forgetting:
         dependents = (each for t in tasks for r in t.results for each in r.dependents or ())
         orphans = list(dict.fromkeys(e for e in dependents if e.deps and e not in doomed))
         for task in (*tasks, *orphans):
-            deps, task.deps = task.deps, ()
+            deps = task.deps
+            task.clear_deps()
             for dep in deps:
                 dep.children -= 1
                 if dep.dependents and len(dep.dependents) > 2 * dep.children:
@@ -67,25 +66,14 @@ class Forgetting:
             self._remove(task)
         return orphans
 
+    @native
     def cut(self, task: Task) -> None:
         """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
-        deps, task.deps = task.deps, ()
-        for dep in deps:
-            dep.children -= 1
-            if not dep.children:
-                dependents, dep.dependents = dep.dependents, None
-                if dependents and len(dependents) > chores.TASKS_AT_ONCE:
-                    self._throw_away(dependents)
-                if not (dep.refs or self._cluster.recovering):
-                    self.candidates.append(dep.task)
-            elif dep.dependents and len(dep.dependents) > 16 * dep.children + 64:
-                self._states.chores.start(self._compact(dep, dep.dependents))
 
-    def drop_waiters(self, result: Result) -> None:
-        waiters, result.waiters = result.waiters, None
-        self._throw_away(waiters or [])
+    @native
+    def drop_waiters(self, result: Result) -> None: ...
 
-    def _forget(self, task: Task) -> None:
+    def _deliver_inputs_if_seen(self, task: Task) -> None:
         if task.exchange is None:
             result = task.result
             seen = (
@@ -93,34 +81,23 @@ class Forgetting:
                 or result.delivered
                 or (result.watched and (result.checksum or task in self._may_have_run))
             )
-            if result.holders:
-                self._cluster.strike_all(result)
         else:
             seen = any(result.delivered for result in task.results)
-        if task.active or (task.exchange is not None and task.result.ready):
-            self._states.idle(task)
         for dep in task.deps if seen and not task.is_incidental else ():
             self._facts.deliver(dep)
-        self.cut(task)
-        self._remove(task)
-        if not task.batch.live:
-            self._cluster.history.emptied(task.batch)
 
-    def _remove(self, task: Task) -> None:
-        self._states.forget(task)
-        if task.result.literal:
-            self._cluster.history.dead_literals.append(task.key)
-        if self._may_have_run:
-            self._may_have_run.discard(task)
-        for result in task.results:
-            if result.waiters:
-                self.drop_waiters(result)
-            result.watchers = None
-        for result in self.contents.pop(task.result, ()) if self.contents else ():
+    @native
+    def _remove(self, task: Task) -> None: ...
+
+    def _end_mentions(self, container: Result) -> None:
+        for result in self.contents.pop(container):
             result.mentions -= 1
             if not (result.refs or self._cluster.recovering):
                 self.candidates.append(result.task)
-        self._cluster.remove(task)
+
+    def _start_compacting(self, result: Result) -> None:
+        assert isinstance(result.dependents, list)
+        self._states.chores.start(self._compact(result, result.dependents))
 
     def _compact(self, result: Result, dependents: list[Task]) -> Chore:
         """Drops the forgotten and the saved from a list of dependents, which may grow meanwhile."""

@@ -11,13 +11,12 @@ from functools import partial
 from slackwater.core.scheduler.again.precedence import Precedence
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.serving.quota import Quota
-from slackwater.core.scheduler.tuning import ALWAYS_KEPT_BYTES, LEAST_FILE_BYTES, MOST_SAVED_BYTES
+from slackwater.core.scheduler.tuning import LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
-
-_KEPT = int(Fact.KEPT)
 
 
 class Keeping:
@@ -34,11 +33,14 @@ class Keeping:
         self.precedence = Precedence(cluster, facts)
         self._missed: list[Done] = []
 
+    @native
     def keep(self, task: Task, done: Done) -> None:
-        """Its checksum has just been accepted."""
-        result, options, data = task.result, task.options, done.data
-        if not task.batch.is_new:
-            self.precedence.finished(task, done)
+        """Its checksum has just been accepted. Past ALWAYS_KEPT_BYTES, an unmarked one is kept
+        only within its user's quota. Nothing is kept of a task that is `repeatable`."""
+
+    def _note_effect(self, task: Task, done: Done) -> bool:
+        """For one that was declared or seen to write, in any run. Returns whether it is marked."""
+        options, data = task.options, done.data
         if is_marked := done.had_effect:
             task.own_files = done.own_files
         if options is not None:
@@ -48,17 +50,15 @@ class Keeping:
             self._mark(task, done.size, data is None and not done.stays)
         elif task.has_effect and data is None:  # a second run, so the first was never saved
             self._save_again(task)
-        if result.kept or (options and options.repeatable):
-            return
-        if data is None or done.stays:
-            is_new = done.progress and done.progress != self._cluster.progress.get(task.key)
-            if is_new and self._has_room(task, len(done.progress), is_marked):
-                self._facts.record(result, Fact.PROGRESS, done.progress)
-        elif len(data) <= ALWAYS_KEPT_BYTES or self._has_room(task, len(data), is_marked):
-            self._facts.record(result, _KEPT, data)
-            if options and task.is_writer:
-                self.unwritten.add(result)
-                self._cluster.history.after_disk(partial(self.unwritten.discard, result))
+        return is_marked
+
+    def _keep_progress(self, task: Task, progress: bytes) -> None:
+        if progress != self._cluster.progress.get(task.key):
+            self._facts.record(task.result, Fact.PROGRESS, progress)
+
+    def _hold_up_takers(self, result: Result) -> None:
+        self.unwritten.add(result)
+        self._cluster.history.after_disk(partial(self.unwritten.discard, result))
 
     def note_missed(self, reports: list[Done], was_given_up: bool = False) -> None:
         """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""
@@ -87,9 +87,6 @@ class Keeping:
         result = task.result
         if task.has_effect and result.holders and not (result.kept or result.literal):
             self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
-
-    def _has_room(self, task: Task, size: int, is_marked: bool) -> bool:
-        return is_marked or size <= ALWAYS_KEPT_BYTES or self._quota.may_keep(task.batch.user, size)
 
     def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
         cost = max(size, LEAST_FILE_BYTES)

@@ -17,6 +17,7 @@ from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.forgetting import Forgetting
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -212,32 +213,19 @@ class Lifecycle:
         """The state folder has its bytes, so it becomes a literal and stops needing its inputs."""
         task = result.task
         result.literal, result.size = True, size
-        task.failure, task.payload = None, b""  # after a restart, its inputs were not found
+        task.failure = None  # after a restart, its inputs were not found
+        task.clear_payload()
         if task.state != DONE:
             self._states.finish(task)
         self._forgetting.cut(task)
 
-    def added(self, tasks: Iterable[Task]) -> None:
+    @native
+    def added(self, tasks: list[Task]) -> None:
         """Takes new tasks, once their holds are in place, in the order of their keys."""
-        if self._cluster.recovering:
-            return
-        results = []
-        for task in tasks:
-            if task.result.refs or task.exchange is not None:
-                self.activate(task.result)
-            results.append(task.result)
-        self._states.unneeded.extend([result for result in results if not result.refs])
 
+    @native
     def activate(self, result: Result) -> None:
         """Has a needed result made, and whichever of its ancestors that takes."""
-        task = result.task
-        if task.state != IDLE or self._cluster.recovering or not task.needed:
-            return
-        stack: list[Task] = []
-        self._states.wait(task, stack)
-        if stack:
-            self._activate_all(stack)
-            self._states.wanted += stack
 
     def restore(self, marked: list[Task]) -> None:
         """Sets the states that follow from the facts read back after a restart."""
@@ -251,7 +239,7 @@ class Lifecycle:
         """After a restart. All at once, so that tasks that are still running are found needed."""
         self._ancestors_left = sys.maxsize
         self._inherit_failures_again([r for each in marked for r in each.results if r.error])
-        self.added(self._cluster.tasks.values())
+        self.added(list(self._cluster.tasks.values()))
         for container, contents in reversed(self._forgetting.contents.items()):
             self._hold_contents(container, contents)
 
@@ -309,41 +297,21 @@ class Lifecycle:
             self._failures.cancel(result, failure)
             self._states.unneeded.append(result)
 
-    def _activate_all(self, stack: list[Task]) -> None:
-        while stack and self._ancestors_left > 0:
-            task = stack.pop()
-            self._ancestors_left -= 1
-            if task.state == IDLE and task.needed:
-                self._ancestors_left -= len(task.deps)
-                self._states.wait(task, stack)
+    @native
+    def _activate_all(self, stack: list[Task]) -> None: ...
 
+    @native
     def _check(self, unchecked: deque[Task]) -> None:
         """Moves on the waiting tasks whose inputs are all ready."""
-        states, ready = self._states, dict[Task, None]()
-        for task in some_of(unchecked):
-            if task.state != WAITING:
-                continue
-            deps, left = task.deps, task.unchecked
-            while left and (dep := deps[left - 1]).ready:
-                left -= 1
-            task.unchecked = left
-            if left and (failure := dep.task.failure) is not None:
-                self._failures.inherit(task, failure)
-            elif left:
-                states.wait_for(task, dep)
-            elif task.exchange is None:
-                if (task.options is not None or self._cluster.any_stays) and task.reserves:
-                    self._reserve(task)
-                else:
-                    ready[task] = None  # it may be listed twice
-            elif task.key in self._cluster.waits:
-                continue  # it rests, and is checked again afterwards
-            elif all(dep.ready for dep in deps):
-                states.run(task)
-            else:  # one was lost after it had been checked
-                task.unchecked = len(deps)
-                unchecked.append(task)
-        states.queue([task for task in ready if task.state == WAITING])
+
+    def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:
+        if task.key in self._cluster.waits:
+            return  # it rests, and is checked again afterwards
+        if all(dep.ready for dep in task.deps):
+            self._states.run_exchange(task)
+        else:  # one was lost after it had been checked
+            task.unchecked = len(task.deps)
+            unchecked.append(task)
 
     def _reserve(self, task: Task) -> None:
         homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))
@@ -366,29 +334,16 @@ class Lifecycle:
                 states.idle(task)
                 states.unneeded.append(task.result)
 
+    @native
     def _release_some(self) -> None:
-        states, strike, inputs = self._states, self._cluster.strike, 0
-        unneeded, lingering = states.unneeded, self._cluster.lingering
-        for _ in range(chores.TASKS_AT_ONCE):
-            if not unneeded or inputs >= chores.INPUTS_AT_ONCE:
-                return
-            result = unneeded.popleft()
-            if result.refs or (result.ready and result in lingering):
-                continue
-            task = result.task
-            for each in self._holding.pop(result, ()) if self._holding else ():
-                self.let_go(each)
-            if result.ready and result.holders and not result.literal:
-                for worker in list(result.holders):
-                    strike(result, worker)
-                states.release(task)
-                if not result.children:
-                    self._forgetting.candidates.append(task)
-            else:
-                state = task.state
-                self._release(result)
-                if task.state != state:  # an exchange lets its inputs go with its last result only
-                    inputs += len(task.deps)
+        """Strikes the copies of unneeded results that don't linger, and makes their tasks idle.
+
+        One that is not simply ready on its holders goes to `_release`.
+        """
+
+    def _let_contents_go(self, container: Result) -> None:
+        for each in self._holding.pop(container):
+            self.let_go(each)
 
     def _release(self, result: Result) -> None:
         task = result.task
@@ -399,7 +354,7 @@ class Lifecycle:
         if result.holders:
             self._cluster.strike_all(result)
         if result.literal:
-            self._states.gone(result)
+            self._states.transfers.gone(result)
         elif task.state == RUNNING and task.worker is not None:
             self._release_running(task)
             return

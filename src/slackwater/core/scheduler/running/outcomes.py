@@ -9,10 +9,10 @@ from itertools import zip_longest
 from slackwater.config.limits import MOST_CRASHES
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.manager import Manager
-from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
+from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.rescue import drop_stranded, remake_inputs
 from slackwater.core.scheduler.again.retries import Retries
-from slackwater.core.scheduler.again.second_runs import SecondRuns, may_have_run
+from slackwater.core.scheduler.again.second_runs import SecondRuns
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.capacity import Capacity
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
@@ -28,7 +28,8 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.attempts import NOTING, ON_SENDING
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import QUEUED, RUNNING, WAITING, Task, Worker
+from slackwater.core.state.native import native
+from slackwater.core.state.records import RUNNING, WAITING, Result, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
 
@@ -74,44 +75,44 @@ class Outcomes:
         self._offspring = second_runs.offspring
 
     def start(self, assignments: list[Assignment]) -> None:
-        cluster, states, unwritten = self._cluster, self._states, self._keeping.unwritten
         if assignments:
             self._capacity.hold_back(assignments)
-        for task, worker, urgent in assignments:
-            if task.state != QUEUED:
-                continue
-            if may_have_run(cluster, task) and not self._second_runs.admits(task, worker):
-                continue
-            if unwritten and not unwritten.isdisjoint(task.deps):
-                # It may act on what a writer has set up, so no crash may have that run again.
-                states.waits.add_until_written(task.key)
-                states.set_aside(task, WAITING)
-                continue
-            if cluster.speeds.slow:
-                remake_inputs(cluster, self._lifecycle, task)
-            if (run := run_of(task, urgent, cluster)) is None:
-                states.waits.rest_if_wide(task)
-                states.wait_again(task)
-                continue
-            run.number = cluster.last_run = cluster.last_run + 1
-            if (run.once and task.is_once) or (
-                run.repeats and task.has_effect and not run.repeatable
-            ):
-                states.run(task, run.number, NOTING)
-                if task.is_once:
-                    states.once.sending(task, worker)
-                cluster.history.urgent = True
-                cluster.history.after_disk(partial(self._send_noted, task, run.number, urgent))
-            else:
-                states.run(task, run.number)
-                cluster.tell(worker, run)
+            self._start_all(assignments)
+
+    @native
+    def _start_all(self, assignments: list[Assignment]) -> None:
+        """Numbers and sends the runs. One whose task may have run goes by `SecondRuns.admits`."""
+
+    def _await_journal(self, task: Task) -> None:
+        """It may act on what a writer has set up, so no crash may have that run again."""
+        self._states.waits.add_until_written(task.key)
+        self._states.set_aside(task, WAITING)
+
+    def _rescue_inputs(self, task: Task) -> None:
+        remake_inputs(self._cluster, self._lifecycle, task)
+
+    def _await_input(self, task: Task) -> None:
+        self._states.waits.rest_if_wide(task)
+        self._states.wait_again(task)
+
+    def _notes_first(self, task: Task, worker: Worker, run: link.Run) -> bool:
+        """Whether this run is sent only once the journal says that it may have begun."""
+        if not (task.is_once or (run.repeats and task.has_effect)):
+            return False
+        history = self._cluster.history
+        self._states.run(task, run.number, NOTING)
+        if task.is_once:
+            self._states.once.sending(task, worker)
+        history.urgent = True
+        history.after_disk(partial(self._send_noted, task, run.number, run.urgent))
+        return True
 
     def _send_noted(self, task: Task, number: int, urgent: bool) -> None:
         """The journal now says that it may have begun. It may have been taken back meanwhile."""
         worker = task.worker
         if not (worker and (attempt := worker.runs.get(task.key)) and attempt.number == number):
             return
-        if run := worker.open and task.needed and run_of(task, urgent, self._cluster):
+        if run := worker.open and task.needed and run_of(task, urgent, self._cluster, False):
             run.number, attempt.stage = number, ON_SENDING[attempt.stage]
             self._cluster.tell(worker, run)
         else:
@@ -133,50 +134,25 @@ class Outcomes:
         task = worker.assigned.get(key := describe.key)
         if task is None and key not in worker.strays:
             self._states.strays.add(worker, key, None, takes_slot=False)
-        if task and (run := run_of(task, True, self._cluster, whole=True)):
+        if task and (run := run_of(task, True, self._cluster, True)):
             run.number = worker.runs[key].number
             self._cluster.tell(worker, run)
         else:
             self._cluster.recall(worker, [key], stop=task is None)
 
+    @native
     def done(self, worker: Worker, done: link.Done) -> None:
-        cluster, key = self._cluster, done.key
-        if (task := self._states.strays.reported(worker, key, done.run)) is None:
-            self._draws.heard_late([(key, done.drew)] if done.drew else [])
-            self._keeping.note_missed([done])
-            self._claims.made(worker, done)
-            return self._keeping.catch_up()
-        if worker.seceded and key in worker.seceded:
-            done.seconds = min(done.seconds, task.group.seconds)  # most of it took no slot
-        if cluster.offspring:
-            self._offspring.leave(task)
-        if not made_from_current_inputs(task, done.basis):
-            cluster.discard(worker, key, done.copy)
-            return self._lifecycle.requeue(task)
-        if done.drew and (failure := self._draws.note(task, done.drew)):
-            cluster.discard(worker, key, done.copy)
-            return self._lifecycle.fail(task, failure)
-        worker.busy_since = cluster.now
-        self._count(task, worker, done)
-        result = task.result
-        if not result.checksum:
-            self._generations.accept(task, done.checksum, done.meaning)
-        elif not self._second_runs.accepts(task, done):
-            return cluster.discard(worker, key, done.copy)
-        result.size, result.data = done.size, None if done.stays else done.data
-        if done.stays or result.stays:
-            cluster.mark_staying(result, done.stays)
-        cluster.record(result, worker, done.copy)
-        self._keeping.keep(task, done)
-        self._states.finish(task)
-        # A checksum alone would have it run again, and not what followed it.
-        if not (result.kept or task.has_effect or done.progress):
-            cluster.history.recent.append((key, done.checksum, done.basis, done.meaning))
-        self._manager.changed.append(result)
-        if cluster.steered and key in cluster.steered:
-            drop_stranded(self._arbiter, result)
-        if result.watched:
-            self._saving.changed[task.group.session] = result
+        """A result counts if it is from the task's current run and inputs and, after a first run,
+        if `SecondRuns.accepts` it. Its copy is then put on record, and its task finishes."""
+
+    def _done_unasked(self, worker: Worker, done: link.Done) -> None:
+        self._draws.heard_late([(done.key, done.drew)] if done.drew else [])
+        self._keeping.note_missed([done])
+        self._claims.made(worker, done)
+        self._keeping.catch_up()
+
+    def _drop_stranded(self, result: Result) -> None:
+        drop_stranded(self._arbiter, result)
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         if (task := self._states.strays.reported(worker, erred.key, erred.run)) is not None:
@@ -219,22 +195,6 @@ class Outcomes:
     def printed(self, worker: Worker, output: Output) -> None:
         if task := worker.task(output.key):
             self._cluster.reply(task.group.session, output)
-
-    def _count(self, task: Task, worker: Worker, done: link.Done) -> None:
-        group, totals = task.group, self._cluster.totals
-        group.learn(self._cluster.speeds.timed(worker, group, done.seconds), done.size)
-        if done.scratch or group.needs.most:
-            group.needs.learn(done.scratch, done.seconds)
-        group.writes_inputs |= done.writes_inputs
-        group.report.tasks += task.steps
-        group.report.seconds += done.seconds
-        totals.tasks_finished += task.steps
-        if done.restarts:
-            group.report.restarts += done.restarts
-            totals.tasks_restarted += done.restarts
-        if task.made:
-            group.report.recomputed += task.steps
-            totals.tasks_recomputed += task.steps
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster = self._cluster

@@ -18,19 +18,19 @@ finished exchange, whose results are only ways to read them.
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable
 from typing import Protocol
 
-from slackwater.core.scheduler import chores
+from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
-from slackwater.core.scheduler.chores import Chore, Chores, consume
+from slackwater.core.scheduler.chores import Chores, consume
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.attempts import SENT
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -42,7 +42,6 @@ from slackwater.core.state.records import (
     RESERVING,
     RUNNING,
     WAITING,
-    Attempt,
     Result,
     Task,
     Worker,
@@ -61,8 +60,6 @@ ALLOWED: dict[int, set[int]] = {
     FAILED: {IDLE, DONE, FORGOTTEN},
     FORGOTTEN: set(),
 }
-# Every change of state is `task.state = _TO[new][task.state]`, so a forbidden one is a KeyError.
-_TO = [{old: new for old in ALLOWED if new in ALLOWED[old]} for new in sorted(ALLOWED)]
 
 CROWD = 4_000  # tasks to check, past which new ones queue behind what follows from running work
 SMALL_JOB = 100  # active tasks. Its own never queue so, or it would wait for all of a large graph
@@ -81,7 +78,7 @@ class Transitions:
     """One method for each arrow's end. Each moves one task and does all that the move entails.
 
     Nothing here cascades. What a move means for other tasks is left in the queues, which
-    `Lifecycle` works off.
+    `Lifecycle` works off. Its native loops also queue, release and forget tasks: see transitions.c.
     """
 
     exchanges: Exchanges
@@ -91,13 +88,12 @@ class Transitions:
         cluster: Cluster,
         placement: Placement,
         reservations: Reservations,
-        gone: Callable[[Result], None],
+        transfers: Transfers,
     ) -> None:
-        """`gone` is told when a result stops being ready, or a literal loses its copies."""
         self._cluster = cluster
         self._placement = placement
         self._reservations = reservations
-        self.gone = gone
+        self.transfers = transfers  # is told when a result that is being broadcast has `gone`
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
         self.chores = Chores()
         self.waits = Waits(cluster, self._check_again)
@@ -113,38 +109,9 @@ class Transitions:
         self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
         self.called_off: deque[Task] = deque()  # the same, through a cancellation
 
+    @native
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
-        if task.result.kept:
-            return self.finish(task)
-        task.state = _TO[WAITING][task.state]
-        _activate(task)
-        if task.made:
-            self.reruns.needed(task)
-        task.unchecked = len(task.deps)
-        awaited, doomed = None, False
-        for dep in task.deps:
-            dep.refs += 1
-            if dep.cancelled is not None and not task.made:
-                doomed = True
-            elif not dep.ready:
-                awaited = dep
-                if dep.task.state == IDLE:
-                    idle_inputs.append(dep.task)
-        if doomed:
-            self.doomed.append(task)
-        elif awaited is None or awaited.task.state == FAILED:
-            is_crowd = len(self.unchecked) > CROWD and task.group.job.active > SMALL_JOB
-            (self.crowd if is_crowd else self.unchecked).append(task)
-        else:
-            self.wait_for(task, awaited)
-
-    def wait_for(self, task: Task, result: Result) -> None:
-        """A waiting task is listed under one input only, so no event costs more as waiters grow."""
-        if result.waiters is None:
-            result.waiters = [task]
-        else:
-            result.waiters.append(task)
 
     def wait_again(self, task: Task) -> None:
         """A task that keeps its inputs starts over, by having them checked."""
@@ -160,45 +127,38 @@ class Transitions:
             task.unchecked = len(task.deps)
             self.unchecked.append(task)
 
-    def queue(self, tasks: list[Task]) -> None:
-        for task in tasks:
-            task.state = _TO[QUEUED][task.state]
-            task.group.job.runnable += 1
-        self._placement.add(tasks)
-
     def reserve(self, task: Task) -> None:
-        task.state = _TO[RESERVING][task.state]
+        _move(task, RESERVING)
         task.group.job.runnable += 1
         if not task.in_gang:
             self._reservations.add(task)
 
     def book(self, task: Task) -> None:
         """It has what it reserved, and a place in its worker's window."""
-        task.state = _TO[QUEUED][task.state]
+        _move(task, QUEUED)
 
     def set_aside(self, task: Task, state: int) -> None:
         """A task that keeps its inputs becomes WAITING, MISSING or HELD_BACK."""
         self._leave(task)
         task.group.job.runnable -= RESERVING <= task.state <= RUNNING
-        task.state = _TO[state][task.state]
+        _move(task, state)
 
-    def run(self, task: Task, number: int = 0, stage: int = SENT) -> None:
-        task.state = _TO[RUNNING][task.state]
-        if task.exchange is not None:
-            task.group.job.runnable += 1
-            for dep in task.deps:
-                self._exchanges_of.setdefault(dep, {})[task] = None
-            self.exchanges.start(task)
-        elif (worker := task.worker) is not None:
-            task.sent_to, worker.runs[task.key] = worker.process, Attempt(number, stage, task)
-            if task.made:
-                self.reruns.sent(task)
+    @native
+    def run(self, task: Task, number: int, stage: int) -> None:
+        """Puts a run on record, on the worker that its task has been assigned to."""
+
+    def run_exchange(self, task: Task) -> None:
+        _move(task, RUNNING)
+        task.group.job.runnable += 1
+        for dep in task.deps:
+            self._exchanges_of.setdefault(dep, {})[task] = None
+        self.exchanges.start(task)
 
     def adopt(self, task: Task, worker: Worker, number: int) -> None:
         """A task turns out to be running on this worker already."""
         (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
         task.group.job.runnable += task.state == WAITING
-        self.run(task, number)
+        self.run(task, number, SENT)
 
     def secede(self, task: Task, worker: Worker) -> None:
         """A running task gives up its slot, and keeps its resources."""
@@ -210,47 +170,21 @@ class Transitions:
         if task.state == RUNNING and task.worker is not None:
             self._cluster.recall(task.worker, [task.key], stop, deserted=deserted)
 
+    @native
     def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
-        state, exchange = task.state, task.exchange
-        self.reruns.finished(task)
-        if self._cluster.begun:
-            self.once.clear(task)
-        if IDLE < state < DONE:
-            self._deactivate(task)
-            if exchange is None:
-                self._leave_worker(task)
-                self._let_inputs_go(task)
-        task.state = _TO[DONE][state]
-        for result in (task.result,) if exchange is None else exchange.results:
-            result.ready = True
-            if waiters := result.waiters:
-                result.waiters = None
-                if len(waiters) > chores.TASKS_AT_ONCE:
-                    self.chores.start(self._wake_crowd(waiters))
-                else:
-                    self.unchecked.extend(waiters)
-            if result.watchers:
-                self.notify(result)
-            if not (result.refs or self._cluster.recovering):
-                self.unneeded.append(result)
-
-    def release(self, task: Task) -> None:
-        """The usual case of `idle`: it is finished, and its one result is no longer needed."""
-        task.state = _TO[IDLE][task.state]
-        self._withdraw(task.result)
 
     def idle(self, task: Task) -> None:
         """Any copies of its result stay on record until the caller strikes them."""
         self._end(task)
-        task.state = _TO[IDLE][task.state]
+        _move(task, IDLE)
 
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
         if task.failure is not None and task.failure.cause is Cause.CANCELLED:
             self.call_off_inputs(task)
         self._end(task)
-        task.state = _TO[FAILED][task.state]
+        _move(task, FAILED)
         for result in task.results:
             self.notify(result)
 
@@ -260,17 +194,9 @@ class Transitions:
             inputs = (dep.task for dep in task.deps if not dep.watched)
             self.called_off.extend(e for e in inputs if e.group.job is job and e.keeps_inputs)
 
-    def forget(self, task: Task) -> None:
-        if task.state == DONE:
-            self._leave(task)  # only a literal is still finished by now
-        self.reruns.end(task)
-        task.state = _TO[FORGOTTEN][task.state]
-
+    @native
     def notify(self, result: Result) -> None:
         """Tells a result's watchers, once, that it is ready or never will be."""
-        watchers, result.watchers = result.watchers, None
-        for watcher in watchers or ():
-            watcher(result)
 
     def _end(self, task: Task) -> None:
         self._leave(task)
@@ -295,49 +221,30 @@ class Transitions:
                     del self._exchanges_of[dep]
             self.exchanges.end(task)
 
-    def _leave_worker(self, task: Task) -> None:
-        if (worker := task.worker) is not None:
-            if task.key in worker.runs and not self.strays.leave(worker, task):
-                self.once.clear(task)
-            if worker.seceded:
-                worker.seceded.pop(task.key, None)
-            if self._reservations.booked:
-                self._reservations.release(task)
-            self._placement.remove(task)
+    @native
+    def _leave_worker(self, task: Task) -> None: ...
 
-    def _withdraw(self, result: Result) -> None:
-        result.ready = False
-        if not result.kept:
-            result.data = None
-        self.gone(result)
-        if self._exchanges_of:
-            for exchange in list(self._exchanges_of.get(result, ())):
-                self.wait_again(exchange)
+    @native
+    def _withdraw(self, result: Result) -> None: ...
 
-    def _let_inputs_go(self, task: Task) -> None:
-        for dep in task.deps:
-            dep.refs -= 1
-            if not dep.refs:
-                self.unneeded.append(dep)
+    @native
+    def _let_inputs_go(self, task: Task) -> None: ...
 
-    def _deactivate(self, task: Task) -> None:
-        group = task.group
-        job = group.job
-        group.active -= 1
-        job.active -= 1
-        if task.state >= RESERVING:
-            job.runnable -= 1
-        if not (job.active or job.is_redoing):
-            job.ended = self._cluster.now
+    @native
+    def _deactivate(self, task: Task) -> None: ...
 
-    def _wake_crowd(self, waiters: list[Task]) -> Chore:
-        for piece in consume(waiters):
-            self.crowd.extend(piece)
-            yield
+    def _lose_block(self, block: Result) -> None:
+        for exchange in list(self._exchanges_of[block]):
+            self.wait_again(exchange)
+
+    def _wake_crowd(self, waiters: list[Task]) -> None:
+        self.chores.start(map(self.crowd.extend, consume(waiters)))
 
 
-def _activate(task: Task) -> None:
-    job = task.group.job
-    job.is_redoing = task.made and (job.is_redoing if job.active else job.finished >= job.received)
-    task.group.active += 1
-    job.active += 1
+@native
+def _activate(task: Task) -> None: ...
+
+
+@native
+def _move(task: Task, state: int) -> None:
+    """Every change of state is this. One that is not ALLOWED is a KeyError."""

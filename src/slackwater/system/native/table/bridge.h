@@ -1,0 +1,120 @@
+/* How the table's C uses the scheduler's Python objects.
+ *
+ * Errors: nothing here returns one. An exception jumps to the NATIVE function that Python called.
+ * References: a new one is `own`ed until the innermost SCOPE ends, or that function does. All others
+ * are borrowed, so `pin` whatever a call to Python might otherwise free while it is in use.
+ * Attributes: they go by name. Each place remembers where its name is in a class with __slots__.
+ */
+#include <stdbool.h>
+
+#include "python.h"
+
+typedef int64_t i64;
+
+#define MIN(a, b) ({ __auto_type a_ = (a); __auto_type b_ = (b); a_ < b_ ? a_ : b_; })
+#define MAX(a, b) ({ __auto_type c_ = (a); __auto_type d_ = (b); c_ > d_ ? c_ : d_; })
+
+/* --- Calls from Python */
+
+typedef Any Body(Any self, Any const *args);
+typedef struct Entry { MethodDef definition; struct Entry *next; } Entry;
+extern Entry *entries;
+Any enter(Body *body, ssize_t expected, Any self, Any const *args, ssize_t count);
+
+/* Defines what `@native` puts in place of Class.method, as Class_method, or of a function. */
+#define NATIVE(name, expected)                                                      \
+    static Body name##_body;                                                        \
+    static Any name##_enter(Any self, Any const *args, ssize_t count) {             \
+        return enter(name##_body, expected, self, args, count);                     \
+    }                                                                               \
+    __attribute__((constructor)) static void name##_list(void) {                    \
+        static Entry entry = {{#name, name##_enter, METH_FASTCALL, NULL}, NULL};    \
+        entry.next = entries, entries = &entry;                                     \
+    }                                                                               \
+    static Any name##_body(Any self, Any const *args)
+
+_Noreturn void unwind(void); /* with the exception that is set */
+_Noreturn void throw(Any kind, const char *text);
+
+static inline ssize_t checked(ssize_t status) {
+    if (status < 0) unwind();
+    return status;
+}
+
+/* --- References */
+
+Any own(Any fresh);
+size_t scope_begins(void);
+void scope_ends(size_t *mark);
+#define SCOPE __attribute__((cleanup(scope_ends), unused)) size_t scope_ = scope_begins()
+
+static inline Any new_reference(Any object) { return Py_IncRef(object), object; }
+static inline Any pin(Any object) { return own(new_reference(object)); }
+
+/* Either may be NULL. */
+static inline void store(Any *place, Any value) {
+    Any former = *place;
+    *place = new_reference(value);
+    Py_DecRef(former);
+}
+
+/* --- Values */
+
+i64 as_int(Any number), clamped(Any number, i64 most);
+double as_real(Any number);
+static inline Any integer(i64 value) { return own(PyLong_FromLongLong(value)); }
+static inline Any real(double value) { return own(PyFloat_FromDouble(value)); }
+static inline Any boolean(bool value) { return value ? True : False; }
+
+static inline bool truth(Any value) {
+    return value == True || (value != False && value != None && checked(PyObject_IsTrue(value)));
+}
+
+/* --- Attributes, and calls to Python */
+
+typedef struct { const char *text; Any name, type; ssize_t offset; } Name;
+Any interned(Name *name), look_up(Any object, Name *name), global(const char *module, Name *name);
+void assign(Any object, Name *name, Any value);
+i64 increase(Any object, Name *name, i64 change);
+
+static inline Any attribute(Any object, Name *name) {
+    Any value = type_of(object) == name->type ? *(Any *)((char *)object + name->offset) : NULL;
+    return value ? value : look_up(object, name);
+}
+
+#define NAME(name) ({ static Name name_ = {#name, NULL, NULL, 0}; &name_; })
+#define GET(object, name) attribute(object, NAME(name))
+#define SET(object, name, value) assign(object, NAME(name), value)
+#define ADD(object, name, change) increase(object, NAME(name), change) /* returns the sum */
+#define IS(object, name) truth(GET(object, name))
+#define INT(object, name) as_int(GET(object, name))
+#define REAL(object, name) as_real(GET(object, name))
+#define FROM(module, name) global("slackwater." module, NAME(name))
+
+#define ARGUMENTS(...) (Any[]){__VA_ARGS__}, sizeof((Any[]){__VA_ARGS__}) / sizeof(Any)
+#define APPLY(function, ...) own(PyObject_Vectorcall(function, ARGUMENTS(__VA_ARGS__), NULL))
+#define CALL(object, method, ...) \
+    own(PyObject_VectorcallMethod(interned(NAME(method)), ARGUMENTS(object, ##__VA_ARGS__), NULL))
+
+/* --- Containers */
+
+#define TUPLE(...) own(PyTuple_Pack(sizeof((Any[]){__VA_ARGS__}) / sizeof(Any), __VA_ARGS__))
+static inline Any new_list(void) { return own(PyList_New(0)); }
+static inline Any new_dict(void) { return own(PyDict_New()); }
+static inline ssize_t length(Any container) { return checked(PyObject_Size(container)); }
+static inline bool has(Any container, Any key) { return checked(PySequence_Contains(container, key)); }
+static inline void append(Any list, Any value) { checked(PyList_Append(list, value)); }
+static inline void put(Any dict, Any key, Any value) { checked(PyDict_SetItem(dict, key, value)); }
+Any item(Any list_or_tuple, ssize_t at);
+Any find(Any dict, Any key); /* or NULL */
+Any take(Any dict, Any key); /* removes it too */
+Any next_of(Any iterator);   /* or NULL */
+
+/* Most of the scheduler's notes on keys are empty, so no integer is made for those. */
+static inline bool has_key(Any notes, i64 key) { return length(notes) && has(notes, integer(key)); }
+static inline Any take_key(Any notes, i64 key) { return length(notes) ? take(notes, integer(key)) : NULL; }
+
+/* The dict must not change meanwhile. */
+#define EACH_ENTRY(key, value, dict)                             \
+    for (ssize_t at_ = 0, once_ = 1; once_; once_ = 0)           \
+        for (Any dict_ = (dict), key, value; PyDict_Next(dict_, &at_, &key, &value);)

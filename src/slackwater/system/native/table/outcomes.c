@@ -1,0 +1,131 @@
+/* Sends each task's run, and judges the report of its end. */
+#include "table.h"
+
+static bool may_have_run(Any cluster, Task *task) {
+    i64 key = task->key;
+    return task->made || has_key(GET(cluster, waits), key) || has_key(GET(cluster, inherited), key) ||
+           has_key(GET(cluster, offspring), key) || has_key(GET(cluster, begun), key);
+}
+
+static bool takes_any(Task *task, Any results) {
+    if (length(results)) EACH_DEP(dep, task) if (has(results, dep)) return true;
+    return false;
+}
+
+static void start(Any self, Task *task, Any worker, Any urgent, Any overflows) {
+    Any cluster = GET(self, _cluster);
+    if (task->state != QUEUED) return;
+    if (may_have_run(cluster, task) && !truth(CALL(GET(self, _second_runs), admits, task, worker))) return;
+    if (takes_any(task, GET(GET(self, _keeping), unwritten))) return (void)CALL(self, _await_journal, task);
+    if (IS(GET(cluster, speeds), slow)) CALL(self, _rescue_inputs, task);
+    Any run = make_run(task, urgent, cluster, false, overflows);
+    if (run == None) return (void)CALL(self, _await_input, task);
+    ADD(cluster, last_run, 1), SET(run, number, GET(cluster, last_run));
+    if ((IS(run, once) || IS(run, repeats)) && truth(CALL(self, _notes_first, task, worker, run))) return;
+    begin_run(GET(self, _states), task, GET(run, number), FROM(ATTEMPTS, SENT));
+    tell(cluster, worker, run);
+}
+
+NATIVE(Outcomes__start_all, 1) {
+    Any assignments = args[0], overflows = new_dict();
+    for (ssize_t at = 0; at < length(assignments); at++) {
+        SCOPE;
+        Any each = pin(item(assignments, at));
+        start(self, as_task(item(each, 0)), item(each, 1), item(each, 2), overflows);
+    }
+    return None;
+}
+
+static Task *reported(Any strays, Any worker, Any key, Any number) {
+    Any runs = GET(worker, runs), attempt = find(runs, key);
+    if (!attempt || (truth(number) && !checked(PyObject_RichCompareBool(number, GET(attempt, number), PY_EQ))))
+        return CALL(strays, _stray_reported, worker, key), NULL;
+    SET(attempt, stage, own(PyObject_GetItem(FROM(ATTEMPTS, ON_END), GET(attempt, stage))));
+    Task *task = as_task(pin(GET(attempt, task)));
+    checked(PyDict_DelItem(runs, key));
+    return task;
+}
+
+NATIVE(Strays_reported, 3) { return reported(self, args[0], args[1], args[2]) ?: None; }
+
+/* The sum is that of `protocol.base.basis_of`. */
+static bool is_from_current_inputs(Task *task, i64 basis) {
+    uint64_t sum = 0;
+    EACH_DEP(dep, task) {
+        if (dep->checksum <= 0) return false;
+        sum = sum * 1000003 + dep->checksum;
+    }
+    return (i64)(sum & INT64_MAX) == basis;
+}
+
+NATIVE(made_from_current_inputs, 2) {
+    return boolean(is_from_current_inputs(as_task(args[0]), clamped(args[1], INT64_MAX)));
+}
+
+static bool is_writer(Task *task) {
+    return task->options != None && (IS(task->options, writes) || IS(task->options, once));
+}
+
+NATIVE(Task_is_writer, 0) { return boolean(is_writer(as_task(self))); }
+
+static bool has_room(Any keeping, Task *task, i64 size, bool is_marked) {
+    if (is_marked || size <= WHOLE(TUNING, ALWAYS_KEPT_BYTES)) return true;
+    return truth(CALL(GET(keeping, _quota), may_keep, GET(task->batch, user), integer(size)));
+}
+
+static void keep(Any keeping, Task *task, Any done) {
+    Any cluster = GET(keeping, _cluster), data = GET(done, data), progress = GET(done, progress);
+    bool writes = is_writer(task), is_marked = false;
+    if (!IS(task->batch, is_new)) CALL(GET(keeping, precedence), finished, task, done);
+    if (writes || task->has_effect || IS(done, had_effect))
+        is_marked = truth(CALL(keeping, _note_effect, task, done));
+    if (task->result->kept || (task->options != None && IS(task->options, repeatable))) return;
+    if (data == None || IS(done, stays)) {
+        if (length(progress) && has_room(keeping, task, length(progress), is_marked))
+            CALL(keeping, _keep_progress, task, progress);
+    } else if (has_room(keeping, task, length(data), is_marked)) {
+        record_kept(cluster, task->result, GET(done, key), data);
+        if (writes) CALL(keeping, _hold_up_takers, task->result);
+    }
+}
+
+NATIVE(Keeping_keep, 2) { return keep(self, as_task(args[0]), args[1]), None; }
+
+/* Whether a result counts. If not, its task has been dealt with. */
+static bool judge(Any self, Task *task, Any worker, Any done) {
+    Any cluster = GET(self, _cluster);
+    if (!is_from_current_inputs(task, INT(done, basis))) return CALL(GET(self, _lifecycle), requeue, task), false;
+    Any failure = IS(done, drew) ? CALL(GET(self, _draws), note, task, GET(done, drew)) : None;
+    if (failure != None) return CALL(GET(self, _lifecycle), fail, task, failure), false;
+    SET(worker, busy_since, GET(cluster, now));
+    learn_from(cluster, task, worker, done);
+    if (task->result->checksum) return truth(CALL(GET(self, _second_runs), accepts, task, done));
+    record_checksum(cluster, task->result, GET(done, key), GET(done, checksum));
+    if (IS(done, meaning)) CALL(GET(self, _generations), learn_meaning, task->result, GET(done, meaning));
+    return true;
+}
+
+NATIVE(Outcomes_done, 2) {
+    Any worker = args[0], done = args[1], key = GET(done, key);
+    Any cluster = GET(self, _cluster), states = GET(self, _states);
+    Task *task = reported(GET(states, strays), worker, key, GET(done, run));
+    if (!task) return CALL(self, _done_unasked, worker, done);
+    if (has_key(GET(worker, seceded), task->key)) /* most of it took no slot */
+        SET(done, seconds, real(MIN(REAL(done, seconds), REAL(task->group, seconds))));
+    if (has_key(GET(cluster, offspring), task->key)) CALL(GET(self, _offspring), leave, task);
+    if (!judge(self, task, worker, done)) return CALL(cluster, discard, worker, key, GET(done, copy));
+    Result *result = pin(task->result);
+    bool stays = IS(done, stays);
+    result->size = INT(done, size), store(&result->data, stays ? None : GET(done, data));
+    if (stays || result->stays) CALL(cluster, mark_staying, result, boolean(stays));
+    record_copy(cluster, result, worker, GET(done, copy));
+    keep(GET(self, _keeping), task, done), finish(states, task);
+    /* A checksum alone would have it run again, and not what followed it. */
+    if (!result->kept && !task->has_effect && !IS(done, progress))
+        CALL(GET(GET(cluster, history), recent), append,
+             TUPLE(key, GET(done, checksum), GET(done, basis), GET(done, meaning)));
+    CALL(GET(GET(self, _manager), changed), append, result);
+    if (has_key(GET(cluster, steered), task->key)) CALL(self, _drop_stranded, result);
+    if (result->watched) put(GET(GET(self, _saving), changed), GET(task->group, session), result);
+    return None;
+}

@@ -1,0 +1,70 @@
+/* The part of CPython's interface that the table uses, declared here so that one build serves
+ * 3.11 to 3.14 with no Python header. All of it is in the stable ABI of 3.12, and in 3.11. */
+#include <stddef.h>
+#include <stdint.h>
+#include <sys/types.h>
+
+typedef void *Any; /* a Python object */
+typedef struct { ssize_t references; Any type; } Object;
+typedef struct { const char *name; void *function; int flags; const char *doc; } MethodDef;
+typedef struct { const char *name; int kind; ssize_t offset; int flags; const char *doc; } MemberDef;
+typedef struct { const char *name; void *get, *set; const char *doc; intptr_t closure; } GetSetDef;
+typedef struct { int number; void *value; } TypeSlot;
+typedef struct { const char *name; int size, item_size; unsigned flags; TypeSlot *slots; } TypeSpec;
+
+enum { METH_NOARGS = 4, METH_O = 8, METH_FASTCALL = 0x80 };
+enum { T_INT = 1, T_UBYTE = 9, T_BOOL = 14, T_OBJECT_EX = 16, T_LONGLONG = 17, READONLY = 1 };
+enum { HEAP_TYPE = 1 << 9, BASE_TYPE = 1 << 10, PY_EQ = 2 };
+enum {
+    MP_ASS_SUBSCRIPT = 3, MP_LENGTH = 4, MP_SUBSCRIPT = 5, SQ_CONTAINS = 41, TP_DEALLOC = 52,
+    TP_METHODS = 64, TP_NEW = 65, TP_MEMBERS = 72, TP_GETSET = 73, TP_FREE = 74,
+};
+
+#pragma GCC visibility push(default)
+extern Object _Py_NoneStruct, _Py_TrueStruct, _Py_FalseStruct;
+extern Object PyBaseObject_Type, PyDict_Type, PyList_Type, PyMemberDescr_Type, PyTuple_Type;
+extern Object PyBytes_Type, PyLong_Type;
+extern Any PyExc_KeyError, PyExc_OverflowError, PyExc_TypeError, PyExc_ValueError;
+
+void Py_IncRef(Any), Py_DecRef(Any), PyObject_GC_UnTrack(Any);
+void *PyObject_Calloc(size_t, size_t), PyObject_Free(void *);
+void *PyMem_Calloc(size_t, size_t), *PyMem_Realloc(void *, size_t), PyMem_Free(void *);
+Any PyErr_Occurred(void), PyErr_NoMemory(void), PyErr_Format(Any, const char *, ...);
+void PyErr_SetObject(Any, Any), PyErr_Clear(void);
+
+Any PyType_FromSpec(TypeSpec *), PyType_GenericAlloc(Any, ssize_t), PyObject_Init(Any, Any);
+void *PyType_GetSlot(Any, int);
+unsigned long PyType_GetFlags(Any);
+int PyType_IsSubtype(Any, Any), PyArg_ParseTuple(Any, const char *, ...);
+Any PyCFunction_NewEx(MethodDef *, Any, Any), PyDescr_NewMethod(Any, MethodDef *);
+Any PyImport_ImportModule(const char *), PyModule_GetDict(Any);
+
+Any PyObject_GetAttr(Any, Any), PyObject_GetAttrString(Any, const char *);
+Any PyObject_GetItem(Any, Any), PyObject_GetIter(Any), PyIter_Next(Any);
+Any PyObject_Vectorcall(Any, Any const *, size_t, Any);
+Any PyObject_VectorcallMethod(Any, Any const *, size_t, Any);
+int PyObject_SetAttr(Any, Any, Any), PyObject_IsTrue(Any), PyObject_RichCompareBool(Any, Any, int);
+int PySequence_Contains(Any, Any), PySet_Add(Any, Any), PySet_Discard(Any, Any);
+ssize_t PyObject_Size(Any);
+
+Any PyLong_FromLongLong(long long), PyFloat_FromDouble(double);
+long long PyLong_AsLongLongAndOverflow(Any, int *);
+double PyFloat_AsDouble(Any);
+Any PyBytes_FromStringAndSize(const char *, ssize_t);
+int PyBytes_AsStringAndSize(Any, char **, ssize_t *);
+Any PyUnicode_InternFromString(const char *), PyUnicode_FromStringAndSize(const char *, ssize_t);
+const char *PyUnicode_AsUTF8AndSize(Any, ssize_t *);
+
+Any PyTuple_New(ssize_t), PyTuple_GetItem(Any, ssize_t), PyTuple_Pack(ssize_t, ...);
+Any PyList_New(ssize_t), PyList_GetItem(Any, ssize_t), PySequence_List(Any);
+int PyTuple_SetItem(Any, ssize_t, Any), PyList_Append(Any, Any), PyList_Insert(Any, ssize_t, Any);
+Any PyDict_New(void), PyDict_GetItemWithError(Any, Any);
+int PyDict_SetItem(Any, Any, Any), PyDict_DelItem(Any, Any);
+int PyDict_SetItemString(Any, const char *, Any), PyDict_Next(Any, ssize_t *, Any *, Any *);
+#pragma GCC visibility pop
+
+#define None ((Any)&_Py_NoneStruct)
+#define True ((Any)&_Py_TrueStruct)
+#define False ((Any)&_Py_FalseStruct)
+
+static inline Any type_of(Any object) { return ((Object *)object)->type; }

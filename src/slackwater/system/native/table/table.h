@@ -1,0 +1,113 @@
+/* The scheduler's table of tasks, and the steps that every task takes through it.
+ *
+ * Each file here has the bodies of the `@native` functions of the Python module of the same name,
+ * which says what they do. Whatever is rare, or a choice, is handed back to Python there.
+ */
+#include "bridge.h"
+
+/* As in core/state/records.py, which also explains the fields. */
+enum { IDLE, WAITING, MISSING, HELD_BACK, RESERVING, QUEUED, RUNNING, DONE, FAILED, FORGOTTEN };
+
+/* Fields that few records have are in an array of their own, made when one is first set. */
+enum { EXCHANGE, FAILURE, OWN_FILES, LONG_PAYLOAD, WIDE_DEPS, RARE_FIELDS }; /* of a task */
+enum { WATCHERS, CANCELLED, ASKED, DELIVERED };                              /* of a result */
+
+/* Some tasks in little memory: NULL, one task, a tuple of a few, or a list. */
+typedef Any Tasks;
+
+typedef struct Result {
+    Object head;
+    i64 key, size, checksum;
+    struct Task *task;
+    int32_t refs, holds;
+    bool literal, ready, kept, hot, watched, awaits_save, stays;
+    Any holders; /* NULL, the only worker, or a dict of them with their copies' numbers */
+    i64 copy;    /* that only worker's */
+    Any data, *rare;
+    Tasks dependents, waiters;
+    int32_t uses, children, mentions, reads;
+} Result;
+
+typedef struct Task {
+    Object head;
+    i64 key;
+    Result *result;
+    Any group, batch, options, worker, sent_to, *rare;
+    int32_t steps, unchecked;
+    int32_t degree, first_degree; /* how many deps it has, and had at first */
+    int32_t name_bytes;
+    uint16_t payload_bytes;
+    uint8_t state;
+    bool made : 1, has_effect : 1, is_built_on : 1;
+    Result *deps[]; /* and then its name, and its payload unless that is long */
+} Task;
+
+#define RARE(record, field) ((record)->rare ? (record)->rare[field] : NULL)
+#define EACH_DEP(dep, task)                            \
+    for (int at_ = 0, once_ = 1; once_; once_ = 0)     \
+        for (Result *dep; at_ < (task)->degree && (dep = (task)->deps[at_]); at_++)
+
+static inline bool is_active(Task *task) { return IDLE < task->state && task->state < DONE; }
+static inline Any job_of(Task *task) { return GET(task->group, job); }
+
+/* The modules that the table takes numbers, classes and functions FROM. */
+#define ATTEMPTS "core.state.attempts"
+#define CHORES "core.scheduler.chores"
+#define MESSAGES "protocol.workers"
+#define PLACING "core.scheduler.placement.tuning"
+#define RECORDS "core.state.records"
+#define TUNING "core.scheduler.tuning"
+#define WHOLE(module, name) as_int(FROM(module, name))
+#define NUMBER(module, name) as_real(FROM(module, name))
+
+/* bridge.c */
+Any define_type(Any types, TypeSpec *spec);
+
+/* records.c */
+void define_records(Any types);
+Task *as_task(Any object);
+Result *as_result(Any object);
+Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any options);
+void set_rare(Any **rare, int field, Any value);
+void clear_deps(Task *task), empty_task(Task *task);
+ssize_t count_results(Task *task), count_tasks(Tasks tasks);
+Result *result_at(Task *task, ssize_t at);
+Task *task_at(Tasks tasks, ssize_t at);
+void add_task(Tasks *tasks, Task *task);
+Any take_crowd(Tasks *tasks); /* as a list, if they are too many for one turn; or else NULL */
+bool is_needed(Task *task);
+
+/* keymap.c */
+void define_index(Any types);
+Any index_get(Any index, i64 key); /* or NULL */
+void index_put(Any index, i64 key, Any value), index_remove(Any index, i64 key);
+
+/* cluster.c */
+Result *find_result(Any cluster, Any key); /* or NULL */
+void record_copy(Any cluster, Result *result, Any worker, Any copy);
+void strike_all(Any cluster, Result *result), remove_task(Any cluster, Task *task);
+void tell(Any cluster, Any worker, Any message);
+
+/* facts.c */
+void record_checksum(Any cluster, Result *result, Any key, Any checksum);
+void record_kept(Any cluster, Result *result, Any key, Any data);
+
+/* learning.c */
+void learn_from(Any cluster, Task *task, Any worker, Any done);
+
+/* transitions.c */
+void begin_waiting(Any states, Task *task, Any idle_inputs), queue_task(Any states, Task *task);
+void begin_run(Any states, Task *task, Any number, Any stage), finish(Any states, Task *task);
+void release(Any states, Task *task), end_forgotten(Any states, Task *task);
+
+/* lifecycle.c */
+typedef struct { Any queue; i64 tasks_left, inputs_left; } Slice;
+Slice slice_of(Any queue);
+Task *next_in(Slice *slice); /* or NULL */
+
+/* runs.c */
+Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows); /* or None */
+
+/* following.c */
+i64 last_use(Result *result);
+Task *follower(Task *task); /* or NULL */
