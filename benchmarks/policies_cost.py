@@ -23,12 +23,10 @@ CYCLES = 20
 class State:
     def __init__(self):
         self.machine = machine = SchedulerMachine(SchedulerSettings(), 0.0, [], default_policies())
-        self.workers = [
-            machine.engine.worker_joined(
-                Register(f"w{i}", f"m{i}:1", i, 1, 256 * MIB, {}, [], [], [], Health(room=ROOM))
-            )
-            for i in range(WORKERS)
-        ]
+        for i in range(WORKERS):
+            hello = Register(f"w{i}", f"m{i}:1", i, 1, 256 * MIB, {}, [], [], [], Health(room=ROOM))
+            machine.links.workers_spoke([(i, [hello])])
+        self.workers = list(machine.cluster.workers.values())
         session = Session(1, "user")
         self._group = Group(Job("1-1", 1, "job", session, 0.0, 0), session, GroupReport("part"))
         self._keys = count(1)

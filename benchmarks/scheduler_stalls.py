@@ -13,8 +13,9 @@ from msgspec.msgpack import Decoder, encode
 from slackwater.client.session import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import SchedulerSettings
-from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke
+from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.worker.enrolment import INVENTORY_PAGE
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
 
@@ -50,6 +51,11 @@ class Run:
         )
         self.settle()
 
+    def hear(self, link, message):
+        event = WorkerSpoke(link, [message])
+        self.time(type(message).__name__, lambda: self.machine.handle(event, 0.0))
+        self.settle()
+
     def settle(self):
         while self.time("a step", self._step):
             pass
@@ -61,7 +67,9 @@ class Run:
         for name, mail in ready.mail:
             encode(mail)
             self.runs.extend((name, run.key) for run in mail if type(run) is workers.Run)
-        return ready.again_in == 0
+        if ready.write:
+            self.machine.handle(Written(ready.write.number), 0.0)
+        return ready.again_in == 0 or bool(ready.write and ready.write.rows)
 
     def submit(self, inputs):
         """Holds a task for each list of inputs, and returns their keys."""
@@ -141,8 +149,22 @@ def gather(run, size):
     run.finish()
 
 
+def rejoin(run, size):
+    """One worker comes with every result, comes again, is asked about, and is lost."""
+    keys = run.submit([[]] * size)
+    for link in ("first", "second"):
+        for at in range(0, size, INVENTORY_PAGE):
+            page = [workers.Held(k, k, MIB, k, 0, False) for k in keys[at : at + INVENTORY_PAGE]]
+            run.hear(link, workers.Inventory(page))
+        run.hear(link, workers.Register("w", "w:1", -1, 1, GIB, {}, [], [], [], workers.Health()))
+    run.say(clients.Ask(1, "has_what"))
+    run.say(clients.Ask(2, "who_has", {"keys": keys}))
+    run.time("a lost worker", lambda: run.machine.handle(Closed(link), 0.0))
+    run.settle()
+
+
 CASES = fan_out, fan_out_released, fan_out_cancelled, job_cancelled, chain_lost, all_to_all
-CASES = {case.__name__: case for case in (*CASES, fan_in, gather)}
+CASES = {case.__name__: case for case in (*CASES, fan_in, gather, rejoin)}
 
 
 def main():

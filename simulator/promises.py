@@ -142,6 +142,7 @@ class SchedulerWatch:
         self._cluster = cluster
         self._heard: dict[records.Worker, dict[int, int]] = {}
         self._touched: list[tuple[records.Worker, int]] = []
+        self._left: list[records.Worker] = []
         self._vouched: set[tuple[records.Worker, int, int]] = set()
         self._orphaned: list[tuple[records.Result, int, records.Worker]] = []
         self._strike = cluster.strike
@@ -156,8 +157,7 @@ class SchedulerWatch:
         self._touched += [(record, each.key) for each in hello.inventory]
 
     def left(self, record: records.Worker) -> None:
-        if record.held:
-            raise Violation(f"promise 4: {record.name} has left, and is still a holder")
+        self._left.append(record)
         del self.processes[record], self._heard[record]
 
     def hears(self, record: records.Worker, messages: Iterable[link.FromWorker]) -> None:
@@ -184,18 +184,24 @@ class SchedulerWatch:
         self._orphaned.clear()
         self._vouched.clear()
 
-    def check_record(self) -> None:
+    def check_record(self, has_chores: bool) -> None:
+        """Only while the scheduler has chores may a worker be partly joined, or partly gone."""
+        self._left = [record for record in self._left if record.held]
+        if self._left and not has_chores:
+            raise Violation(f"promise 4: {self._left[0].name} has left, and is still a holder")
         if self._cluster.recovering:
             return
-        for record, key in self._touched:
-            if record.alive:
+        touched, self._touched = self._touched, []
+        for record, key in touched:
+            if has_chores and record.alive and self._cluster.workers.get(record.name) is not record:
+                self._touched.append((record, key))
+            elif record.alive:
                 held = record.held.get(key)
                 recorded = held.holders.get(record) if held and held.holders else None
                 heard = self._heard[record].get(key)
                 if recorded != heard and (key, heard) not in record.struck:
                     text = f"{record.name} has copy {heard} of key {key}, recorded as {recorded}"
                     raise Violation(f"promise 4: {text}")
-        self._touched.clear()
 
     def _judge_strike(self, result: records.Result, worker: records.Worker) -> None:
         if self._cluster.recovering:

@@ -16,6 +16,8 @@ from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
 from simulator.worker import Worker
 from slackwater.core.scheduler import events
+from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state import records
 from slackwater.core.state.stored import Row
@@ -72,6 +74,8 @@ class Scheduler(Process):
         self.machine = machine or replayed(world, self.journal.load())
         self.watch = SchedulerWatch(self.machine.cluster)
         self._peers: dict[Socket, records.Worker | None] = {}  # with the record of a worker
+        self._unheard: dict[Socket, list[Any]] = {}  # from workers that have yet to be let in
+        self.machine.engine.worker_joins = self._worker_joins  # type: ignore[method-assign]
         self._records: dict[Socket, records.Worker] = {}  # until the machine closes the link
         self._writes: list[events.Write] = []  # not yet on disk
         self._awake = False
@@ -142,7 +146,7 @@ class Scheduler(Process):
             self._write(ready.write)
         for key, checksum in ready.to_save:
             self._save(key, checksum)
-        self.watch.check_record()
+        self.watch.check_record(has_chores=bool(self.machine.engine.lifecycle.chores.pending))
         self._awake = ready.again_in == 0
         self._busy_turns = self._busy_turns + 1 if self._awake else 0
         if self._busy_turns > MOST_BUSY_TURNS:
@@ -203,15 +207,22 @@ class Scheduler(Process):
             self._handle(events.ClientSpoke(socket, messages))
             return
         assert isinstance(process, Worker)
-        while self._peers[socket] is None and messages:
-            hello = messages.pop(0)
-            self._handle(events.WorkerSpoke(socket, [hello]))
-            if record := self.machine.links.workers.get(socket):
-                self._peers[socket] = self._records[socket] = record
-                self.watch.joined(record, process, hello)
-        if (record := self._peers[socket]) and messages:
+        if record := self._peers[socket]:
             self.watch.hears(record, messages)
+        else:
+            self._unheard.setdefault(socket, []).extend(messages)
+        if messages:
             self._handle(events.WorkerSpoke(socket, messages))
+
+    def _worker_joins(self, hello: workers.Register) -> tuple[records.Worker, Chore]:
+        record, joining = Engine.worker_joins(self.machine.engine, hello)
+        socket = next(s for s, said in self._unheard.items() if any(m is hello for m in said))
+        process = socket.peer.owner
+        assert isinstance(process, Worker)
+        self._peers[socket] = self._records[socket] = record
+        self.watch.joined(record, process, hello)
+        self.watch.hears(record, self._unheard.pop(socket))
+        return record, joining
 
     def _ended(self, socket: Socket) -> None:
         self._handle(events.Closed(socket))
@@ -220,6 +231,7 @@ class Scheduler(Process):
     def _drop(self, socket: Socket) -> None:
         socket.close()
         self._peers.pop(socket, None)
+        self._unheard.pop(socket, None)
 
     def _tick(self) -> None:
         self.after(self.world.pace.scheduler_tick, self._tick)

@@ -101,7 +101,8 @@ class Rig:
         )
         hello.running = [each.key for each in running]
         hello.resources, hello.identity = resources, Process(name, 1, 0)
-        worker = self.engine.worker_joined(hello)
+        worker, joining = self.engine.worker_joins(hello)
+        self.engine.lifecycle.chores.start(joining)
         self.settle()
         return worker
 

@@ -99,8 +99,8 @@ def test_an_error_in_one_tick_does_not_stop_the_next(play, monkeypatch):
     async def story(running):
         ticks = asyncio.Queue()
 
-        def fail(turn):
-            ticks.put_nowait(turn)
+        def fail():
+            ticks.put_nowait(driver.now())
             raise OSError("too many open files")
 
         monkeypatch.setattr(running.scheduler, "_ping", fail)

@@ -31,9 +31,11 @@ def small_slices(monkeypatch):
 class Driver:
     """Plays one client, one worker and the disk, and counts the lines that each event runs."""
 
-    def __init__(self, graph, held):
+    def __init__(self, graph, held, uncounted="no folder"):
+        self.uncounted = uncounted
         self.machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
         self.longest, self.runs, self.joined, self.now = 0, [], 0, 0.0
+        self.replies = []
         self.join()
         specs = [
             clients.TaskSpec(FIRST + key, str(key), 0, [FIRST + dep for dep in deps], b"")
@@ -55,7 +57,7 @@ class Driver:
 
         def count(frame, what, argument):
             nonlocal lines
-            lines += 1
+            lines += self.uncounted not in frame.f_code.co_filename
             return count
 
         former = sys.gettrace()
@@ -71,14 +73,17 @@ class Driver:
         self.settle()
 
     def settle(self):
-        while True:
-            ready = self.do(self.machine.ready)
-            for _, mail in ready.mail:
-                self.runs += [message for message in mail if isinstance(message, workers.Run)]
-            if ready.write:
-                self.do(self.machine.handle, Written(ready.write.number))
-            elif ready.again_in != 0:
-                return
+        while self.turn():
+            pass
+
+    def turn(self):
+        ready = self.do(self.machine.ready)
+        for link, mail in ready.mail:
+            self.runs += [message for message in mail if isinstance(message, workers.Run)]
+            self.replies += mail if link == "client" else []
+        if ready.write:
+            self.do(self.machine.handle, Written(ready.write.number))
+        return ready.write or ready.again_in == 0
 
     def finish_all(self):
         while self.runs:
@@ -130,6 +135,64 @@ def test_a_long_lineage_is_revived_in_slices(small_slices):
     driver.settle()
     driver.finish_all()
     assert driver.machine.cluster.totals.tasks_recomputed == TASKS + 1
+    driver.check_tidy()
+
+
+FLAT = [[]] * TASKS, range(TASKS)
+KEYS = list(range(FIRST, FIRST + TASKS))
+
+
+def collected(driver):
+    pages = [each for each in driver.replies if isinstance(each, clients.Collected)]
+    driver.replies.clear()
+    assert [page.more for page in pages] == [True] * (len(pages) - 1) + [False]
+    return [value.checksum for page in pages for value in page.values], pages[-1].final
+
+
+def test_a_gather_is_watched_and_answered_in_slices(small_slices):
+    driver = Driver(*FLAT)
+    driver.say(clients.Collect(1, KEYS))
+    driver.finish_all()
+    assert collected(driver) == (KEYS, False)
+    driver.say(clients.Collect(2, KEYS, basis_of(KEYS)))
+    assert collected(driver) == (KEYS, True)
+    driver.check_tidy()
+
+
+@pytest.mark.parametrize("turns", range(26))
+def test_a_gather_that_loses_a_result_in_any_slice_ends_with_what_is_on_record(small_slices, turns):
+    keys = KEYS[: 5 * SLICE]
+    driver = Driver([[]] * len(keys), range(len(keys)))
+    driver.finish_all()
+    machine = driver.machine
+    machine.handle(ClientSpoke("client", [clients.Collect(1, keys, basis_of(keys))]), 0.0)
+    for _ in range(turns):
+        driver.turn()
+    machine.handle(WorkerSpoke(driver.worker, [workers.Damaged(keys[2 * SLICE], 1)]), 0.0)
+    driver.settle()
+    driver.finish_all()
+    assert collected(driver) == (keys, True)
+    assert all(result.delivered for result in machine.cluster.results(keys))
+
+
+@pytest.mark.parametrize("old_link", ["open", "closed before", "closed meanwhile"])
+def test_an_inventory_is_judged_and_a_workers_copies_are_lost_in_slices(small_slices, old_link):
+    driver = Driver(*FLAT, "/placement/")  # a queue passes over all its finished tasks at once
+    driver.finish_all()
+    machine, name = driver.machine, driver.worker
+    if old_link == "closed before":
+        driver.do(machine.handle, Closed(name))
+    held = [workers.Held(key, 2, MIB, key, 0, False) for key in KEYS]
+    hello = workers.Register(name, name, 1, 1, GIB, {}, [], held, [], workers.Health())
+    driver.do(machine.handle, WorkerSpoke("again", [hello, workers.Damaged(KEYS[-1], 2)]))
+    if old_link == "closed meanwhile":
+        driver.do(machine.handle, Closed(name))
+    driver.settle()
+    assert [run.key for run in driver.runs] == KEYS[-1:]
+    holders = [result.holders for result in machine.cluster.results(KEYS[:-1])]
+    assert holders == [{machine.cluster.workers[name]: 2}] * (TASKS - 1)
+    driver.worker = "again"
+    driver.finish_all()
     driver.check_tidy()
 
 

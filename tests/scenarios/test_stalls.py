@@ -9,12 +9,10 @@ from slackwater.protocol import workers
 
 def test_a_worker_that_came_back_during_a_stall_is_heard_before_it_is_judged():
     machine = SchedulerMachine(settings := SchedulerSettings(), 0.0, [], [])
-    steady, cut_off = (
-        machine.engine.worker_joined(
-            workers.Register(f"w{n}", f"host:{n}", n, 1, GIB, {}, [], [], [], workers.Health())
-        )
-        for n in (1, 2)
-    )
+    for n in (1, 2):
+        hello = workers.Register(f"w{n}", f"host:{n}", n, 1, GIB, {}, [], [], [], workers.Health())
+        machine.links.workers_spoke([(n, [hello])])
+    steady, cut_off = machine.cluster.workers.values()
 
     def tick(seconds, *speakers):
         machine.handle(Tick(), machine.cluster.now + seconds)

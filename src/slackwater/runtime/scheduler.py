@@ -8,6 +8,7 @@ import gc
 import logging
 import resource
 import time
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from math import inf
@@ -103,7 +104,7 @@ class Scheduler:
         self._sessions: dict[Channel, int] = {}  # of each client
         self._given_up: set[Channel] = set()  # for their clients' silence
         self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
-        self._unpinged: list[Channel] = []
+        self._pings: deque[tuple[float, Channel]] = deque()  # when each is next due
         self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
         self._awake = False
@@ -223,6 +224,7 @@ class Scheduler:
         if self._schedulers:
             channel.send([Ping(self._schedulers)])
         self._sessions[channel] = hello.session
+        self._pings.append((now() + PING_SECONDS, channel))
         try:
             await self._hear_client(channel, [hello])
             user = self._machine.user_of(channel)
@@ -342,7 +344,7 @@ class Scheduler:
             heard, is_deaf = self._workers.tick()
             self._handle(events.Tick(heard, late, self._tick_took, is_deaf))
             self._tick_took = now() - began
-            self._ping(number % round(PING_SECONDS / TICK_SECONDS))
+            self._ping()
             self._sidecars.sweep(self._machine.cluster.sessions)
             gc.collect(0)  # frees cancel out of the threshold, so the young could pile up unseen
             if number % round(SWEEP_SECONDS / TICK_SECONDS) == 1:
@@ -361,15 +363,14 @@ class Scheduler:
             for channel in self._silence:
                 channel.send([Ping(named)])
 
-    def _ping(self, turn: int) -> None:
-        """Pings a share of the clients, and gives up the links of those that have long been silent.
+    def _ping(self) -> None:
+        """Pings by the clock, however slow the ticks, and gives up links that are long silent.
 
         Such a link stays open, to show whether its client is gone or only keeps the GIL.
         """
-        if turn == 0:
-            self._unpinged = list(self._silence)
-        for channel in self._unpinged[turn :: round(PING_SECONDS / TICK_SECONDS)]:
-            if channel in self._silence:
+        while self._pings and self._pings[0][0] <= self._now:
+            if (channel := self._pings.popleft()[1]) in self._silence:
+                self._pings.append((self._now + PING_SECONDS, channel))
                 channel.send([Ping()])
                 self._silence[channel] += 1
                 if self._silence[channel] == CLIENT_SILENCE_PINGS + 1:

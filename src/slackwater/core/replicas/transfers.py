@@ -98,6 +98,9 @@ class Transfers:
                     self._cluster.tell(worker, Source(key, None))
 
     def left(self, worker: Worker) -> None:
+        """Some of its copies may be on record a little longer. Its address may be the asker's."""
+        for key in self._trees.keys() & worker.held.keys():
+            self._trees[key].remove(worker)
         for key in list(worker.incoming):
             self.end(worker, key)
 
@@ -118,7 +121,8 @@ class Transfers:
             is_chain = len(cluster.hosts) * hop < result.size / cluster.network_rate
             tree = self._trees[result.key] = Relays(result.key, 1 if is_chain else RECEIVERS)
             for holder in result.holders or ():
-                tree.add(holder)
+                if holder.alive:
+                    tree.add(holder)
         return tree
 
     def _any_holder(self, result: Result, worker: Worker) -> Worker | None:
@@ -126,7 +130,7 @@ class Transfers:
         tried = self._tried.get((worker, result.key), ())
         if result.data is not None or len(tried) > RECEIVERS:
             return None
-        holders = (h for h in reversed(result.holders or {}) if h.address not in tried)
+        holders = (h for h in reversed(result.holders or {}) if h.alive and h.address not in tried)
         return min(
             (holder for holder in islice(holders, SENDERS_COMPARED) if holder is not worker),
             key=lambda holder: (

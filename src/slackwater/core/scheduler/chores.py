@@ -20,6 +20,7 @@ class Chores:
 
     def __init__(self) -> None:
         self.pending: deque[Chore] = deque()
+        self.spent = 0  # in this turn: see `spend`
 
     def start(self, chore: Chore) -> None:
         """Does the first slice now, which is all that most have."""
@@ -29,7 +30,15 @@ class Chores:
 
     def advance(self) -> None:
         if self.pending:
+            self.spent = 0
             self.start(self.pending.popleft())
+
+    def spend(self, count: int) -> Chore:
+        """`yield from` this before working on so many records. It waits only once the turn has had
+        a whole slice, so a little work is done at once, and many littles are divided as one."""
+        if self.spent >= TASKS_AT_ONCE:
+            yield
+        self.spent += count
 
 
 def some_of(queue: deque[Task]) -> Iterator[Task]:
@@ -41,6 +50,10 @@ def some_of(queue: deque[Task]) -> Iterator[Task]:
         task = queue.popleft()
         inputs += len(task.deps)
         yield task
+
+
+def pieces(items: list[T]) -> Iterator[list[T]]:
+    return (items[at : at + TASKS_AT_ONCE] for at in range(0, len(items), TASKS_AT_ONCE))
 
 
 def consume(items: list[T]) -> Iterator[list[T]]:

@@ -20,6 +20,7 @@ from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.rescue import remake_awaited
 from slackwater.core.scheduler.again.retries import Retries
 from slackwater.core.scheduler.again.second_runs import SecondRuns
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.fleet.misfits import Misfits
 from slackwater.core.scheduler.fleet.reachability import Reachability
@@ -182,19 +183,27 @@ class Engine:
         parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
         return (parts_busy or bool(self.cluster.struck)) and not self.cluster.recovering
 
-    def worker_joined(self, hello: workers.Register) -> Worker:
+    def worker_joins(self, hello: workers.Register) -> tuple[Worker, Chore]:
+        """It has joined once that chore is over. No other may begin to until then."""
+        worker = self.membership.introduce(hello)
+        return worker, self._join(worker, hello)
+
+    def _join(self, worker: Worker, hello: workers.Register) -> Chore:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
         self.states.once.joining(hello)
         self.keeping.note_missed(hello.reports, self.states.strays.was_given_up(hello.name))
-        worker = self.membership.join(hello)
+        # The new inventory goes on record first, so that nothing it has is called lost.
+        for _ in self.claims.inventory(worker, hello.inventory):
+            self.keeping.keep_accepted()  # in the same write as their checksums
+            yield
+        self.membership.join(worker, hello)
         self.leases.joined(worker, hello)
         self.keeping.catch_up()
         for key, checksum in hello.set_aside:
             self.failures.absences.set_aside(worker, key, checksum)
         if worker.resources:
             self.reservations.offered(worker)
-        return worker
 
     def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
         if not worker.alive:
@@ -229,6 +238,7 @@ class Engine:
 
     def advance(self, behind: bool = False) -> None:
         """`behind` means that the driver has further reports waiting."""
+        self.lifecycle.chores.spent = 0
         if self.cluster.recovering:
             return self.delivery.report_revived()  # before a `retry` is acknowledged
         self.lifecycle.advance()

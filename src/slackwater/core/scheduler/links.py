@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready
@@ -33,6 +34,8 @@ class _Newcomer:
     later: list[workers.FromWorker] = field(default_factory=list)
     namesake_heard: float | None = None
     waited: float = 0.0
+    worker: Worker | None = None  # set while its inventory is being judged
+    closed: Closed | None = None  # meanwhile
 
 
 class Links:
@@ -60,6 +63,8 @@ class Links:
         self._greetings: list[tuple[Link, list[Message]]] = []
         self._closing: dict[Link, None] = {}
         self._replaced = False
+        self._joining: Worker | None = None
+        self._queued: dict[Link, None] = {}  # behind that one
 
     def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
         find, said = self.workers.get, self._engine.worker_said
@@ -91,6 +96,9 @@ class Links:
             self._clients.said(session, messages)
 
     def closed(self, event: Closed) -> None:
+        if (newcomer := self._newcomers.get(event.link)) and newcomer.worker:
+            newcomer.closed = event
+            return
         self._newcomers.pop(event.link, None)
         if worker := self.workers.get(event.link):
             if not event.by_own_fault:
@@ -116,6 +124,8 @@ class Links:
         cluster, link_of = self._cluster, self._link_of
         mail: list[tuple[Link, list[Any]]] = self._greetings
         worker_mail, cluster.worker_mail = cluster.worker_mail, {}
+        if self._joining:  # its mail follows its welcome
+            worker_mail.pop(self._joining, None)
         self._names.mailing(worker_mail)
         for worker in worker_mail:
             messages, worker.outbox = worker.outbox, []
@@ -140,6 +150,9 @@ class Links:
 
     def _consider(self, link: Link, newcomer: _Newcomer) -> None:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""
+        if self._joining:
+            self._queued[link] = None
+            return
         if (hello := newcomer.hello) is None or self._is_fenced(link, hello.superseded):
             return
         if (name := culprits.worker_name(hello)) in self.identity.refused:
@@ -159,7 +172,9 @@ class Links:
                 return self._reject(link, Rejected(f"another worker {what}"))
             if newcomer.waited < self._cluster.settings.worker_timeout:
                 return
-        del self._newcomers[link]
+        self._engine.lifecycle.chores.start(self._let_in(link, newcomer, hello))
+
+    def _let_in(self, link: Link, newcomer: _Newcomer, hello: workers.Register) -> Chore:
         times_old = self._names.times_old
         if hello.stamps is not None:
             self._names.compare(hello.stamps, hello.plugins)
@@ -167,17 +182,27 @@ class Links:
         if self._names.times_old > times_old:
             self._engine.states.once.folder_is_old()
         identity, strangers = self.identity, self._names.strangers(hello.met)
+        worker, joining = self._engine.worker_joins(hello)
+        self._joining = newcomer.worker = worker
+        yield from joining
+        self._joining = self._cluster.worker_mail[worker] = None
+        del self._newcomers[link]
         plugins = self._durable.files.plugins()
         welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)
         self._greetings.append((link, [welcome]))
-        worker = self.workers[link] = self._engine.worker_joined(hello)
-        self._link_of[worker] = link
+        self.workers[link], self._link_of[worker] = worker, link
         if strangers:
             self._engine.bequests.may_have(worker)
         self._names.introduce(worker)
         self._coordination.worker_joined(worker, hello.held_locks)
         if newcomer.later:
             self._engine.worker_said(worker, newcomer.later)
+        if newcomer.closed:
+            self.closed(newcomer.closed)
+        queued, self._queued = self._queued, {}
+        for other in queued:
+            if other in self._newcomers:
+                self._consider(other, self._newcomers[other])
 
     def _rival(self, hello: workers.Register) -> Worker | None:
         """Another process with its name or address, which may be alive."""

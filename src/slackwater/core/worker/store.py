@@ -265,12 +265,17 @@ class Store(Spilling):
         Unclaimed copies are offered again. Nothing else may happen until this has been used up.
         """
         self.newly_written, self._moved = [], {}
+        for copy in list(self.unclaimed):
+            self.number(copy)
+            self.rest(copy, used=False)
+        number, held = self.last_number, link.Held
         for copy in self.copies.values():
-            if (unclaimed := copy in self.unclaimed) or copy.number:
-                self.number(copy)
-                if unclaimed:
-                    self.rest(copy, used=False)
-                facts = copy.true_key, copy.number, copy.size, copy.checksum, copy.basis
-                yield link.Held(*facts, not copy.ready, copy.stays, copy.meaning)
+            if copy.number:
+                copy.number = number = number + 1
+                key, size, on_disk = copy.displaced_from or copy.key, copy.size, not copy.ready
+                yield held(
+                    key, number, size, copy.checksum, copy.basis, on_disk, copy.stays, copy.meaning
+                )
+        self.last_number = number
         for key in list(self.displaced):
             self.reinstate(key)

@@ -8,6 +8,7 @@ from itertools import zip_longest
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.again.strays import Strays
+from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.placement.constraints import tied_to
 from slackwater.core.scheduler.recovering.claims import Claims
@@ -46,7 +47,8 @@ class Membership:
         strays: Strays,
         on_leaving: list[Callable[[Worker], None]],
     ) -> None:
-        """Each of `on_leaving` is told of a worker once its tasks and copies are written off."""
+        """Each of `on_leaving` is told of a worker once its tasks and copies are written off,
+        and earlier too if that takes more than one turn."""
         self._cluster = cluster
         self._lifecycle = lifecycle
         self._failures = failures
@@ -56,6 +58,7 @@ class Membership:
         strays.slots_changed = self.fit_slots
         self._fenced: list[str] = []  # the lost workers that the roster still has
         self._on_leaving = on_leaving
+        self._replaced: list[Worker] = []  # by the one that is joining
         self.listening = 0.0  # that clock
         self.is_deaf = False  # to some links, which stops it too
         self._heard_any = False
@@ -92,14 +95,16 @@ class Membership:
         """About how long ago it was heard, whether or not any other has been."""
         return max(self.listening - worker.heard, self._quiet)
 
-    def join(self, hello: link.Register) -> Worker:
+    def introduce(self, hello: link.Register) -> Worker:
+        """Makes a record that holds copies, but is no member until `join`. Any earlier incarnation
+        stays one meanwhile, with no new work, as though its end had not yet been noticed."""
         cluster = self._cluster
         rivals = cluster.workers.get(hello.name), cluster.addresses.get(hello.address)
-        former = list(dict.fromkeys(filter(None, rivals)))
-        for rival in former:
-            self._end_incarnation(rival)
+        self._replaced = list(dict.fromkeys(filter(None, rivals)))
+        for rival in self._replaced:
+            self._update_open(rival)
         host = hello.address.rpartition(":")[0].strip("[]")
-        worker = Worker(
+        return Worker(
             hello.name,
             hello.address,
             host,
@@ -113,6 +118,12 @@ class Membership:
             hello.identity,
             open=False,
         )
+
+    def join(self, worker: Worker, hello: link.Register) -> None:
+        cluster, host = self._cluster, worker.host
+        former, self._replaced = self._replaced, []
+        for rival in former:
+            self._end_incarnation(rival)
         cluster.workers[worker.name] = cluster.addresses[worker.address] = worker
         cluster.lost.pop(worker.name, None)
         if worker.name in cluster.drained or worker.address in cluster.drained:
@@ -124,9 +135,6 @@ class Membership:
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
             cluster.weaken_replicated()
         self._roster_changed = True
-        # The new inventory goes on record first, so that nothing it has is called lost.
-        for held in sorted(hello.inventory, key=lambda each: each.key):
-            self._claims.holds(worker, held)
         for rival in former:
             self._write_off(rival, "it reconnected without it")
         self._failures.absences.joined(worker)
@@ -135,7 +143,6 @@ class Membership:
         if worker.process in self._told_to_retire:
             self.retire(worker, "it was retiring when its link broke")
         self.heartbeat(worker, hello.health)
-        return worker
 
     def heartbeat(self, worker: Worker, health: link.Health) -> None:
         if worker.open and health == worker.health:
@@ -220,6 +227,7 @@ class Membership:
 
     def _update_open(self, worker: Worker, may_open: bool = True) -> None:
         is_barred = worker.retiring or worker.shunned or worker.is_taken_by_strays
+        may_open &= worker not in self._replaced
         is_open = may_open and worker.alive and not (is_barred or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:
@@ -262,7 +270,7 @@ class Membership:
         return self._cluster.recovering or bool(self._failures.absences.peers())
 
     def leave(self, worker: Worker, reason: str, is_silent: bool = False) -> None:
-        if worker.alive:
+        if worker.alive and worker not in self._replaced:
             self._end_incarnation(worker)
             self._cluster.plugins.left(worker.name, worker.process)
             if worker.held or worker.has_tasks or not worker.retiring:
@@ -273,7 +281,7 @@ class Membership:
                 )
             if not self._cluster.recovering:  # or else what it has is not known
                 patience = SILENT_SECONDS if is_silent else self._cluster.settings.worker_timeout
-                self._failures.absences.left(worker, list(worker.held.values()), patience)
+                self._failures.absences.left(worker, patience)
             self._write_off(worker, f"its last holder is gone: {reason}")
             self._strays.left(worker)
 
@@ -325,7 +333,23 @@ class Membership:
         """Moves its tasks elsewhere and strikes its copies."""
         for task in [*worker.assigned.values(), *worker.seceded.values()]:
             self._lifecycle.requeue(task)
-        for result in list(worker.held.values()):
-            self._claims.lose(result, worker, reason)
+        self._lifecycle.chores.start(self._lose_copies(worker, reason))
+
+    def _lose_copies(self, worker: Worker, reason: str) -> Chore:
+        """Those still to come can't vouch or be read, like any whose holder has died unnoticed."""
+        held, lose, is_told = worker.held, self._claims.lose, False
+        for results in consume(list(held.values())):
+            for _ in self._lifecycle.chores.spend(len(results)):
+                if not is_told:
+                    is_told = True
+                    self._tell_left(worker)
+                yield
+            self._failures.absences.had(worker, [each for each in results if each.key in held])
+            for result in results:
+                if result.key in held:
+                    lose(result, worker, reason)
+        self._tell_left(worker)
+
+    def _tell_left(self, worker: Worker) -> None:
         for tell in self._on_leaving:
             tell(worker)

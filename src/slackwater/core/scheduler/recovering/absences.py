@@ -24,6 +24,7 @@ class Absence:
     has_ended: bool = False  # its process has, though another may be started in its place
     was_leaving: bool = False
     awaited_until: float = 0.0  # even with no copies, as a place for others' results
+    unstruck: dict[int, Result] | None = None  # further copies, which are still on record
     is_overdue: bool = False  # so no task waits for it any more
 
     @property
@@ -62,16 +63,19 @@ class Absences:
         self._unreadable.pop(worker.name, None)
         self._store(worker.name, _stored(worker))
 
-    def left(self, worker: Worker, results: list[Result], patience: float) -> None:
-        """It had these. Copies that others have count too, since those may be lost next."""
-        copies = {each.key: each.checksum for each in results if not each.literal}
-        if unreadable := self._unreadable.pop(worker.name, None):
-            copies |= unreadable.copies
+    def left(self, worker: Worker, patience: float) -> None:
+        unreadable = self._unreadable.pop(worker.name, None)
+        copies = unreadable.copies if unreadable else {}
         has_ended, now = worker.name in self._cluster.drained, self._listened
         self._absent[worker.name] = absence = Absence(
-            _stored(worker), copies, now, has_ended, worker.retiring, now + patience
+            _stored(worker), copies, now, has_ended, worker.retiring, now + patience, worker.held
         )
         self._note_if_empty(absence)
+
+    def had(self, worker: Worker, results: list[Result]) -> None:
+        """Before these are struck. Copies that others have count too: those may be lost next."""
+        if (absence := self._absent.get(worker.name)) and absence.unstruck is worker.held:
+            absence.copies |= {each.key: each.checksum for each in results if not each.literal}
 
     def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
         """Its disk may give this back. A bad sector never will, so this wait ends too."""
@@ -171,13 +175,13 @@ class Absences:
                 left -= 1
             is_missed = absence.worker.memory_limit > least and ended_for < RETURN_SECONDS
             is_awaited = absence.is_peer and self._listened < absence.awaited_until
-            if not (copies or is_missed or is_awaited):
+            if not (copies or absence.unstruck or is_missed or is_awaited):
                 self._end(absence)
             else:
                 self._note_if_empty(absence)
 
     def _note_if_empty(self, absence: Absence) -> None:
-        if not (absence.copies or absence.worker.is_empty):
+        if not (absence.copies or absence.unstruck or absence.worker.is_empty):
             absence.worker = replace(absence.worker, is_empty=True)
             self._store(absence.worker.name, absence.worker)
 

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from itertools import repeat
+from operator import attrgetter
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.transfers import Transfers
@@ -10,6 +12,7 @@ from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.again import unseen
 from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.again.precedence import Precedence
+from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -65,7 +68,17 @@ class Claims:
         if self._cluster.recovering:
             self._postponed.append((worker, held))
         else:
-            self._judge(worker, held, needs_known=True)
+            self._judge_all(worker, [held], needs_known=True)
+
+    def inventory(self, worker: Worker, copies: list[link.Held]) -> Chore:
+        """In the order of keys, so that each is checked against inputs that are already known."""
+        if self._cluster.recovering:
+            self._postponed += zip(repeat(worker), copies)
+            return
+        copies.sort(key=attrgetter("key"))
+        for piece in consume(copies):
+            yield from self._states.chores.spend(len(piece))
+            self._judge_all(worker, piece, needs_known=True)
 
     def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there.
@@ -244,6 +257,26 @@ class Claims:
 
     def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
         return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
+
+    def _judge_all(self, worker: Worker, copies: list[link.Held], needs_known: bool) -> None:
+        """A further copy of a result that is ready and needed leaves nothing to decide."""
+        cluster = self._cluster
+        find, record, gained = cluster.tasks.get, cluster.record, self._transfers.gained
+        for held in copies:
+            if (
+                (task := find(held.key)) is not None
+                and (result := task.result).checksum == held.checksum
+                and result.ready
+                and result.refs
+                and task.group.size
+                and not (result.stays or task.exchange)
+            ):
+                record(result, worker, held.copy)
+                gained(result, worker)
+                if held.on_disk:
+                    cluster.spilled(result, worker, True)
+            else:
+                self._judge(worker, held, needs_known)
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster

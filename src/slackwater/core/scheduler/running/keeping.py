@@ -68,15 +68,21 @@ class Keeping:
         self.precedence.heard(missed, was_given_up)
 
     def catch_up(self) -> None:
+        """Once all the copies that came with the missed results have been judged."""
+        if not self._cluster.recovering:
+            self.keep_accepted()
+            self._missed = []
+            self.precedence.forget_reports()
+
+    def keep_accepted(self) -> None:
         """Keeps those of the missed results that have been accepted since."""
-        if self._cluster.recovering:
-            return
         missed, self._missed = self._missed, []
         for done in missed:
             task = self._cluster.tasks.get(done.key)
             if task is not None and task.result.checksum == done.checksum:
                 self.keep(task, done)
-        self.precedence.forget_reports()
+            else:
+                self._missed.append(done)
 
     def resume(self, marked: list[Task]) -> None:
         """After a restart, saves what the last scheduler had no time to."""

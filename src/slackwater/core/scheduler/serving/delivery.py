@@ -2,41 +2,50 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
+from operator import attrgetter
 
 from slackwater.core.scheduler.again import unseen
-from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.chores import Chore, consume, pieces
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.serving.bad_news import BadNews
-from slackwater.core.scheduler.serving.good_news import GoodNews
+from slackwater.core.scheduler.serving.good_news import GoodNews, News
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.records import FAILED, Job, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
 
-VALUES_AT_ONCE = 10_000
+_DATA, _CHECKSUM = attrgetter("data"), attrgetter("checksum")
 _RELEASED = Failure(Cause.LOST, "it or an input was released, or belongs to another cluster")
 
 
 @dataclass(slots=True, eq=False)
 class _Collection:
     session: Session
-    request: int
-    results: list[Result]
-    fetched: int
+    request: link.Collect
     due: list[_Collection]  # where it puts itself once it may be answerable
-    unfinished: int = 0
-    has_waited: bool = False  # for its jobs' ends to reach the disk
+    results: list[Result] = field(default_factory=list)
+    unfinished: int = 0  # those that it watches
+    failed: Result | None = None  # the latest that was seen to have
+    is_waiting: bool = False  # for its checksums and its jobs' ends to reach the disk
+    has_waited: bool = False
+    is_examined: bool = False  # by a chore,
+    is_due_again: bool = False  # since whose start something has changed
 
     def ended(self, result: Result) -> None:
         self.unfinished -= 1
-        if not self.unfinished or result.error is not None:
+        if not self.unfinished or result.cancelled or result.task.failure:
             self.due.append(self)
+
+    def stored(self) -> None:
+        self.is_waiting, self.has_waited = False, True
+        self.due.append(self)
 
 
 class Delivery:
@@ -61,9 +70,11 @@ class Delivery:
         self._revived = failures.revived
         failures.report_job = self.report_job
         self._bad_news = BadNews(cluster)
-        self._good_news = GoodNews(cluster)
+        self._good_news = GoodNews(cluster, lifecycle.chores)
         self._reporters: dict[Session, Callable[[Result], None]] = {}
         self._open: dict[Session, dict[int, _Collection]] = {}
+        self._chores = lifecycle.chores
+        self._finished = defaultdict[Session, list[Result]](list)  # in this turn
         self._due: list[_Collection] = []
 
     def connected(self, session: Session) -> None:
@@ -89,11 +100,8 @@ class Delivery:
 
     def collect(self, session: Session, collect: link.Collect) -> None:
         self._open[session].pop(collect.request, None)
-        results = self._cluster.results(collect.keys)
-        if len(results) < len(collect.keys):
-            self._cluster.reply(session, link.Collected(collect.request, [], failure=_RELEASED))
-        elif results:
-            collection = _Collection(session, collect.request, results, collect.fetched, self._due)
+        if collect.keys:
+            collection = _Collection(session, collect, self._due)
             self._open[session][collect.request] = collection
             self._due.append(collection)
 
@@ -102,13 +110,17 @@ class Delivery:
             self.report_revived()
         self._bad_news.advance()
         self._good_news.advance()
+        while self._finished:
+            self._tell_finished(*self._finished.popitem())
         if unsaved := self._unsaved:
             self._unsaved = [each for each in unsaved if self._saving.is_due(each[0])]
             self._due += [each for result, each in unsaved if not self._saving.is_due(result)]
         while self._due:
             collection = self._due.pop()
-            if self._open.get(collection.session, {}).get(collection.request) is collection:
-                self._examine(collection)
+            if collection.is_examined:
+                collection.is_due_again = True
+            elif self._is_open(collection) and not collection.is_waiting:
+                self._chores.start(self._attend(collection))
         self._bad_news.withdraw_unheard()
 
     def report_job(self, job: Job, failure: Failure) -> None:
@@ -119,45 +131,48 @@ class Delivery:
         else:
             self._cluster.reply(job.session, link.JobFailed(job.number, failure))
 
-    def _tell(self, session: Session, result: Result, has_waited: bool = False) -> None:
-        """Adds its end to the session's latest Finished or Failed, or else sends a new one."""
-        job, error, result.asked = result.group.job, result.error, 0
-        latest = session.outbox[-1] if session.outbox else None
-        if error is not None:
-            if not (session.connected and result.key in session.wanted):
-                return  # nobody would hear of it, so it fails no job
-            if self._bad_news.is_early(session, job, error):
-                self._bad_news.postpone(job, partial(self._tell_error, session, result))
-            elif isinstance(latest, link.Failed) and latest.failure is error:
-                latest.keys.append(result.key)
-            else:
-                self._cluster.reply(session, link.Failed([result.key], error))
-        elif not has_waited and self._postpones(session, result):
-            return
-        elif isinstance(latest, link.Finished):
+    def _tell(self, session: Session, result: Result) -> None:
+        result.asked = 0
+        if (error := result.cancelled or result.task.failure) is None:
+            return self._finished[session].append(result)
+        if not (session.connected and result.key in session.wanted):
+            return  # nobody would hear of it, so it fails no job
+        job, latest = result.group.job, session.outbox[-1] if session.outbox else None
+        if self._bad_news.is_early(session, job, error):
+            self._bad_news.postpone(job, partial(self._tell_error, session, result))
+        elif isinstance(latest, link.Failed) and latest.failure is error:
             latest.keys.append(result.key)
         else:
-            self._cluster.reply(session, link.Finished([result.key]))
+            self._cluster.reply(session, link.Failed([result.key], error))
 
-    def _postpones(self, session: Session, result: Result) -> bool:
+    def _tell_finished(self, session: Session, results: list[Result]) -> None:
         """A finish is told only once no crash can take it back."""
-        if result.task.has_effect and self._saving.postpones(
-            result, partial(self._report_if_wanted, session, result)
-        ):
-            return True
-        return self._good_news.postpones([result], partial(self._tell_stored, session, result))
+        is_unsaved, report = self._saving.postpones, self._report_if_wanted
+        results = [
+            each
+            for each in results
+            if not (each.task.has_effect and is_unsaved(each, partial(report, session, each)))
+        ]
+        (news := News()).add(results)
+        if not self._good_news.postpones(news, partial(self._tell_stored, session, results)):
+            self._tell_stored(session, results)
 
     def _tell_error(self, session: Session, result: Result) -> None:
         """One that has been revived since is reported for that reason."""
         if result.error is not None:
             self._tell(session, result)
 
-    def _tell_stored(self, session: Session, result: Result) -> None:
+    def _tell_stored(self, session: Session, results: list[Result]) -> None:
         """One that has been lost since is reported once it has been made again."""
-        if result.ready and session.connected and result.key in session.wanted:
-            self._tell(session, result, has_waited=True)
-        else:
-            self._report_if_wanted(session, result)
+        keys, wanted = [], session.wanted
+        for result in results if session.connected else ():
+            if not result.ready or result.cancelled or result.task.failure:
+                self._report_if_wanted(session, result)
+            elif result.key in wanted:
+                result.asked = 0
+                keys.append(result.key)
+        if keys:
+            self._cluster.reply(session, link.Finished(keys))
 
     def _report_if_wanted(self, session: Session, result: Result) -> None:
         if result.key in session.wanted:
@@ -178,51 +193,97 @@ class Delivery:
                 self.report_end(session, result)
             yield
 
-    def _examine(self, collection: _Collection) -> None:
-        """Looks at every result again, since any may have been lost or redone meanwhile."""
-        session, request, results = collection.session, collection.request, collection.results
-        unfinished = dict.fromkeys(r for r in results if not r.ready or r.cancelled)
-        ended = next((r for r in unfinished if r.cancelled or r.task.state >= FAILED), None)
-        if ended is not None:
-            job, failure = ended.group.job, ended.error or _RELEASED
-            if ended.error and self._bad_news.is_early(session, job, failure):
-                self._bad_news.postpone(job, partial(self._due.append, collection))
-            else:
-                del self._open[session][request]
-                self._cluster.reply(session, link.Collected(request, [], failure=failure))
-        elif unfinished:
-            collection.has_waited = False
-            collection.unfinished, watcher = len(unfinished), collection.ended
-            for result in unfinished:
-                self._lifecycle.watch(result, watcher)
-        elif unsaved := next(filter(self._saving.is_due, results), None):
-            self._unsaved.append((unsaved, collection))
-        elif not collection.has_waited and self._good_news.postpones(
-            results, partial(self._due.append, collection)
-        ):
-            collection.has_waited = True
-        else:
-            del self._open[session][request]
-            self._answer(collection)
+    def _is_open(self, collection: _Collection) -> bool:
+        return self._open.get(collection.session, {}).get(collection.request.request) is collection
 
-    def _answer(self, collection: _Collection) -> None:
+    def _attend(self, collection: _Collection) -> Chore:
+        collection.is_examined, collection.is_due_again = True, False
+        for _ in self._examine(collection):
+            yield
+            if not self._is_open(collection):
+                return
+        collection.is_examined = False
+        if collection.is_due_again:
+            self._due.append(collection)
+
+    def _examine(self, collection: _Collection) -> Chore:
+        """Looks at every result again, since any may have been lost or redone meanwhile."""
+        results, spend = collection.results, self._chores.spend
+        for keys in pieces(collection.request.keys) if not results else ():
+            yield from spend(len(keys))
+            results += (found := self._cluster.results(keys))
+            if len(found) < len(keys):
+                return self._close(collection, _RELEASED)
+        if collection.failed and _has_failed(collection.failed):  # bad news is told in its turn
+            return self._fail(collection, collection.failed)
+        news, values, is_ready, unsaved = News(), list[link.Value](), True, None
+        for piece in pieces(results):
+            yield from spend(len(piece))
+            for result in [each for each in piece if not each.ready or each.cancelled]:
+                if _has_failed(result):
+                    return self._fail(collection, result)
+                is_ready = False
+                if not (result.watchers and collection.ended in result.watchers):
+                    collection.unfinished += 1
+                    self._lifecycle.watch(result, collection.ended)
+            if is_ready:
+                news.add(piece)
+                values += map(_value, piece)
+                unsaved = unsaved or next(filter(self._saving.is_due, piece), None)
+        if not is_ready:
+            collection.has_waited = False
+        elif unsaved:
+            self._unsaved.append((unsaved, collection))
+        elif not collection.has_waited and self._good_news.postpones(news, collection.stored):
+            collection.is_waiting = True
+        else:
+            yield from self._answer(collection, values)
+
+    def _fail(self, collection: _Collection, result: Result) -> None:
+        job, failure, collection.failed = result.group.job, result.error or _RELEASED, result
+        if result.error and self._bad_news.is_early(collection.session, job, failure):
+            self._bad_news.postpone(job, partial(self._due.append, collection))
+        else:
+            self._close(collection, failure)
+
+    def _close(self, collection: _Collection, failure: Failure) -> None:
+        session, request = collection.session, collection.request.request
+        del self._open[session][request]
+        self._cluster.reply(session, link.Collected(request, [], failure=failure))
+
+    def _answer(self, collection: _Collection, values: list[link.Value]) -> Chore:
+        """Every value was read before this began, and its checksum is found unchanged after. So
+        they are all of that one moment, however many turns it takes."""
         cluster, session, results = self._cluster, collection.session, collection.results
-        inline = all(result.data is not None for result in results)
-        final = inline or collection.fetched == basis_of(result.checksum for result in results)
-        for result in results if final else ():
-            self._facts.deliver(result)
+        request, history, spend = collection.request, cluster.history, self._chores.spend
+        final, basis, is_durable = None not in map(_DATA, values), 0, True
+        if request.fetched and not final:
+            for page in pieces(values):
+                yield from spend(len(page))
+                basis = basis_of([basis, *map(_CHECKSUM, page)])
+            final = basis == request.fetched
         # After a crash a client can say what it saw, but not what that was made from. That
         # matters only if it holds other keys, which may share those ancestors.
         holds_others = len(session.held) > len(results)
-        may_change = holds_others and any(map(self._may_change, results))
-        # Even if the disk is failing, as a restart deletes the results of tasks that it lacks.
-        is_unknown = any(result.batch.stored_in > cluster.history.written for result in results)
-        needs_durable_reply = final and (may_change or is_unknown)
-        reply = cluster.history.reply_when_durable if needs_durable_reply else cluster.reply
-        for start in range(0, len(results), VALUES_AT_ONCE):
-            values = [_value(result) for result in results[start : start + VALUES_AT_ONCE]]
-            more = start + VALUES_AT_ONCE < len(results)
-            reply(session, link.Collected(collection.request, values, more, final=final))
+        for piece, page in zip(pieces(results), pieces(values), strict=True) if final else ():
+            yield from spend(len(piece))
+            for result, value in zip(piece, page, strict=True):
+                if result.checksum != value.checksum or not result.ready or result.cancelled:
+                    collection.has_waited, collection.is_due_again = False, True
+                    return
+            for result in piece:
+                self._facts.deliver(result)
+                # Even if the disk is failing: a restart deletes the results of tasks that it lacks.
+                is_unknown = result.task.batch.stored_in > history.written
+                if is_durable and (is_unknown or (holds_others and self._may_change(result))):
+                    is_durable = False
+        for page in consume(values):
+            if values:  # a client uses no page until it has the last
+                yield from spend(len(page))
+                cluster.reply(session, link.Collected(request.request, page, True, final=final))
+        del self._open[session][request.request]
+        reply = cluster.reply if is_durable else history.reply_when_durable
+        reply(session, link.Collected(request.request, page, final=final))
 
     def _may_change(self, result: Result) -> bool:
         """Whether a restart could take another generation of one of its inputs."""
@@ -230,8 +291,12 @@ class Delivery:
         return not all(dep.literal or 0 < dep.delivered <= written for dep in result.task.deps)
 
 
+def _has_failed(result: Result) -> bool:
+    return result.cancelled is not None or result.task.state >= FAILED
+
+
 def _value(result: Result) -> link.Value:
     source = ""
     if result.data is None and result.holders:
-        source = max(result.holders, key=lambda w: (not w.unreachable, w.heard)).address
+        source = max(result.holders, key=lambda w: (w.alive, not w.unreachable, w.heard)).address
     return link.Value(result.key, result.size, result.checksum, result.data, source)

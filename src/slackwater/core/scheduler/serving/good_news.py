@@ -6,11 +6,32 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 from slackwater.core.scheduler.accounts.jobs import is_running
+from slackwater.core.scheduler.chores import Chore, Chores
 from slackwater.core.scheduler.serving.bad_news import LONGEST_WAIT_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Result
 
 _Ends = list[tuple[Job, int]]  # each with its finished steps
+# With more than both of these ready to run, a job's news waits for the usual write.
+PLENTY_OF_TASKS, PLENTY_A_SLOT = 100, 4
+
+
+class News:
+    """What some results wait for."""
+
+    __slots__ = ("count", "jobs", "write")
+
+    def __init__(self) -> None:
+        self.jobs: dict[Job, None] = {}
+        self.write = self.count = 0
+
+    def add(self, results: Sequence[Result]) -> None:
+        jobs, write = self.jobs, self.write
+        for result in results:
+            jobs[result.group.job] = None
+            if (made_in := result.task.batch.made_in) > write:
+                write = made_in
+        self.write, self.count = write, self.count + len(results)
 
 
 class GoodNews:
@@ -20,34 +41,46 @@ class GoodNews:
     None waits for a disk that is failing.
     """
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, chores: Chores) -> None:
+        self._chores, self._is_telling = chores, False
         self._cluster = cluster
         # Since when, and for which write.
-        self._postponed: deque[tuple[float, int, _Ends, Callable[[], object]]] = deque()
+        self._postponed: deque[tuple[float, News, _Ends, Callable[[], object]]] = deque()
+        self._hurried = 0  # how many of those, from the first, are worth a write of their own
         self._stuck_at = -1  # the disk's last write when it was given up
 
-    def postpones(self, results: Sequence[Result], attempt: Callable[[], object]) -> bool:
+    def postpones(self, news: News, attempt: Callable[[], object]) -> bool:
         """If so, `attempt` is called later. It must not wait again, as a job of calls may grow."""
-        jobs = dict.fromkeys(result.group.job for result in results)
-        ends = [(job, job.finished) for job in jobs if not is_running(job)]
-        write = max(result.batch.made_in for result in results)
-        if self._may_tell(write, ends):
+        cluster = self._cluster
+        ends = [(job, job.finished) for job in news.jobs if not is_running(job)]
+        if self._may_tell(news.write, ends):
             return False
-        self._postponed.append((self._cluster.now, write, ends, attempt))
+        plenty = max(PLENTY_OF_TASKS, PLENTY_A_SLOT * cluster.slots)
+        self._postponed.append((cluster.now, news, ends, attempt))
+        if ends or any(job.runnable <= plenty for job in news.jobs):
+            self._hurried = len(self._postponed)
         self._store(ends)
         return True
 
     def advance(self) -> None:
+        if self._postponed and not self._is_telling:
+            self._is_telling = True
+            self._chores.start(self._tell())
+
+    def _tell(self) -> Chore:
         cluster = self._cluster
         while self._postponed:
-            since, write, ends, attempt = self._postponed[0]
-            if cluster.now - since > LONGEST_WAIT_SECONDS:
+            since, news, ends, attempt = self._postponed[0]
+            if cluster.now - since > LONGEST_WAIT_SECONDS and not self._may_tell(news.write, ends):
                 self._stuck_at = cluster.history.written
-            if not self._may_tell(write, ends):
+            if not self._may_tell(news.write, ends):
                 self._store(ends)
-                return
+                break
+            yield from self._chores.spend(news.count)
             self._postponed.popleft()
+            self._hurried -= 1
             attempt()
+        self._is_telling = False
 
     def _may_tell(self, write: int, ends: _Ends) -> bool:
         history = self._cluster.history
@@ -61,4 +94,6 @@ class GoodNews:
                 self._cluster.turned[job] = None
         # A tick may have put its record in the next write, which is then not yet due.
         history = self._cluster.history
-        history.urgent |= history.written == history.taken
+        if history.written == history.taken:
+            history.awaited = True
+            history.urgent |= self._hurried > 0

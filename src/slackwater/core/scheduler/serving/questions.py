@@ -4,12 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
+from math import inf
 from typing import Any
 
 from msgspec.structs import replace
 
 from slackwater.core.replicas.orders import Order, OrderFailed, PastQuota
 from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.scheduler.chores import Chore, pieces
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
@@ -175,8 +177,7 @@ class Questions:
                 counts = len(cluster.workers), len(cluster.hosts), cluster.slots
                 return [*counts, min(shares, default=0)]
             case q.WhoHas(keys):
-                holders = (each and each.holders for each in map(cluster.result, keys))
-                return [[worker.address for worker in each or ()] for each in holders]
+                return self._who_has(keys)
             case q.HasWhat():
                 return reports.has_what()
             case q.Explain(name, partial):
@@ -220,6 +221,21 @@ class Questions:
             case q.SetUser():
                 return self._set_user(question)
         raise NotImplementedError(question)
+
+    def _who_has(self, keys: list[int]) -> Order:
+        chores, found = self._engine.lifecycle.chores, list[list[str]]()
+
+        def look() -> Chore:
+            for piece in pieces(keys):
+                yield from chores.spend(len(piece))
+                holders = (each and each.holders for each in map(self._cluster.result, piece))
+                found.extend([*{w.address: 0 for w in each or () if w.alive}] for each in holders)
+            self._pursued = -inf
+
+        chores.start(chore := look())
+        while chore in chores.pending:
+            yield
+        return found
 
     def _dataset(self, question: q.Dataset) -> tuple[list[int], bytes]:
         name = question.name
