@@ -73,3 +73,16 @@ def test_compute_keeps_the_shape_of_its_arguments():
     assert dask.compute([a, b]) == ([0, 1],)
     assert dask.compute((b,), scheduler="sync") == ((1,),)
     assert dask.compute([a], traverse=False)[0][0] is a
+
+
+def test_results_are_put_back_in_their_containers_in_linear_time(client, monkeypatch):
+    one, two = dask.delayed(abs)(-1), dask.delayed(abs)(-2)
+    given = {"a": [one, (two, 3)], "b": {"c": one}}, "text", iter([two])
+    unneeded = []
+    monkeypatch.setattr(
+        "dask._task_spec.GraphNode._verify_values",
+        lambda node, values: unneeded.extend(set(values) - node.dependencies if node.key else ()),
+    )
+    persisted = dask.persist(*given)
+    assert not unneeded
+    assert dask.compute(*persisted) == ({"a": [1, (2, 3)], "b": {"c": 1}}, "text", [2])

@@ -11,7 +11,6 @@ from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 
 import dask
-from dask.base import is_dask_collection
 from dask.core import flatten
 from dask.delayed import delayed
 from dask.utils import is_namedtuple_instance
@@ -40,12 +39,14 @@ from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.client.setup import SettingUp
 from slackwater.client.sidecar import RunningOnScheduler
 from slackwater.dask_compat.collections import plan as plan_collections
+from slackwater.dask_compat.delayeds import is_collection
 from slackwater.dask_compat.diverting import StandIn
 from slackwater.protocol.clients import Reset, Retry
 from slackwater.task.worker import seceded
 from slackwater.unsupported import CLIENT_METHODS, refusal
 
 DURABLE_COPIES = 2
+_CONTAINERS = list, tuple, set, dict, Iterator
 WAITING_METHODS = (
     *("cancel", "close", "gather", "get_dataset", "get_versions", "has_what", "list_datasets"),
     *("ncores", "nthreads", "publish_dataset", "rebalance", "register_plugin", "replicate"),
@@ -95,10 +96,11 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
             await_ends(found)
             found = [future for future in found if future.status == "finished"]
         leases: dict[int, Lease] = {future.id: usable(future, session) for future in found}
+        unfinished = [each.hold for each in leases.values() if each.hold.status != "finished"]
         with defaults.fetched_through(self.link):
-            for lease in leases.values():
-                lease.hold.check()
-        with seceded(any(lease.hold.status == "pending" for lease in leases.values())):
+            for hold in unfinished:
+                hold.check()
+        with seceded(any(hold.status == "pending" for hold in unfinished)):
             values = collect(self.link, session, list(leases))
         if errors == "skip" and isinstance(futures, list):
             futures = [f for f in futures if not isinstance(f, Future) or f.id in values]
@@ -178,7 +180,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         many = isinstance(collections, list | tuple | set | frozenset)
         items = list(collections) if many else [collections]
         for item in items:
-            if not is_dask_collection(item):
+            if not is_collection(item):
                 raise TypeError(f"persist takes Dask collections, not {type(item).__name__}")
         results = self._start(items, optimize_graph, options, job_name, persist=True)
         return results if many else results[0]
@@ -243,7 +245,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
     def _start(
         self, items: list[Any], optimize: bool, options: Any, name: str | None, persist: bool
     ) -> list[Any]:
-        places = [index for index, item in enumerate(items) if is_dask_collection(item)]
+        places = [index for index, item in enumerate(items) if is_collection(item)]
         if places:
             with defaults.using(self):
                 began = time.monotonic()
@@ -283,7 +285,7 @@ def get_client(
 
 
 def _is_container(item: object) -> bool:
-    return isinstance(item, list | tuple | set | dict | Iterator)
+    return isinstance(item, _CONTAINERS)
 
 
 def _nest(keys: Any, results: Mapping[Hashable, Any]) -> Any:

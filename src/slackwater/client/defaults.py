@@ -48,14 +48,17 @@ def for_key(id: int) -> Any:
     return next(filter(None, [*holders, *fetchers, current(), *running]), None) or require()
 
 
-@contextmanager
-def fetched_through(link: object) -> Iterator[None]:
+class fetched_through:
     """The futures in what is unpickled meanwhile are of that link's cluster."""
-    token = _fetching.set(link)
-    try:
-        yield
-    finally:
-        _fetching.reset(token)
+
+    def __init__(self, link: object) -> None:
+        self._link = link
+
+    def __enter__(self) -> None:
+        self._token = _fetching.set(self._link)
+
+    def __exit__(self, *_: object) -> None:
+        _fetching.reset(self._token)
 
 
 def add(client: Any) -> None:

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import threading
 import weakref
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterable
 from concurrent.futures import CancelledError
-from contextlib import contextmanager
 
 from slackwater.client.errors import as_exception
 from slackwater.protocol.base import Cause, Failure
@@ -65,6 +64,11 @@ def _status_of(failure: Failure | Exception | None) -> str:
     return "cancelled" if isinstance(failure, CancelledError) else "error"
 
 
+def _meet(some: Collection[Hashable], others: Collection[Hashable]) -> bool:
+    fewer, more = sorted((some, others), key=len)
+    return any(map(more.__contains__, fewer))
+
+
 class Holds:
     """Safe to use from any thread. `dropped` is called by the collector, so it may not lock."""
 
@@ -73,7 +77,7 @@ class Holds:
         self._lock = threading.RLock()
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
-        self._being_named: set[Hashable] = set()
+        self._being_named: dict[int, Collection[Hashable]] = {}
         self._named = threading.Condition(self._lock)
 
     def lease(self, ids: Iterable[int]) -> list[Lease]:
@@ -94,18 +98,20 @@ class Holds:
                 leases.append(lease)
         return leases
 
-    @contextmanager
-    def naming(self, keys: set[Hashable]) -> Iterator[None]:
-        """One thread at a time looks a key up and submits it, so that it runs once."""
-        with self._named:
-            self._named.wait_for(lambda: self._being_named.isdisjoint(keys))
-            self._being_named |= keys
-        try:
-            yield
-        finally:
-            with self._named:
-                self._being_named -= keys
-                self._named.notify_all()
+    def begin_naming(self, keys: Collection[Hashable]) -> None:
+        """One thread at a time looks a key up and submits it, so that it runs once.
+
+        `keys` is a set or a dict, and must be given to `end_naming`, even if this raises.
+        """
+        with self._lock:
+            while any(_meet(keys, each) for each in self._being_named.values()):
+                self._named.wait()
+            self._being_named[id(keys)] = keys
+
+    def end_naming(self, keys: Collection[Hashable]) -> None:
+        with self._lock:
+            self._being_named.pop(id(keys), None)
+            self._named.notify_all()
 
     def name(self, keys: Iterable[Hashable], leases: Iterable[Lease]) -> None:
         """Comes after a key is sent, so that no other call shares one that never will be."""
@@ -128,6 +134,11 @@ class Holds:
                     if hold.status != "cancelled" and (lease := hold()) is not None:
                         return lease
         return None
+
+    def with_keys(self, keys: Iterable[Hashable]) -> dict[Hashable, Lease]:
+        """`with_key` for each that has one."""
+        known = filter(self._by_key.__contains__, keys)
+        return {key: lease for key in known if (lease := self.with_key(key)) is not None}
 
     def keys(self) -> list[Hashable]:
         with self._lock:
@@ -176,7 +187,9 @@ class Holds:
 
     def report_finished(self, ids: list[int]) -> None:
         """This may be the first news of a retry, if a connection has broken."""
-        self.revive(id for id in ids if (hold := self._by_id.get(id)) and hold.is_reported)
+        holds = filter(None, map(self._by_id.get, ids))
+        if retried := [hold.id for hold in holds if hold.is_reported]:
+            self.revive(retried)
         self.end(ids)
 
     def report_failed(self, ids: list[int], failure: Failure | Exception) -> None:
@@ -216,13 +229,16 @@ class Holds:
 
     def deliver(self, values: list[Value]) -> list[int]:
         """Returns the ids that no future has."""
-        others = []
+        others, unfinished, by_id = [], [], self._by_id
         for value in values:
-            if (hold := self._by_id.get(value.key)) is not None:
-                hold.checksum, hold.is_tiny = value.checksum, value.data is not None
-            else:
+            if (hold := by_id.get(value.key)) is None:
                 others.append(value.key)
-        self.end(value.key for value in values)
+                continue
+            hold.checksum, hold.is_tiny = value.checksum, value.data is not None
+            if hold.status != "finished":
+                unfinished.append(value.key)
+        if unfinished:
+            self.end(unfinished)
         return others
 
     def delivered(self) -> list[tuple[int, int]]:

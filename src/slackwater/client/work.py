@@ -10,7 +10,8 @@ from concurrent.futures import Future as Reply
 from contextlib import contextmanager, suppress
 from copy import copy
 from functools import cache, partial
-from itertools import chain
+from itertools import chain, repeat
+from operator import itemgetter
 from typing import Any, Self
 
 from dask.base import get_annotations
@@ -81,10 +82,9 @@ class Job:
         leases = session.holds.lease(outputs.values())
         self._send(batch, list(dict.fromkeys(outputs.values())), batch.hold)
         session.holds.name(outputs, leases)
-        return {
-            key: Future(key, lease, session, client)
-            for key, lease in zip(outputs, leases, strict=True)
-        }
+        futures: Iterator[Future[Any]]
+        futures = map(Future, outputs, leases, repeat(session), repeat(client))
+        return dict(zip(outputs, futures, strict=True))
 
     def _send(self, batch: Batch, want: list[int], hold: list[int]) -> None:
         session, first, last = self.session, self._first_id, self.session.last_id
@@ -201,18 +201,19 @@ def _submit_in(
     session, options = job.session, _at_depth(client, options)
     if (mark := current_mark()) and not (options and (options.sets_up or options.incidental)):
         options = with_mark(options, mark, job.name)
-    with_key = session.holds.with_key
-    with session.holds.naming({call[0] for call in calls}), job:
-        leases = [with_key(call[0]) for call in calls]
-        new = {call[0]: call for call, lease in zip(calls, leases, strict=True) if lease is None}
-        batches = compile_calls(function, [*new.values()], session.reserve, options) if new else ()
-        made = job.want(batches, client)
+    distinct = dict(zip(map(itemgetter(0), calls), calls, strict=True))
+    try:
+        session.holds.begin_naming(distinct)
+        with job:
+            held = session.holds.with_keys(distinct)
+            new = [call for key, call in distinct.items() if key not in held]
+            batches = compile_calls(function, new, session.reserve, options) if new else ()
+            made = job.want(batches, client)
+    finally:
+        session.holds.end_naming(distinct)
     if len(made) == len(calls):
-        return [made[call[0]] for call in calls]
-    return [
-        Future(key, made[key].lease if lease is None else lease, session, client)
-        for (key, _, _), lease in zip(calls, leases, strict=True)
-    ]
+        return list(made.values())
+    return [Future(key, held.get(key) or made[key].lease, session, client) for key, _, _ in calls]
 
 
 def submit_literals(

@@ -18,6 +18,7 @@ from dask.utils import key_split
 
 from slackwater.dask_compat import delayeds, seeds
 from slackwater.dask_compat.names import mark_for, unmarked
+from slackwater.system.collector import collector_paused
 
 Futures = Mapping[Any, Any]
 Builder = Callable[[Futures], Any]
@@ -53,7 +54,9 @@ class _Outputs:
         try:
             names = {name: self._renamed(name) for name in map(get_name_from_key, keys)}
             renamed = [replace_name_in_key(key, names) for key in keys]
-            if isinstance(getattr(collection, "expr", None), Expr):  # it is told its keys
+            if delayeds.are_plain([collection]):
+                rebuild = partial(rebuild, rename=names)
+            elif isinstance(getattr(collection, "expr", None), Expr):  # it is told its keys
                 arguments = [renamed if type(a) is list and a == keys else a for a in arguments]
             else:
                 inspect.signature(rebuild).bind({}, *arguments, rename=names)
@@ -105,10 +108,11 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
     """Collections are optimised together where Dask can, so that they share their work."""
     if delayeds.are_plain(collections):
         outputs = _Outputs()
-        made = [
-            outputs.persisted(each, [each.key]) if persist else outputs.computed([each.key])
-            for each in collections
-        ]
+        with collector_paused():
+            made = [
+                outputs.persisted(each, [each.key]) if persist else outputs.computed([each.key])
+                for each in collections
+            ]
         return outputs.plan([delayeds.expression_of(collections)], made)
     families: dict[bool, dict[int, Any]] = {}
     for index, collection in enumerate(collections):

@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Sequence
+from types import FunctionType
 from typing import Any
 
 import dask
 from dask._expr import HLGExpr
-from dask.base import get_scheduler
+from dask.base import get_scheduler, is_dask_collection
 from dask.delayed import Delayed, DelayedAttr, DelayedLeaf, optimize
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import TaskRef
@@ -36,6 +37,11 @@ def optimise_delayed(graph: Any, keys: Any, **options: Any) -> Any:
     return optimize(graph, keys, **options)
 
 
+def is_collection(value: Any) -> bool:
+    """Dask asks a delayed value for its `expr`, which makes another delayed value."""
+    return type(value) in _DELAYED or is_dask_collection(value)
+
+
 def are_plain(items: Any) -> bool:
     """Whether there are items, and all are delayed values that need nothing done to them."""
     return bool(items) and _DELAYED.issuperset(map(type, items)) and _is_on()
@@ -56,6 +62,22 @@ def install(_: Any) -> None:
     divert(module.unpack_collections, _unpack)
     divert(module._finalize_args_collections, _finalize)
     divert(dask.base.compute, _compute)
+    finder = dask.base.unpack_collections
+    names = vars(dask.base) | {"simple_get": _repack, "is_dask_collection": is_collection}
+    ours = FunctionType(finder.__code__, names)
+    ours.__kwdefaults__ = finder.__kwdefaults__
+    divert(finder, lambda dasks, *args, **kw: (ours if _is_on() else dasks)(*args, **kw))
+
+
+def _repack(graph: dict[Any, Any], key: Any) -> Any:
+    """Puts results back in their containers. Dask would copy every key for each of these tasks.
+
+    Each was added after its inputs, but for the last, which has the results.
+    """
+    values: dict[Any, Any] = {}
+    for name, node in (graph.popitem(), *graph.items()):
+        values[name] = node({each: values[each] for each in node.dependencies})
+    return values[key]
 
 
 def _is_on() -> bool:
