@@ -676,24 +676,24 @@ READINGS = {
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a hash shows an edit in place")
 @pytest.mark.parametrize("case", READINGS)
-def test_a_global_is_not_hashed_for_each_call(cluster, case):
+def test_a_global_frame_is_not_pickled_for_each_call(cluster, case):
     script = f"""
-class Table:
-    def __getstate__(self):
-        sys.readings = getattr(sys, "readings", 0) + 1
-        return vars(self)
-TABLE = Table()
+import pandas as pd
+def counted(frame, usual=pd.DataFrame.__getstate__):
+    sys.readings = getattr(sys, "readings", 0) + 1
+    return usual(frame)
+pd.DataFrame.__getstate__ = counted
+TABLE = pd.DataFrame({{"name": pd.Series(["a", "b"], dtype=object)}})
 class Model:
     def fit(self):
-        TABLE.size = 1
+        TABLE["number"] = 1
         return self
     def look(self): return TABLE.size
 model = (future := client.submit(Model().fit)).result()
 sys.readings = 0
 for _ in range(20): {READINGS[case]}
-assert sys.readings < 20, sys.readings
+assert sys.readings < 3, sys.readings
 """
     run(cluster, script)
 

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import functools
+from collections import defaultdict
 from collections.abc import Collection
 from types import FunctionType
 from typing import Any
 
 from slackwater.serialization import contents
+from slackwater.serialization.glances import Watch
 from slackwater.serialization.tables import SCALARS
 
 Namespace = dict[str, Any]
@@ -50,6 +52,7 @@ class Following(dict[str, Any]):
         earlier = present if isinstance(present, Following) else None
         self._script: Namespace = present if earlier is None else earlier._script
         self._seen: dict[str, tuple[Any, bytes | None]] = {}
+        self._watches: defaultdict[str, Watch] = defaultdict(Watch)
         for name in copies:
             value = self._script.get(name, _ABSENT)
             digest = earlier._seen.get(name, (None, None))[1] if earlier else None
@@ -60,7 +63,7 @@ class Following(dict[str, Any]):
     def __getitem__(self, name: str) -> Any:
         if (value := self._script.get(name, _ABSENT)) is not _ABSENT:
             seen, digest = self._seen.get(name, (_ABSENT, None))
-            if value is not seen or (digest is not None and digest != contents.digest(value)):
+            if value is not seen or (digest and digest != self._watches[name].digest(value)):
                 self._share(name, value)
         return super().__getitem__(name)
 

@@ -33,6 +33,7 @@ class _Reach:
 # Set for a submission that has two bulletins, as a class's data may take long to digest.
 already_read: ContextVar[set[type]] = ContextVar("already_read")
 _reaches: weakref.WeakKeyDictionary[type, dict[int, _Reach]] = weakref.WeakKeyDictionary()
+_latest_news: weakref.WeakKeyDictionary[type, tuple[bytes, bytes]] = weakref.WeakKeyDictionary()
 
 
 class Bulletin:
@@ -45,6 +46,7 @@ class Bulletin:
         if Bulletin._task != class_data.task:  # a task's client is its own
             Bulletin._task = class_data.task
             _reaches.clear()
+            _latest_news.clear()
         self._began = class_data.sendings
         self._taken: set[type] = set()
         if not class_data.sendings:
@@ -111,7 +113,11 @@ def _news_of(kind: type, *names: str) -> News | None:
     if METHODS in values:  # which may name other globals than before
         names, values = (METHODS,), {METHODS: kind}
     with contextlib.suppress(Exception):
-        data = serialize((packed({name: stamp[name] for name in names}), values)).tobytes()
+        versions = packed({name: stamp[name] for name in names})
+        told, data = _latest_news.get(kind, (b"", b""))
+        if told != versions or METHODS in names or any(stamp[n].digest is None for n in names):
+            data = serialize((versions, values)).tobytes()
+            _latest_news[kind] = versions, data
         return _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind], data
     return None
 

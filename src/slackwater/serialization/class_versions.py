@@ -9,11 +9,13 @@ from __future__ import annotations
 import itertools
 import marshal
 import weakref
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from slackwater.serialization import contents
 from slackwater.serialization.class_parts import Parts
+from slackwater.serialization.glances import Watch
 
 MOST_REMEMBERED = 32  # of the versions that one has come from
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
@@ -60,12 +62,13 @@ class Ledger:
     def __init__(self, stamp: Stamp) -> None:
         self.stamp = stamp
         self.ids: dict[str, int] = {}  # of its parts
+        self._watches: defaultdict[str, Watch] = defaultdict(Watch)
 
     def note_changes(self, parts: Parts, task: int | None, names: Iterable[str] = ()) -> None:
         """They are that task's, or else a client's. With `names`, only those parts are read."""
         for name in names or parts.values.keys() | self.stamp.keys():
             value, old = parts.values.get(name, _ABSENT), self.stamp.get(name, NEVER)
-            digest = b"" if value is _ABSENT else contents.digest(value)
+            digest = b"" if value is _ABSENT else self._watches[name].digest(value)
             is_new_dict = isinstance(value, dict) and self.ids.get(name, id(value)) != id(value)
             self.ids[name] = id(value)
             if digest == old.digest and not is_new_dict:

@@ -11,7 +11,7 @@ import marshal
 import pickle
 import sys
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -21,13 +21,21 @@ from slackwater.serialization.tables import SCALARS
 
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
 
-_Met = dict[int, tuple[Any, bytes]]
+Opener = Callable[[Any], list[Any] | None]
 
 
-def digest(value: Any) -> bytes | None:
-    """The same for a value and a copy of it, which its pickle often is not. None if unknown."""
+class _Met(dict[int, tuple[Any, bytes]]):
+    def __init__(self, opener: Opener | None) -> None:
+        self.opener = opener
+
+
+def digest(value: Any, opener: Opener | None = None) -> bytes | None:
+    """The same for a value and a copy of it, which its pickle often is not. None if unknown.
+
+    `opener` may give the parts of an object that would otherwise be pickled.
+    """
     with contextlib.suppress(Exception):  # it is too deep, needs cloudpickle, or is being changed
-        return _digest(value, {})
+        return _digest(value, _Met(opener))
     return None
 
 
@@ -114,6 +122,8 @@ def _parts(value: Any, met: _Met) -> list[bytes]:
         parts = sorted(_digest(each, met) for each in value)
     elif isinstance(value, list | tuple | deque):
         parts = _items(list(value), met)
+    elif met.opener and (opened := met.opener(value)) is not None:
+        return _items(opened, met)
     elif _is_opaque(value):
         pickled = xxh3_64()
         pickle.Pickler(SimpleNamespace(write=pickled.update), 5).dump(value)

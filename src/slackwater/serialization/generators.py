@@ -9,6 +9,7 @@ from __future__ import annotations
 import os
 from collections.abc import Callable
 from contextvars import ContextVar
+from functools import cached_property
 from typing import Any
 
 MOST_REMEMBERED = 1024
@@ -30,8 +31,11 @@ class Naming:
     def __init__(self) -> None:
         self.task: Any = None  # of a graph: the one whose arguments are being pickled
         self.step: Any = None  # the graph's key for that task, or for the one that it is part of
-        self._salt = _new_name()
         self._names: dict[int, int] = {}  # by each generator's own
+
+    @cached_property
+    def _salt(self) -> int:
+        return _new_name()
 
     def __enter__(self) -> None:
         self._before = _naming.set(self)

@@ -8,7 +8,7 @@ import pickle
 import sys
 from collections.abc import Callable
 from contextvars import ContextVar
-from types import CodeType, FunctionType
+from types import BuiltinFunctionType, CodeType, FunctionType
 from typing import Any, TypeVar
 
 from slackwater.serialization import bytecode, canonical, classes, nans, native, sets
@@ -53,7 +53,7 @@ class Output:
 
 def goes_by_name(value: Any) -> bool:
     """A quick test for a module's function, which is pickled as its name."""
-    return type(value) is FunctionType and is_found_by_name(value)
+    return type(value) in (FunctionType, BuiltinFunctionType) and is_found_by_name(value)
 
 
 def is_found_by_name(value: Any) -> bool:
