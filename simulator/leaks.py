@@ -61,6 +61,7 @@ _RECORD = [
 _WORKER = [
     "machine.assigned",
     "machine.slots.queue",
+    "machine.board.size",
     "machine.health.paused",
     "machine.store.copies",
     "machine.store.uses",

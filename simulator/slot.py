@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any
 
+from simulator.board import UNSEEN_SECONDS
 from simulator.clock import Violation
 from simulator.outside import Attempt, Overreached
 from simulator.space import Content
@@ -31,7 +32,8 @@ SPARE_BYTES = MIB
 WORTH_FREEING = 16 * MIB
 
 # Yields seconds to wait, or a message whose answer it is then sent.
-Steps = Generator[float | link.FromSlot | NeedMemory, Any, None]
+Step = float | link.FromSlot | link.Outcome | NeedMemory
+Steps = Generator[Step, Any, None]
 
 
 class _Exit(Exception):
@@ -46,7 +48,7 @@ class Slot:
         self._worker = worker
         self._index = index
         self._kept = FORK_BYTES if is_fork else FRESH_BYTES  # imports and leaks
-        self._peak = 0
+        self._peak = self._suit = 0
         self._is_waiting = False  # for memory
         self._ended = False
         self._attempt: Attempt | None = None
@@ -114,6 +116,7 @@ class Slot:
 
     def kill(self) -> None:
         """It holds its memory for a moment longer."""
+        self._worker.board.check_still(self._index, 0 if self._ended else self._suit)
         self._ended = True
         self._worker.after(END_SECONDS, self._worker.slot_ended, self._index)
 
@@ -137,16 +140,27 @@ class Slot:
                 order = yield link.Idle()
             elif isinstance(order, link.Execute):
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
+                self._suit = order.suit
                 self.task.last_began, self.task.worker = self, self._worker.name
                 outcome = yield from self._execute(self.task, order)
                 self.task = self._attempt = None
-                order = yield outcome
+                order = yield from self._go_on(outcome)
             else:
                 raise Violation(f"an idle task process of {self._worker.name} was sent {order}")
 
-    def _execute(
-        self, task: Task, order: link.Execute
-    ) -> Generator[float | link.FromSlot | NeedMemory, Any, link.FromSlot]:
+    def _go_on(self, outcome: link.Outcome) -> Generator[Step, Any, Any]:
+        """Returns its next order."""
+        worker = self._worker
+        card = worker.board.first(self._suit)
+        if not card or isinstance(outcome, link.Raised) or outcome.tainted:
+            self._suit = 0
+            return (yield outcome)
+        figures = outcome, self.resident, self._peak, 0, 0.0
+        order = worker.board.take(link.WentOn(self._index, card, figures))
+        worker.after(UNSEEN_SECONDS, worker.board.reveal)
+        return order
+
+    def _execute(self, task: Task, order: link.Execute) -> Generator[Step, Any, link.Outcome]:
         habits, world = task.habits, self._worker.world
         options, settings = task.options, self._worker.settings
         tied = options.workers if options and not options.allow_other_workers else []
@@ -237,9 +251,7 @@ class Slot:
         yield worker.host.disk.carry(task.size) if to_disk else task.size / MEMORY_RATE
         worker.complete(space, offset, content, checksum)
 
-    def _ask(
-        self, need: link.FromSlot
-    ) -> Generator[float | link.FromSlot | NeedMemory, Any, link.Granted]:
+    def _ask(self, need: link.FromSlot) -> Generator[Step, Any, link.Granted]:
         granted = yield need
         if not isinstance(granted, link.Granted):
             raise Violation(f"a task process of {self._worker.name} got {granted} for {need}")

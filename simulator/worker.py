@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from msgspec.structs import replace
 
+from simulator.board import Board
 from simulator.clock import Action, Violation
 from simulator.following import Stream, fetch
 from simulator.gathering import Gathering, Pieces, measure
@@ -28,7 +29,7 @@ from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
-from slackwater.protocol.slots import FromSlot
+from slackwater.protocol.slots import FromSlot, Outcome
 from slackwater.runtime.senders import Senders
 
 if TYPE_CHECKING:
@@ -48,7 +49,8 @@ class Worker(Peer):
         super().__init__(world, settings.name, host)
         self.settings = settings
         self.address = f"{settings.host}:{settings.port}"
-        self.machine = WorkerMachine(settings, OVERHEAD, 2 * world.pace.heartbeat)
+        self.board = Board()
+        self.machine = WorkerMachine(settings, OVERHEAD, 2 * world.pace.heartbeat, cards=self.board)
         self.watch = WorkerWatch(self, PROCESS_BYTES)
         self.arena = Space(self.watch.disturbed)
         self.spill_file = Space(self.watch.disturbed)
@@ -69,6 +71,9 @@ class Worker(Peer):
             self._inherit(former)
 
     def report(self, event: events.Event) -> None:
+        if isinstance(event, events.SlotSaid | events.SlotDied):
+            self.board.reveal()
+            self.machine.collect(self.clock.now)
         self.machine.handle(event, self.clock.now)
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
@@ -106,7 +111,7 @@ class Worker(Peer):
             self.watch.hears(message)
             self.report(message)
 
-    def slot_said(self, index: int, message: FromSlot | FromGate) -> None:
+    def slot_said(self, index: int, message: FromSlot | Outcome | FromGate) -> None:
         if (trace := self.world.network.trace) is not None:
             trace(f"{self.name} slot {index} says {message!r}")
         self.report(events.SlotSaid(index, message))
@@ -218,6 +223,8 @@ class Worker(Peer):
         match effect:
             case effects.Tell(index, message):
                 self.after(MESSAGE_SECONDS, self.slots[index].resume, message)
+            case effects.Offer():
+                self.board.offer(effect)
             case effects.Start(index, parent):
                 self.slots[index] = Slot(self, index, is_fork=parent is not None)
             case effects.End(index):

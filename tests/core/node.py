@@ -14,9 +14,11 @@ CHECKSUM = 77
 class Node:
     """Has no tasks, so results come only as copies that the scheduler asks for."""
 
+    cards = None
+
     def __init__(self, found=(), unlisted=(), **settings):
         settings = WorkerSettings(**{"memory_limit": 256 * MIB, **settings})
-        self.machine = WorkerMachine(settings, overhead=0)
+        self.machine = WorkerMachine(settings, overhead=0, cards=self.cards)
         self.store, self.health = self.machine.store, self.machine.health
         self.now, self.effects, self.messages = 100.0, [], []
         self._keys = count(1)

@@ -258,6 +258,7 @@ def test_every_restart_is_announced_and_limited(reason):
     node.run(1)
     node.run(2)
     tasks, task = node.machine._tasks, node.machine.assigned[2]
+    tasks.board.clear()
     for _ in range(reason.limit + 1):
         node.machine.slots.queue.remove(task)
         tasks.restart(task, reason)

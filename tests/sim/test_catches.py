@@ -90,9 +90,10 @@ def free_on_any_order(self, key, number, free=Store.free):
         free(self, copy.key, copy.number)
 
 
-def overlook_pins(self, slot, job, inputs, pin=Slots.pin):
-    placed = pin(self, slot, job, inputs)
-    self.unpin(slot)
+def overlook_pins(self, pinned, job, inputs, pin=Slots.pin, **more):
+    placed = pin(self, pinned, job, inputs, **more)
+    while pinned:
+        self._store.unpin(pinned.pop())
     return placed
 
 

@@ -30,9 +30,11 @@ from slackwater.protocol.slots import (
     Placed,
     Raised,
     Raising,
+    Rested,
     Result,
     Shrink,
 )
+from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import process_tree
 from slackwater.serialization import deserialize, serialize, unpack_exception
@@ -101,7 +103,9 @@ class FakeWorker:
         self.heard, self.waits, self.overshoot = [], [], 0
         descriptors = [theirs.fileno(), self.arena]
         arguments = [descriptors[0], self.gate.path, self.arena, ARENA_BYTES, self.spill]
-        arguments += [self.files, os.getpid()]
+        self.board = SharedBoard(CAP)
+        self.board.join(0)
+        arguments += [self.files, self.board.path, os.getpid()]
         self.process = subprocess.Popen(
             [sys.executable, "-m", "slackwater.task", *map(str, arguments)],
             pass_fds=descriptors,
@@ -122,9 +126,12 @@ class FakeWorker:
                 os.kill(pid, signal.SIGKILL)
         self.process.wait()
         self.gate.close()
+        self.board.close()
         os.close(self.arena)
 
     def send(self, message):
+        if isinstance(message, Execute):
+            message = self.board.deal(0, message)
         body = msgspec.msgpack.encode(message)
         self.link.sendall(len(body).to_bytes(4, "little") + body)
 
@@ -140,9 +147,9 @@ class FakeWorker:
         if not header:
             raise Died(self.process.wait())
         body = self.link.recv(int.from_bytes(header, "little"), socket.MSG_WAITALL)
-        if isinstance(message := self.decoder.decode(body), Idle | Result | Raised):
+        if isinstance(message := self.decoder.decode(body), Idle | Rested):
             self.held = self.gate.lower().size
-        return message
+        return self.board.outcome(message) if isinstance(message, Rested) else message
 
     def reserve(self, size):
         offset, self.top = self.top, self.top + size + -size % PAGE

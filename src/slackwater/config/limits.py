@@ -16,6 +16,7 @@ ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than 
 EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection
 PUT_RUN_BYTES = 2 * MIB  # of literals that one connection may send before reading their answers
 MAX_PAYLOAD_BYTES = MIB  # one task's own description; its large arguments are literals
+CARD_BYTES, MOST_OFFERS = 16 * KIB, 1_024  # of a worker's board, as in system/native/board
 MAX_FRAME_BYTES = 64 * MIB
 MAX_BATCH_TASKS = 2_000
 MAX_SESSION_TASKS = 20_000_000  # tasks that one client may have at the scheduler at once

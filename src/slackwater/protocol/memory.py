@@ -12,6 +12,7 @@ from enum import IntEnum
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import Message
 
+SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
 LEAST_FREE_HEAP = 4 * MIB  # less freed heap is not worth giving back
 
 

@@ -1,6 +1,7 @@
 """The link between a worker and one of its task processes: one message a frame.
 
 The process blocks on a Need until the worker answers. For its memory, see memory.py.
+Execute, Result and Raised go on the cards of a board instead: see core/worker/board.py.
 """
 
 from __future__ import annotations
@@ -56,10 +57,11 @@ class Execute(Message):
     key: int
     payload: bytes
     inputs: list[Placed] | None  # None: they don't fit together, so ask before each step
-    allowance: int  # which the driver sets at the gate
+    allowance: int  # which the driver sets at the gate, unless the process goes on to this task
     output_offset: int  # arena space set aside for the result
     output_size: int  # 0 if there is none
     context: Context | None = None  # unless it is the last task's
+    suit: int = 0  # of the offers that the process may take after this task, or 0
     sets_up: bool = False  # task processes will be forked from this one afterwards
     logs: dict[str, int] | None = None  # as in Options
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
@@ -69,6 +71,13 @@ class Execute(Message):
     repeats: bool = False  # as in Run
     progress: bytes = b""  # as in Run
     own_files: bytes = b""  # as in Run
+
+
+class Take(Message):
+    """An idle process has been dealt a task. Its Execute is on this card, the process's home."""
+
+    card: int
+    rest: bytes  # that does not fit there
 
 
 class Granted(Message):
@@ -193,13 +202,33 @@ class Raised(Message):
     spent: list[int] = []  # inputs that stay, and must be made again before the task can begin
 
 
+class Rested(Message):
+    """A task's outcome is on this card, and its process has taken no other."""
+
+    card: int
+    rest: bytes  # as in Take
+
+
+class Ring(Message):
+    """Has the worker look at the board."""
+
+
+class WentOn(Record):
+    """A process has ended its task, and has taken this card."""
+
+    slot: int
+    card: int
+    outcome: tuple[Result, int, int, int, float]  # the figures of a Holding, and the time of day
+
+
 _Answers = Granted | Access | MayGoOn
-ToSlot = Execute | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
+ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn
-_Ends = Result | Raising | Raised
+_Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed
 _SetUp = Prepared | Applied
 FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
+Outcome = Result | Raised
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of

@@ -12,15 +12,14 @@ import time
 from collections.abc import Callable
 from functools import cache
 
-from slackwater.config.limits import HOLD_SECONDS, MIB
-from slackwater.protocol.memory import LEAST_FREE_HEAP, Holding, NeedMemory, Stage
+from slackwater.config.limits import HOLD_SECONDS
+from slackwater.protocol.memory import LEAST_FREE_HEAP, SPARE, Holding, NeedMemory, Stage
 from slackwater.runtime.guard import the_guard
 from slackwater.system.build import library
 from slackwater.system.folders import memory_devices
 from slackwater.system.gate_page import MOST_DEVICES, Page, SizedFile
 from slackwater.system.linux import memfd_create, wake_sleepers
 
-SPARE = MIB  # left to a process whose limit is lowered, so that reading an order needs no grant
 TRIM_LOOKS = 100  # a millisecond apart; a thread that waits for memory may hold malloc's lock
 _UNLIMITED = 1 << 62
 
@@ -104,8 +103,11 @@ class Gate:
         page = self._page
         page.refused = page.peak = page.waited = page.stage = page.denied = page.cleared = 0
         page.limit, page.in_task = limit, 1
-        if page.dozing:
-            page.dozing = 0
+        self.wake_guard()
+
+    def wake_guard(self) -> None:
+        if self._page.dozing:
+            self._page.dozing = 0
             the_guard().wake()
 
     def renew(self, until: float) -> None:

@@ -26,11 +26,11 @@ from slackwater.protocol.plugins import Applied
 from slackwater.protocol.slots import (
     TEARDOWN_SECONDS,
     Close,
-    Execute,
     Fork,
     FromSlot,
-    Raised,
-    Result,
+    Rested,
+    Ring,
+    Take,
     ToSlot,
 )
 from slackwater.runtime.gate import Gate
@@ -82,10 +82,9 @@ class TaskProcess:
         self.index = index
         self.gate = gate
         self.pid = 0
-        self.has_spoken = False
+        self.messages = 0  # that it has sent, other than Ring
         self._killed = self.is_closing = False
         self._in_task = False
-        self._task_began = 0.0
         self._channel: Channel | None = None
         self._held: list[ToSlot] = []
         self._said = said
@@ -104,8 +103,8 @@ class TaskProcess:
         if self._channel is None or (self._in_task and isinstance(message, Fork | Close)):
             self._held.append(message)
         else:
-            if isinstance(message, Execute | Hold):
-                self._in_task, self._task_began = isinstance(message, Execute), time.time()
+            if isinstance(message, Take | Hold):
+                self._in_task = isinstance(message, Take)
             self._channel.send(message)
 
     def kill(self) -> None:
@@ -116,10 +115,9 @@ class TaskProcess:
     def is_between_tasks(self) -> bool:
         return self.is_up and not self._in_task
 
-    @property
-    def is_writing(self) -> bool:
+    def is_writing(self, began: float) -> bool:
         """Whether its task, or a program of that task's, has a file half written."""
-        return self._in_task and self.pid > 0 and has_changed_open_file(self.pid, self._task_began)
+        return self._in_task and self.pid > 0 and has_changed_open_file(self.pid, began)
 
     async def finish_task(self, seconds: float) -> None:
         """Waits for the end of its task, for at most so long."""
@@ -158,8 +156,8 @@ class TaskProcess:
             self.tell(message)
 
     def _hear(self, message: FromSlot) -> None:
-        self.has_spoken = True
-        if isinstance(message, Result | Raised | Stale):
+        self.messages += not isinstance(message, Ring)
+        if isinstance(message, Rested | Stale):
             self._in_task = False
             if self._held:
                 self._send_held()
@@ -208,7 +206,7 @@ class TaskProcess:
             if self._killed:
                 self._end_tree()
         code = -signal.SIGKILL if started is None else await self._attend(started, handle)
-        if not (self.has_spoken or self._killed):  # its successor would start at once
+        if not (self.messages or self._killed):  # its successor would start at once
             await asyncio.sleep(RETRY_SECONDS if started else RETRY_SECONDS / 10)
         self.gate.close()
         if not self._killed:

@@ -14,10 +14,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from slackwater.config.limits import HOLD_SECONDS, MIB
+from slackwater.config.limits import HOLD_SECONDS, MIB, MOST_OFFERS
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
-from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
@@ -36,13 +35,17 @@ from slackwater.protocol.slots import (
     NeedAccess,
     NeedInputs,
     NeedOutput,
+    Outcome,
     Prepared,
     Raised,
+    Rested,
     Result,
+    Ring,
     ToSlot,
 )
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import anonymous_memory
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
@@ -57,6 +60,7 @@ log = logging.getLogger(__name__)
 
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
+GATHER_SECONDS = 0.002  # for which outcomes may lie on the board, while plenty is on offer
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
@@ -82,6 +86,7 @@ class SlotDriver:
         schedulers: Schedulers,
         token: str,
         sightings: Sightings,
+        board: SharedBoard,
     ) -> None:
         self._machine = machine
         self._arena = arena
@@ -90,6 +95,9 @@ class SlotDriver:
         self._step = step
         self._congested = congested
         self._sightings = sightings
+        self._board = board
+        self._gathering: asyncio.TimerHandle | None = None
+        self._steps_seen = 0
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
@@ -106,13 +114,15 @@ class SlotDriver:
 
     async def close(self, before_teardowns: Awaitable[object] | None) -> None:
         self._closed = True
+        for card in self._machine.board.offered:  # as after an error
+            self._board.withdraw(card)
         if tears_down := self._machine.slots.setup.tears_down:
             with contextlib.suppress(OSError):
                 Path("/proc/self/comm").write_text(TEARING_DOWN)
         processes = list(self._processes.values())
         for process in processes:
             process.silence()
-            if not (tears_down or process.is_writing):
+            if not (tears_down or self._is_writing(process)):
                 process.kill()
         await asyncio.gather(*(each.finish_task(CLOSING_SECONDS) for each in processes))
         if before_teardowns:
@@ -155,6 +165,7 @@ class SlotDriver:
                 held += process.gate.touched
                 may_wait = slot.request or process.gate.is_over  # whoever waited may have ended
                 if may_wait and (need := process.gate.need()):
+                    machine.collect(time.monotonic())
                     self._report(events.SlotSaid(slot.index, need))
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack + machine.ledger.heap
@@ -174,10 +185,37 @@ class SlotDriver:
         if has_freed or time.monotonic() > self._measured_at + MEASURE_SECONDS:
             self._measure()
 
+    def after_step(self) -> None:
+        """A task's end is heard of at once, unless many are ending and plenty are on offer."""
+        board = self._machine.board
+        if not (offered := len(board.offered)):
+            return
+        is_plenty = offered > 2 * self._settings.slots
+        if is_plenty and board.steps != self._steps_seen and self._gathering is None:
+            self._gathering = self._loop.call_later(GATHER_SECONDS, self._gather)
+        self._steps_seen = board.steps
+        if is_plenty and self._gathering:
+            self._board.listen(offered // 2)
+        elif self._board.listen(MOST_OFFERS):
+            self._loop.call_soon(self._step)
+
+    def _gather(self) -> None:
+        self._gathering = None
+        if self._board.listen(MOST_OFFERS):
+            self._step()
+
+    def _is_writing(self, process: TaskProcess) -> bool:
+        return process.is_writing(self._board.began_at.get(process.index, 0.0))
+
     def perform(self, effect: effects.SlotEffect) -> None:
         match effect:
             case effects.Tell():
                 self._tell(effect.slot, effect.message)
+            case effects.Offer():
+                for _, order in effect.fresh:
+                    if order.output_size:
+                        self._arena.claim(order.output_offset, order.output_size)
+                self._board.offer(effect)
             case effects.Start():
                 try:
                     self._start(effect.slot, effect.parent)
@@ -198,7 +236,7 @@ class SlotDriver:
 
     def _cull(self, index: int) -> None:
         task, process = self._machine.slots.at(index).task, self._processes[index]
-        if task and task.abandoned and not process.is_writing:  # it may have ended meanwhile
+        if task and task.abandoned and not self._is_writing(process):  # it may have ended meanwhile
             process.kill()
             self._report(events.SlotDied(index, -signal.SIGKILL))
             self._loop.call_soon(self._step)
@@ -224,11 +262,11 @@ class SlotDriver:
 
     def _measure(self) -> int:
         self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
-        overhead = self._watchdog.overhead(self._measured_heap)
+        overhead = self._watchdog.overhead(self._measured_heap) + self._board.resident
         self._report(events.Measured(overhead))
         return overhead
 
-    def _tell(self, index: int, message: ToSlot | ToGate) -> None:
+    def _tell(self, index: int, message: ToSlot | Execute | ToGate) -> None:
         process, slot = self._processes[index], self._machine.slots.at(index)
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
@@ -237,7 +275,7 @@ class SlotDriver:
         else:
             if isinstance(message, Execute):
                 process.gate.begin_task(message.allowance)
-                message.logs = slot.task.run.logs if slot.task else None
+                message = self._board.deal(index, message)
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
@@ -251,7 +289,19 @@ class SlotDriver:
                 self._report(events.SlotSaid(process.index, holding))
                 self._step()
 
-    def _slot_said(self, index: int, message: FromSlot | NeedMemory) -> None:
+    def _hear(self, index: int, message: FromSlot | NeedMemory) -> None:
+        process = self._processes[index]
+        if isinstance(message, Ring):
+            process.gate.wake_guard()
+            return self._step()
+        self._machine.collect(time.monotonic())
+        if isinstance(message, Rested):
+            self._board.heard(index, process.messages)
+            return self._slot_said(index, self._board.outcome(message))
+        self._slot_said(index, message)
+        self._board.heard(index, process.messages)
+
+    def _slot_said(self, index: int, message: FromSlot | Outcome | NeedMemory) -> None:
         if isinstance(message, Output) and self._congested():
             return
         slot, process = self._machine.slots.at(index), self._processes[index]
@@ -279,9 +329,6 @@ class SlotDriver:
             return
         if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
             self._report(events.SlotSaid(index, process.gate.lower()))
-        if isinstance(message, Result) and (output := slot.output) and output.offset >= 0:
-            ends = (output.offset + whole_pages(size) for size in (message.size, output.size))
-            self._arena.separate(*ends)  # from the space that the result did not need
         self._report(events.SlotSaid(index, message))
         self._step()
         if isinstance(message, Raised) and message.failure.exception:
@@ -294,6 +341,7 @@ class SlotDriver:
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
         died.overreached = gate.overreached
+        self._machine.collect(time.monotonic())
         self._report(died)
         self._step()
 
@@ -318,10 +366,11 @@ class SlotDriver:
             return
         cap, allowance = self._settings.memory_limit, self._machine.slots.at(index).allowance
         self._has_forked |= parent is not None
+        self._board.join(index)
         self._processes[index] = process = TaskProcess(
             index,
             self._command() if parent is None else self._processes[parent],
-            self._slot_said,
+            self._hear,
             self._slot_died,
             Gate(cap, allowance, self._arena.descriptor),
         )
@@ -331,8 +380,9 @@ class SlotDriver:
     def _command(self) -> Command:
         arena, pid = self._arena, os.getpid()
         spill_path = f"/proc/{pid}/fd/{self._spill.descriptor}"
+        arguments = arena.descriptor, arena.span, spill_path, self._files, self._board.path, pid
         return Command(
-            [str(arena.descriptor), str(arena.span), spill_path, str(self._files), str(pid)],
+            list(map(str, arguments)),
             arena.descriptor,
             task_environment(os.environ, self._settings.memory_limit // self._settings.slots),
         )
@@ -340,6 +390,7 @@ class SlotDriver:
     def _end(self, index: int) -> None:
         def gone(_: object) -> None:
             del self._processes[index]
+            self._board.leave(index)
             shutil.rmtree(links, ignore_errors=True)
             _note_lost_teardowns(slot)
             if not self._closed:

@@ -42,6 +42,7 @@ from slackwater.protocol.tasks import Erred
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.owners import take_successors_note
 from slackwater.runtime.peers import Peers
@@ -107,10 +108,12 @@ class Worker:
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._arena = arena = Arena(settings.memory_limit)
         self._spill = spill = SpillFile(settings, arena)
-        self._machine = machine = WorkerMachine(settings, overhead=0, span=arena.span)
+        board = SharedBoard(settings.memory_limit)
+        self._machine = machine = WorkerMachine(settings, 0, span=arena.span, cards=board)
         self._slots = SlotDriver(
             *(machine, arena, spill, settings, self._step, self._is_congested, schedulers, token),
             Sightings(self._send_later),
+            board,
         )
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.store.find, self._report, self._step
@@ -195,7 +198,7 @@ class Worker:
 
     def _stop(self) -> None:
         self._is_stopping = True  # or the last step's Exit would lead back here
-        self._machine.slots.setup.stopping()
+        self._machine.stop()
         self._step()
         end(self._stopped, self._ending)
 
@@ -332,6 +335,7 @@ class Worker:
                 self._channel.send([page])
         if ready.effects:
             self._perform(ready.effects)
+        self._slots.after_step()
         if ready.messages:
             self._unsent += ready.messages
             if not ready.may_linger:
@@ -357,6 +361,8 @@ class Worker:
         writes, reads = [], []  # these start last, so every punch still comes before them
         for effect in asked:
             match effect:
+                case effects.Tell() | effects.Offer():  # the commonest
+                    self._slots.perform(effect)
                 case effects.Write():
                     self._sections.before_write(effect.copy)
                     writes.append(effect.copy)
@@ -373,6 +379,8 @@ class Worker:
                     self._pleas.call(effect)
                 case effects.Punch():
                     (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
+                case effects.Detach():
+                    arena.separate(effect.start, effect.end)
                 case effects.Check():
                     self._when_done(spill.check(effect), partial(_checked, effect.copy))
                 case effects.Fill(source, offset, size):

@@ -1,4 +1,4 @@
-"""python -m slackwater.task LINK_FD GATE ARENA_FD ARENA_BYTES SPILL_PATH FILES_DIR WORKER_PID"""
+"""python -m slackwater.task LINK_FD GATE ARENA_FD ARENA_BYTES SPILL FILES_DIR BOARD WORKER_PID"""
 
 from __future__ import annotations
 
@@ -30,7 +30,14 @@ def _keep_from_children(*descriptors: int) -> None:
 
 
 def main(
-    link: str, gate: str, arena: str, arena_bytes: str, spill_path: str, files: str, worker: str
+    link: str,
+    gate: str,
+    arena: str,
+    arena_bytes: str,
+    spill_path: str,
+    files: str,
+    board: str,
+    worker: str,
 ) -> None:
     leave_stopping_to_the_worker()
     let_forks_obey_stop_signals()
@@ -47,7 +54,7 @@ def main(
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
     class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none
-    Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files).serve()
+    Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files, board).serve()
 
 
 if __name__ == "__main__":

@@ -56,11 +56,18 @@ COPIES_IN_WORKER = 4  # as it is read, decoded, encoded and sent
 
 class Slot:
     def __init__(
-        self, link: int, gate: str, arena: int, arena_bytes: int, spill_path: str, files: str
+        self,
+        link: int,
+        gate: str,
+        arena: int,
+        arena_bytes: int,
+        spill_path: str,
+        files: str,
+        board: str,
     ) -> None:
         self._setup = SetUp(files, lambda news: self._link.send(news))
         self._descriptors = link, arena
-        self._link = Link(link)
+        self._link = Link(link, board)
         self._console = Console(self._link)
         self._witness = Witness(self._link)
         self._kept = Kept(
@@ -80,7 +87,7 @@ class Slot:
         self._shrink()
         gc.freeze()
         while True:
-            order = self._link.receive()
+            order = self._link.next_order()
             self._allowance.lend_worker(0)
             if isinstance(order, Execute):
                 self._execute(order)
@@ -105,7 +112,7 @@ class Slot:
         trim_heap()
         self._send_at_rest(Idle())
 
-    def _send_at_rest(self, message: Idle | Result | Raised) -> None:
+    def _send_at_rest(self, message: Idle) -> None:
         self._allowance.rest(task_has_ended=True)
         self._link.send(message)
 
@@ -239,7 +246,8 @@ class Slot:
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
             staying.note_failure(task, outcome.failure)
-        self._send_at_rest(outcome)
+        allowance.rest(task_has_ended=True)
+        link.finish(outcome, allowance.page)
         self._kept.check()
         if self._kept.must_end:
             self._leave_task()

@@ -8,11 +8,9 @@ available then. If it grows past that, it waits while room is made: see grants.p
 from __future__ import annotations
 
 from itertools import islice
-from math import inf
 
-from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy
-from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.grants import Grants
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.core.worker.reclaiming import PATIENCE_SECONDS, When, reclaim, take_back
@@ -21,7 +19,6 @@ from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
-from slackwater.protocol import slots as process
 from slackwater.protocol.tasks import Describe
 
 LEAST_GRANT = 2 * MIB  # enough to receive a task and begin it
@@ -52,6 +49,7 @@ class Admission:
         self._store = store
         self._slots = slots
         self._tasks = tasks
+        self._board = tasks.board
         self._reserve_share = reserve_share
 
     def advance(self, count: int | None = None) -> None:
@@ -67,7 +65,8 @@ class Admission:
         may_reclaim = not self.blocked
         beyond = 0 if count is None else max(len(self._slots.queue) - count, 0)
         while (left := len(self._slots.queue) - beyond) > 0:
-            if not self._pass_over_queue(min(left, LOOKAHEAD), may_reclaim, contended):
+            most = LOOKAHEAD + len(self._board.offered)
+            if not self._pass_over_queue(min(left, most), may_reclaim, contended):
                 return
 
     def _pass_over_queue(self, count: int, may_reclaim: bool, contended: bool) -> bool:
@@ -79,6 +78,11 @@ class Admission:
         free = slots.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
         for place, task in enumerate(islice(slots.queue, count)):
+            if task.card is not None:
+                if free <= 0:
+                    continue
+                if not self._board.withdraw(task):
+                    return True
             if task.reused:
                 slots.sharing.note_holders(task)
             has_slot = may_start and (free > 0 or task.run.sets_up)
@@ -149,6 +153,8 @@ class Admission:
         return is_worth_trying and claims + task.least <= room
 
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
+        if self._board.clear():
+            return True
         task.waiting_since = task.waiting_since or self._store.now
         inputs = {each.key for each in task.resident_inputs}
         when = reclaim(self._store, self._slots, short, slot, inputs, task.waiting_since)
@@ -197,8 +203,7 @@ class Admission:
             inputs = sum(each.size for each in task.resident_inputs)
             least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - slots.held)
         hint = run.size_hint
-        # Space that is set aside now saves asking for it later.
-        output = whole_pages(hint) if INLINE_BYTES < hint <= slots.share // 8 else 0
+        output = task.output_size(slots.largest_output)
         if (short := least - ledger.available) > 0:
             if may_reclaim:
                 return self._make_room(task, slot, short)
@@ -207,22 +212,13 @@ class Admission:
         if (short := least + output - ledger.available) > 0:
             self._make_way(short, slot)
         offset = ledger.reserve_pages(output) if 0 < output <= ledger.available - least else None
-        if offset is None:
-            output = offset = 0
-        slots.queue.remove(task)
         slot.move(State.RUNNING)
-        slot.task, slot.started = task, self._store.now
-        slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.denied, slot.left_behind = False, slot.growth
-        slot.counted_at, slot.stuck_since = -inf, None
-        slot.output = Copy(run.key, output, 0, offset=offset) if output else None
+        slots.begin(slot, task, expected)
+        slot.output = None if offset is None else Copy(run.key, output, 0, offset=offset)
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
         spare //= 2 * slots.count
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
-        task.waiting_since, task.losses_when_staged, task.has_begun = None, -1, True
-        placed = None if task.stepwise else slots.pin(slot, task, run.inputs)
-        order = process.Execute(run.key, run.payload, placed, slot.allowance, offset, output)
-        slots.execute(slot, task, order)
+        slots.deal(slot, task)
         return True

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from slackwater.protocol.exchanges import Holders, MeasureSections
 from slackwater.protocol.memory import ToGate
-from slackwater.protocol.slots import ToSlot
+from slackwater.protocol.slots import Execute, ToSlot
 from slackwater.protocol.truces import Plea
 from slackwater.protocol.workers import Source
 
@@ -64,6 +64,13 @@ class Punch(Struct, gc=False):
     offset: int
     size: int
     on_disk: bool = False
+
+
+class Detach(Struct, gc=False):
+    """A result did not need this end of its range, so the two must share no huge page."""
+
+    start: int
+    end: int
 
 
 class Fill(Struct, gc=False):
@@ -163,7 +170,14 @@ class Stranded(Struct, gc=False):
 
 class Tell(Struct, gc=False):
     slot: int
-    message: ToSlot | ToGate
+    message: ToSlot | Execute | ToGate
+
+
+class Offer(Struct, gc=False):
+    """Put these tasks on the board."""
+
+    fresh: list[tuple[int, Execute]]  # each with its card
+    order: list[int]  # in which all the cards on offer are to be taken
 
 
 class Start(Struct, gc=False):
@@ -210,7 +224,7 @@ class Uninstall(Struct, gc=False):
     folder: str
 
 
-SlotEffect = Tell | Start | End | Cull | Leased | Install | Uninstall
-CopyEffect = Punch | Fill | Write | Read | Check | Fetch | Gather | Send
+SlotEffect = Tell | Offer | Start | End | Cull | Leased | Install | Uninstall
+CopyEffect = Punch | Detach | Fill | Write | Read | Check | Fetch | Gather | Send
 NodeEffect = Catalogue | Uncatalogue | Call | Stranded | Exit
 Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect

@@ -10,7 +10,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.recorders import Recorders
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
-from slackwater.protocol.slots import FromSlot
+from slackwater.protocol.slots import FromSlot, Outcome
 from slackwater.protocol.truces import Truce
 from slackwater.protocol.workers import Awaited, ToWorker
 
@@ -130,7 +130,7 @@ class Installed(Struct, gc=False):
 
 class SlotSaid(Struct, gc=False):
     slot: int
-    message: FromSlot | FromGate
+    message: FromSlot | Outcome | FromGate
 
 
 class SlotDied(Struct, gc=False):

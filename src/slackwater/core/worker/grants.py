@@ -40,6 +40,7 @@ class Grants:
         self._store = store
         self._slots = slots
         self._tasks = tasks
+        self._board = tasks.board
 
     def advance(self) -> When:
         """Returns what the first process that is left waiting waits for: NOW if there is none."""
@@ -47,7 +48,7 @@ class Grants:
             first = line[0]
             self.waiting_since = first.waiting_since or 0.0
             when = self._serve(first, line)
-            if when is When.NOW:
+            if when is When.NOW or self._board.clear():
                 continue
             served = [slot for slot in line[1:] if self._serve_out_of_turn(slot, when)]
             if when is When.NEVER:
@@ -119,6 +120,8 @@ class Grants:
         if isinstance(slot.need, process.NeedOutput):
             return self._serve_output(slot, slot.task, slot.need.size)
         if short := self._serve_inputs(slot, slot.task):
+            if self._board.clear():
+                return When.NOW
             inputs = [each.key for each in slot.next_inputs]
             return reclaim(self._store, self._slots, short, slot, inputs, self.waiting_since)
         return When.NOW
@@ -145,7 +148,7 @@ class Grants:
             return When.SOON
         lacks_reserve = slot.denied and need.exposed > 0
         extra = self._extra(slot, need) if len(line) == 1 and not lacks_reserve else 0
-        if self._grant(slot, need, extra):
+        if self._grant(slot, need, extra) or self._board.clear():
             return When.NOW
         if slot.denied and need.stage is not Stage.STORING and slot.output is not None:
             self._slots.drop_output(slot)  # a process that was denied asks for that space afresh
@@ -261,6 +264,8 @@ class Grants:
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
         short = whole_pages(size) - ledger.available
+        if short > 0 and self._board.clear():
+            return When.NOW
         if short > 0 and size + slot.held < self._most_for(slot):
             if take_back(self._slots, short, slot):
                 return When.SOON
@@ -299,7 +304,8 @@ class Grants:
             self._tasks.end(task)  # an input is out of date
         elif not short and task.has_inputs(self._store):
             task.losses_when_staged, task.is_crowded = -1, True
-            self._answer(slot, process.Granted(self._slots.pin(slot, task, inputs)))
+            placed = self._slots.pin(slot.pinned, task, inputs, are_asked_for=True)
+            self._answer(slot, process.Granted(placed))
         return short or 0
 
     def _answer(self, slot: Process, granted: process.Granted) -> None:

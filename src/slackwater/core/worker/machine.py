@@ -15,11 +15,13 @@ from slackwater.core.worker import events
 from slackwater.core.worker.acquiring import Acquiring
 from slackwater.core.worker.admission import Admission
 from slackwater.core.worker.assembling import Assembling
+from slackwater.core.worker.board import Cards, Untaken
 from slackwater.core.worker.departure import Departure
 from slackwater.core.worker.effects import Effect, Send
 from slackwater.core.worker.enrolment import Enrolment
 from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.offering import Offering
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.recorders import Recorders
 from slackwater.core.worker.rereading import Rereading
@@ -57,6 +59,7 @@ class WorkerMachine:
         overhead: int,
         heartbeat: float = HEARTBEAT_SECONDS,
         span: int = 0,
+        cards: Cards | None = None,
     ) -> None:
         """`span` is the arena's address space, if that is limited."""
         self.settings = settings
@@ -66,8 +69,9 @@ class WorkerMachine:
         self.slots = slots = Slots(settings.slots, store)
         self._pausing = pausing = Pausing(settings, store, slots, self._pause_changed)
         self._leasing = leasing = Leasing(store)
-        self._tasks = tasks = Tasks(store, slots, pausing, leasing.hurry)
-        self.health, self.assigned = pausing.health, tasks.assigned
+        self._tasks = tasks = Tasks(store, slots, pausing, cards or Untaken(), leasing.hurry)
+        self.health, self.assigned, self.board = pausing.health, tasks.assigned, tasks.board
+        self._offering = Offering(store, slots, tasks.board, 1 - settings.pause_at)
         self.admission = Admission(store, slots, tasks, 1 - settings.pause_at)
         self._seceding = Seceding(store, slots, tasks, self.admission)
         self._acquiring = Acquiring(store, slots, pausing)
@@ -80,6 +84,7 @@ class WorkerMachine:
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
         self._reported_at = 0.0
+        self._is_stopping = False
         self._handlers: dict[type, Callable[[Any], object]] = {
             Run: tasks.accept,
             Recall: tasks.recall,
@@ -114,6 +119,17 @@ class WorkerMachine:
         self.store.now = now
         self._handlers.get(type(event), self._handle_other)(event)
 
+    def collect(self, now: float) -> None:
+        """Must come before anything that a process has said, or its death, is reported."""
+        self.store.now = now
+        self.board.collect()
+
+    def stop(self) -> None:
+        """The worker is about to end its processes, so none may go on to another task."""
+        self._is_stopping = True
+        self.board.clear()
+        self.slots.setup.stopping()
+
     def answer(self, question: Plea | Fence, now: float) -> Truce | Fenced:
         """For a caller on a data link. Like `handle`, it is followed by `ready`."""
         self.store.now, leasing = now, self._leasing
@@ -125,7 +141,7 @@ class WorkerMachine:
 
     def ready(self, now: float) -> Ready:
         """Decides what follows from the events since the last call."""
-        self.store.now = now
+        self.collect(now)
         self._advance()
         greeting = None
         if self._connecting is not None:
@@ -203,6 +219,7 @@ class WorkerMachine:
             case events.Signal.WRITES_HUNG:
                 self._disk_hung()
             case events.StuckOnDisk():
+                self.board.clear()
                 self._tasks.leave_hung_disk(self.slots.at(event.slot))
                 self._disk_hung()
             case events.Signal.HEARTBEAT:
@@ -239,6 +256,7 @@ class WorkerMachine:
 
     def _disk_hung(self) -> None:
         """The memory that tasks wait for may never be free again, so they go elsewhere."""
+        self.board.clear()
         self._pausing.disk_hung()
         for slot in [each for each in self.slots.all if each.waiting_since]:
             self._tasks.leave_hung_disk(slot)
@@ -250,8 +268,8 @@ class WorkerMachine:
         if self.health.paused:
             pausing.update(self.admission.blocked)
         self._seceding.advance()
-        if any(slot.leak > MIB and slot.is_idle for slot in self.slots.all):
-            self.slots.stop_leaks(room=-pausing.excess_to_spill // 2)
+        if [slot for slot in self.slots.all if slot.leak > MIB or slot.is_spent]:
+            self._retire_processes()
         self.admission.advance(pausing.queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)
@@ -263,8 +281,29 @@ class WorkerMachine:
         self._timesheet.update()
         if self._departure.deadline < inf and self._departure.advance(self._is_needed):
             self._effects.append(self._departure.exit(self.health.dismissed))
+        if self.slots.queue:
+            self._offer()
         self.store.disk.end_run()  # a page on disk is written only once
         self.ledger.settle(spare=self.slots.exposed)
+
+    def _retire_processes(self) -> None:
+        """One that is spent or leaks must rest, to be replaced."""
+        slots, room = self.slots, -self._pausing.excess_to_spill // 2
+        worn = slots.leaky(room) + [each for each in slots.all if each.is_spent]
+        if any(each.suit in slots.suits for each in worn):
+            self.board.clear()
+        slots.stop_leaks(room)
+
+    def _offer(self) -> None:
+        """Unless what is next must be decided afresh as each task ends."""
+        slots, admission = self.slots, self.admission
+        is_short = admission.blocked or admission.holding_back or self.health.paused
+        is_ending = self._is_stopping or self._departure.deadline < inf
+        free = slots.free_slots
+        if is_short or is_ending or slots.least_depth or free < 0 or not self.store.connected:
+            self.board.clear()
+        elif not free and slots.suits:
+            self._offering.advance(room=-self._pausing.excess_to_pause // 2)
 
     @property
     def _is_needed(self) -> bool:
@@ -276,6 +315,7 @@ class WorkerMachine:
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now
+        self.board.clear()  # which also has each process's grant worked out again
         store.expire_offers()
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)

@@ -2,21 +2,33 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+from msgspec import Struct
 
-from slackwater.config.limits import ALWAYS_SHARED, KIB, PAGE
-from slackwater.core.worker.extents import footprint
+from slackwater.config.limits import ALWAYS_SHARED, CARD_BYTES, INLINE_BYTES, KIB, PAGE
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import footprint, whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import LARGE_VALUE
+from slackwater.protocol.slots import Execute, Placed
 from slackwater.protocol.tasks import Input, Run
 
 SHARED_IF_HOT = 256 * KIB
+ORDER_BYTES, PLACED_BYTES = 512, 64  # at most, when encoded without the bytes that they carry
 
 
-@dataclass(slots=True, eq=False)
-class Task:
+class Card(Struct, gc=False):
+    """What is held for a task while it is on offer."""
+
+    number: int
+    size: int  # of its cold inputs and its output
+    expected: int  # its growth
+    pinned: list[Copy]
+    output: Copy | None = None
+
+
+class Task(Struct, gc=False, eq=False):
     """From its arrival here to its end."""
 
     run: Run
@@ -26,7 +38,7 @@ class Task:
     copies_inputs: bool  # it, or a similar task, kept an input after it had ended
     is_crowded: bool  # even modest inputs must be mapped, given one slot's share of memory
     description: int = 0  # the worker's heap that a bulky Run takes
-    awaited: list[Input] = field(default_factory=list)  # inputs on their way into memory
+    awaited: list[Input] = []  # inputs on their way into memory
     losses_when_staged: int = -1  # Store.losses, once every input is in memory or on its way
     lost_inputs: bool = False  # inputs that were brought in for it have been pushed out again
     waiting_since: float | None = None  # for memory, with a slot free for it
@@ -40,12 +52,31 @@ class Task:
     stopped_at: float = 0.0
     is_deserted: bool = False  # see Recall.deserted
     has_begun: bool = False  # its own code may have run
-    reused: list[Input] = field(init=False)  # large inputs that other tasks may take too
+    reused: list[Input] = []  # large inputs that other tasks may take too
     loaded: frozenset[int] = frozenset()  # the keys of those that a holder has
+    cold_bytes: int = 0  # of stored inputs that are not hot
+    fits_card: bool = False  # and needs no process of its own, so that it may be offered
+    card: Card | None = None
+    rank: tuple[int, ...] = ()  # see queueing.py
 
     def __post_init__(self) -> None:
-        stored = () if self.run.sets_up else self.stored
-        self.reused = [e for e in stored if (e.hot or e.single) and e.size >= LARGE_VALUE]
+        run = self.run
+        size = ORDER_BYTES + len(run.payload) + len(run.progress) + len(run.own_files)
+        is_plain = not (run.sets_up or run.bulk or run.outline or self.stepwise)
+        for each in run.inputs:
+            if each.data is not None:
+                size += PLACED_BYTES + len(each.data)
+                continue
+            size += PLACED_BYTES + (each.size if each.size <= INLINE_BYTES else 0)
+            if each.stays:
+                is_plain = False
+            if not each.hot:
+                self.cold_bytes += each.size
+            if each.size >= LARGE_VALUE and (each.hot or each.single) and not run.sets_up:
+                self.reused.append(each)
+        if run.logs:
+            size += sum(PLACED_BYTES + 4 * len(name) for name in run.logs)
+        self.fits_card = is_plain and size <= CARD_BYTES
 
     @property
     def ousted(self) -> int:
@@ -75,9 +106,24 @@ class Task:
 
     def expected_growth(self) -> int:
         """The memory that it is likely to need, on top of what its process holds."""
-        inputs = [] if self.stepwise else self.stored
-        copied = sum(each.size for each in inputs if not self.shares(each))
-        return max(copied + self.run.bulk + self.run.size_hint, self.scratch)
+        size = self.run.bulk + self.run.size_hint
+        for each in () if self.stepwise else self.stored:
+            if not self.shares(each):
+                size += each.size
+        return size if size > self.scratch else self.scratch
+
+    def output_size(self, most: int) -> int:
+        """The space to set aside for its result, which saves asking for it later."""
+        hint = self.run.size_hint
+        return whole_pages(hint) if INLINE_BYTES < hint <= most else 0
+
+    def order(self, inputs: list[Placed] | None, output: Copy | None, suit: int = 0) -> Execute:
+        run = self.run
+        offset, size = (0, 0) if output is None else (output.offset, output.size)
+        order = Execute(run.key, run.payload, inputs, 0, offset, size, None, suit)
+        order.logs, order.repeatable, order.fenced = run.logs, run.repeatable, run.fenced
+        order.repeats, order.progress, order.own_files = run.repeats, run.progress, run.own_files
+        return order
 
     def stage(self, store: Store, inputs: list[Input], keep_free: int = 0) -> int | None:
         """Starts reading or fetching the absent inputs, all of them or none.

@@ -3,13 +3,15 @@
 from __future__ import annotations
 
 from collections import deque
+from math import inf
 
+from slackwater.config.limits import MIB, MOST_OFFERS
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.effects import Copy, Detach
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.processes.pool import Pool
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.records import Task
+from slackwater.core.worker.records import Card, Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -19,6 +21,8 @@ from slackwater.protocol.memory import Recount
 from slackwater.protocol.tasks import Input, Seceded
 
 REST_SECONDS = 10.0  # an idle process then gives its caches back
+CARDS_A_SLOT, CAP_A_CARD = 192, 2 * MIB
+MOST_SUITS = (1 << 31) - 1  # which last for years
 
 
 class Slots(Pool):
@@ -27,6 +31,10 @@ class Slots(Pool):
     def __init__(self, count: int, store: Store) -> None:
         super().__init__(count, store)
         self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
+        cards = min(MOST_OFFERS - 1, count * CARDS_A_SLOT, store.ledger.cap // CAP_A_CARD)
+        self.spare_cards = list(range(cards, 0, -1))
+        self.suits: dict[int, object] = {}  # what the processes of each have in common
+        self._last_suit = 0
 
     @property
     def everyone(self) -> list[Process]:
@@ -41,6 +49,11 @@ class Slots(Pool):
     def small_grant(self) -> int:
         """What any task may take without anybody planning for it."""
         return self.share // 24
+
+    @property
+    def largest_output(self) -> int:
+        """For which space is set aside before it has been made."""
+        return self.share // 8
 
     @property
     def has_tasks(self) -> bool:
@@ -75,11 +88,51 @@ class Slots(Pool):
         parents = {*slot.lineage(), *(p for e in lines for p in (e.template, e.base))} - {slot}
         return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
 
-    def execute(self, slot: Process, task: Task, order: process.Execute) -> None:
-        """Adds what depends on the process that is to run the task."""
-        order.repeatable, order.fenced = task.run.repeatable, task.run.fenced
-        order.repeats, order.progress = task.run.repeats, task.run.progress
-        order.own_files = task.run.own_files
+    def begin(self, slot: Process, task: Task, expected: int) -> None:
+        self.queue.remove(task)
+        slot.task, slot.started = task, self._store.now
+        slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
+        slot.denied, slot.left_behind = False, slot.growth
+        slot.counted_at, slot.stuck_since = -inf, None
+        task.waiting_since, task.losses_when_staged, task.has_begun = None, -1, True
+
+    def go_on(self, slot: Process, task: Task, card: Card) -> None:
+        """A process has taken a task from the board."""
+        self.begin(slot, task, card.expected)
+        slot.card, slot.pinned, slot.output = card.number, card.pinned, card.output
+        if task.reused:
+            self.sharing.place(slot, task, [])
+
+    def leader_for(self, task: Task, expected: int) -> Process | None:
+        """A running process that could go on to this task, as could all others of its suit."""
+        if (line := self.setup.line_of(task.run)) is None or self._awaits(task, line):
+            return None
+        values = self.sharing.values_of(task) if task.reused else []
+        holder = self.sharing.holder_for(task, values) if values else None
+        able = [each for each in self.all if each.suit in self.suits and each.line == line.number]
+        if not (able := [each for each in able if self._is_of(each, holder, line)]):
+            return None
+        context = self.setup.context(able[0], task.run)
+        able = [each for each in able if each.context == context]
+        for each in able:
+            if (values and each.lacks(values)) or self.is_cramped(each, task, expected):
+                return None
+        return able[0] if able else None
+
+    def _suit_of(self, slot: Process) -> int:
+        kind = slot.line, slot.epoch, slot.holder, slot.context
+        for number, each in self.suits.items():
+            if each == kind:
+                return number
+        self._last_suit = self._last_suit % MOST_SUITS + 1
+        self.suits[self._last_suit] = kind
+        return self._last_suit
+
+    def deal(self, slot: Process, task: Task) -> None:
+        """Gives an idle process its task, with all that depends on the process."""
+        placed = None if task.stepwise else self.pin(slot.pinned, task, task.run.inputs)
+        order = task.order(placed, slot.output)
+        order.allowance = slot.allowance
         if (context := self.setup.context(slot, task.run)) != slot.context:
             slot.context = order.context = context
         if task.run.sets_up and (line := self.setup.line_at(slot)):
@@ -87,7 +140,11 @@ class Slots(Pool):
             order.is_missed = not line.parent and bool(self.setup.lasting_lines())
             line.began(context)
         else:
-            self.sharing.place(slot, task, order.inputs or [])
+            if task.stored:
+                self.sharing.mark(task, placed or [])
+                self.sharing.place(slot, task, placed or [])
+            if not (slot.kept or slot.is_spent):
+                slot.suit = order.suit = self._suit_of(slot)
         self.tell(slot, order)
 
     def importing(self, slot: Process, module: str) -> None:
@@ -114,8 +171,7 @@ class Slots(Pool):
             self._store.outbox.append(Seceded(task.run.key))
 
     def ended(self, slot: Process) -> None:
-        self.unpin(slot)
-        self.drop_output(slot)
+        self._let_go(slot)
         self.setup.ended(slot)
         self.tree.ended(slot)
         self._start_ahead()
@@ -155,12 +211,15 @@ class Slots(Pool):
 
         A leak must also be worth the loss of its process's caches.
         """
-        least = max(self._bloat, room // self.count)
-        leaky = [each for each in self.all if each.leak > max(least, sum(each.caches) // 4)]
-        leaky = [each for each in leaky if each.is_idle and self._is_bloated(each)]
+        leaky = [each for each in self.leaky(room) if each.is_idle]
         for slot in leaky:
             self.clear(slot)
         return bool(leaky)
+
+    def leaky(self, room: int) -> list[Process]:
+        least = max(self._bloat, room // self.count)
+        leaky = [each for each in self.all if each.leak > max(least, sum(each.caches) // 4)]
+        return list(filter(self._is_bloated, leaky))
 
     def is_cramped(self, slot: Process, task: Task, expected: int) -> bool:
         """Whether what earlier tasks left in a process is in this task's way."""
@@ -217,36 +276,47 @@ class Slots(Pool):
         self.vacate(slot)
         slot.shrunk = True
 
-    def vacate(self, slot: Process) -> None:
-        self.unpin(slot)
-        self.drop_output(slot)
-        slot.move(State.IDLE)
-        task, slot.task, slot.raising = slot.task, None, None
-        slot.shrunk = slot.is_blocked = slot.has_seceded = False
-        slot.is_used, slot.claim, slot.exposed = slot.is_used or task is not None, None, 0
-        if task and slot.held - slot.base > self._ledger.usable // 4:
-            self._caching.append(session_of(task.run.key))
-        if slot.is_used:
+    def part(self, slot: Process, task: Task | None) -> None:
+        """A process has done with a task or an order, whether it rests or goes on."""
+        self._let_go(slot)
+        slot.task, slot.exposed = None, 0
+        if task is not None:
+            slot.is_used = True
+        if slot.is_used and slot.held != slot.base:
+            if task and slot.held - slot.base > self._ledger.usable // 4:
+                self._caching.append(session_of(task.run.key))
             slot.note_gain()
+        is_new = task is not None and not (task.run.user in slot.users or task.run.sets_up)
+        if task and is_new and self.setup.has_own(slot, task.run.user):
+            slot.users.add(task.run.user)
+        if slot.taken:
+            self.sharing.task_ended(slot)
+
+    def vacate(self, slot: Process) -> None:
+        self.part(slot, task := slot.task)
+        slot.move(State.IDLE)
+        slot.raising, slot.claim, slot.suit = None, None, 0
+        slot.shrunk = slot.is_blocked = slot.has_seceded = False
         if (task is None or task.run.sets_up) and (line := self.setup.line_at(slot)):
             user = task.run.user if task else None
             self.setup.finished(line, slot, user)
             return self._after_set_up(user)
         if task and slot.kept and slot.kept[0].key == task.run.key:
             slot.keeps_for = task.run.user
-        if task and self.setup.has_own(slot, task.run.user):
-            slot.users.add(task.run.user)
-        if slot.taken:
-            self.sharing.task_ended(slot)
         if self._is_useless(slot) and slot in self.all:
             self.end(slot)
 
-    def pin(self, slot: Process, task: Task, inputs: list[Input]) -> list[process.Placed]:
-        all_placed = [process.Placed(e.key, e.checksum, e.size, 0, e.data) for e in inputs]
-        for each, placed in zip(inputs, all_placed, strict=True):
+    def pin(
+        self, pinned: list[Copy], task: Task, inputs: list[Input], are_asked_for: bool = False
+    ) -> list[process.Placed]:
+        all_placed = []
+        for each in inputs:
+            all_placed.append(
+                placed := process.Placed(each.key, each.checksum, each.size, 0, each.data)
+            )
             if each.data is not None:
                 continue
-            if each.key in task.loaded and slot.need is None:
+            if each.key in task.loaded and not are_asked_for:
                 placed.is_absent = True
                 continue
             copy = self._store.copies[each.key]
@@ -255,7 +325,7 @@ class Slots(Pool):
                 placed.offset, placed.on_disk = copy.disk, True
             else:
                 copy.pins += 1
-                slot.pinned.append(copy)
+                pinned.append(copy)
                 placed.offset, placed.hot = copy.offset, each.hot
                 placed.shared = task.shares(each)
         return all_placed
@@ -265,13 +335,24 @@ class Slots(Pool):
             self._store.unpin(copy)
         slot.pinned = []
 
+    def _let_go(self, slot: Process) -> None:
+        if slot.pinned:
+            self.unpin(slot)
+        if slot.output is not None:
+            self.drop_output(slot)
+        if slot.card:
+            self.spare_cards.append(slot.card)
+            slot.card = 0
+
     def take_output(self, slot: Process, size: int) -> Copy:
         """The space that a finished task wrote to, cut down to the result's size."""
         output, slot.output = slot.output, None
         assert output is not None
         if output.offset >= 0:
-            kept = whole_pages(size)
-            self._ledger.arena.free(output.offset + kept, whole_pages(output.size) - kept)
+            start, end = output.offset + whole_pages(size), output.offset + whole_pages(output.size)
+            if start < end:
+                self._store.effects.append(Detach(start, end))
+                self._ledger.arena.free(start, end - start)
         output.size = size
         return output
 

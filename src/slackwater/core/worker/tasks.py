@@ -7,18 +7,20 @@ from collections.abc import Callable
 from itertools import zip_longest
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.board import Board, Cards
 from slackwater.core.worker.effects import Copy, Cull
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
+from slackwater.core.worker.queueing import Queueing
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import OVERREACHED, Reason, not_started_again
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
-from slackwater.protocol.base import Cause, Failure, Output, basis_of, session_of
+from slackwater.protocol.base import Cause, Failure, Output, basis_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
@@ -26,7 +28,6 @@ from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
 RECENT_RESULTS = 1_024
-MOST_OVERTAKEN = 4  # by urgent tasks, so that a stream of them starves no one
 # The most that a stopped run is left to finish: after a cancellation, and when nobody is in a hurry
 # or its process keeps results.
 BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
@@ -44,13 +45,15 @@ class Tasks:
     """Reports each task that it accepts exactly once, as Done, Erred or Returned."""
 
     def __init__(
-        self, store: Store, slots: Slots, pausing: Pausing, renew: Callable[[], None]
+        self, store: Store, slots: Slots, pausing: Pausing, cards: Cards, renew: Callable[[], None]
     ) -> None:
         self.assigned: dict[int, Task] = {}
         self.recent: deque[link.Done] = deque(maxlen=RECENT_RESULTS)
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.unreported: list[link.Erred] = []  # raised with no scheduler to tell
         self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
+        self.board = Board(store, slots, cards, self.finish)
+        self._queueing = Queueing(slots.queue)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -59,13 +62,13 @@ class Tasks:
         self._doubts: list[tuple[float, Process, Task | None]] = []  # see MayGoOn
         self._outbox = store.outbox
 
-    def slot_said(self, index: int, message: process.FromSlot | FromGate) -> None:
+    def slot_said(self, index: int, message: process.FromSlot | process.Outcome | FromGate) -> None:
         slot = self._slots.at(index)
         match message:
             case Holding():
                 slot.note(message, self._store.now)
             case process.Result():
-                self.finish(slot, message)
+                self.finish(slot, message, goes_on=False)
             case process.Idle():
                 self._slots.became_idle(slot)
             case process.Raised():
@@ -96,6 +99,8 @@ class Tasks:
                 self._slots.setup.heard(slot, message)
             case process.Secede():
                 self._slots.secede(slot, message)
+                if message.waits and slot.suit in self._slots.suits:  # it has no slot to go on in
+                    self.board.clear()
             case process.MayGoOn():
                 self._doubts.append((self._store.now, slot, slot.task))
                 self._renew()
@@ -135,14 +140,19 @@ class Tasks:
         if self._pausing.health.paused and not (description or run.sets_up):
             self._outbox.append(link.Returned([run.key], runs=[run.number]))
             return
-        stored = [each for each in run.inputs if each.data is None]
-        size, usable = sum(footprint(each.size) for each in stored), self._ledger.usable
+        stored, size, usable, is_current = [], 0, self._ledger.usable, True
+        for each in run.inputs:
+            if each.data is None:
+                stored.append(each)
+                size += footprint(each.size)
+                is_current &= self._store.use(each)
         stepwise = run.steps > 1 and size > usable // 2
         copies = run.writes_inputs and size <= usable // 3
-        is_crowded = sum(each.size for each in stored if not each.hot) > self._slots.share // 8
-        task = Task(run, stored, stepwise, run.scratch, copies, is_crowded, description)
+        task = Task(run, stored, stepwise, run.scratch, copies, False, description)
+        if stored:
+            task.is_crowded = task.cold_bytes > self._slots.share // 8
         self.assigned[run.key] = task
-        if not all([self._store.use(each) for each in stored]):
+        if not is_current:
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
             self.refuse(task)
@@ -151,11 +161,13 @@ class Tasks:
         elif run.bulk > usable * 2 // 3:
             self.end(task, self._too_large("has too many inputs"))
         elif description:
-            self._slots.queue.insert(0, task)
+            self._queueing.put_first(task)
         else:
-            self._enqueue(task)
+            self._queueing.add(task)
 
     def recall(self, recall: link.Recall) -> None:
+        if (recall.stop or recall.at_once) and not self.assigned.keys().isdisjoint(recall.keys):
+            self.board.clear()
         for key, number in zip_longest(recall.keys, recall.runs, fillvalue=0):
             if (task := self.assigned.get(key)) is None or number not in (task.run.number, 0):
                 continue
@@ -164,6 +176,8 @@ class Tasks:
                 task.is_deserted = recall.deserted
             elif recall.stop and task.is_deserted and not recall.deserted:  # and is cancelled now
                 task.is_deserted, task.stopped_at = False, self._store.now
+            if not self.board.withdraw(task):
+                continue
             if task in self._slots.queue or self._is_superseded(recall, task):
                 self.end(task)
             elif recall.stop:
@@ -195,17 +209,19 @@ class Tasks:
         if (key := source.key) not in self._store.uses or key in self._store.copies:
             return
         for task in [t for t in self._slots.queue if any(each.key == key for each in t.stored)]:
-            self.end(task)
+            if self.board.withdraw(task) and task in self._slots.queue:
+                self.end(task)
         for task in [slot.task for slot in self._slots.all if slot.task and slot.next_inputs]:
             if any(each.key == key for each in task.awaited):
                 self.end(task)
 
-    def finish(self, slot: Process, result: process.Result) -> None:
+    def finish(self, slot: Process, result: process.Result, goes_on: bool) -> None:
         task = slot.task
         assert task is not None
         run = task.run
         if (held := self._store.copies.get(run.key)) is not None and held.number:
-            self._leave(slot, result.tainted)  # it may be the last copy, and these bytes may differ
+            # It may be the last copy, and these bytes may differ.
+            self._leave(slot, result.tainted, goes_on)
             self._forget(task)
             report = link.Returned([run.key], 0, result.checksum, result.had_effect, [run.number])
             return self._outbox.append(report)
@@ -214,7 +230,8 @@ class Tasks:
         else:
             copy = Copy(run.key, result.size, 0, data=result.data)
         copy.checksum, copy.ready, copy.next_use = result.checksum, copy.disk < 0, run.next_use
-        copy.basis = basis_of([each.checksum for each in run.inputs])
+        if run.inputs:
+            copy.basis = basis_of([each.checksum for each in run.inputs])
         copy.meaning = result.meaning
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
@@ -222,7 +239,8 @@ class Tasks:
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             slot.kept.append(copy)
-        self._leave(slot, result.tainted)
+        self.board.note_time(result.seconds)
+        self._leave(slot, result.tainted, goes_on)
         self._forget(task)
         self._store.add(copy)
         if run.overflow:
@@ -238,7 +256,7 @@ class Tasks:
                 copy.basis,
                 result.seconds,
                 None if result.keeps else result.data,  # so that it is lost with its process
-                scratch if scratch > self._slots.small_grant else 0,
+                scratch if scratch > 0 and scratch > self._slots.small_grant else 0,
                 task.copies_inputs,
                 restarts=task.restarts,
                 meaning=result.meaning,
@@ -318,7 +336,7 @@ class Tasks:
         if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
         else:
-            self._slots.queue.insert(0, task)
+            self._queueing.put_first(task)
 
     def leave_hung_disk(self, slot: Process) -> None:
         if may_run_again(slot):
@@ -362,27 +380,9 @@ class Tasks:
     def hand_back(self, keep: int = 0) -> None:
         """Set-up stays, as it is for this worker alone."""
         queue = self._slots.queue
+        self.board.clear()
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
             self.end(queue.pop())
-
-    def _enqueue(self, task: Task) -> None:
-        """Sessions take turns as their tasks arrive; within one, the lower order goes first."""
-        queue, run = self._slots.queue, task.run
-        place = sum(each.run.sets_up for each in queue) if run.sets_up else len(queue)
-        while place and not queue[place - 1].run.sets_up:
-            ahead = queue[place - 1]
-            other = ahead.run
-            haste, others_haste = (run.urgent, run.depth), (other.urgent, other.depth)
-            if haste > others_haste:
-                if ahead.overtaken >= MOST_OVERTAKEN:
-                    break
-                ahead.overtaken += 1
-            earlier = (other.priority, run.key) < (run.priority, other.key)
-            sooner = earlier and session_of(other.key) == session_of(run.key)
-            if not (haste > others_haste or (sooner and haste == others_haste)):
-                break
-            place -= 1
-        queue.insert(place, task)
 
     def _stop(self, slot: Process, reason: Reason) -> None:
         task, is_loading = slot.task, slot.request and slot.request.stage is Stage.LOADING
@@ -390,10 +390,12 @@ class Tasks:
         if task is not None:
             self.restart(task, reason, has_run=not (is_loading or reason is Reason.MOVED))
 
-    def _leave(self, slot: Process, is_tainted: bool) -> None:
+    def _leave(self, slot: Process, is_tainted: bool, goes_on: bool = False) -> None:
         """A process that keeps results has made its own copy of any input that it refers to."""
         slot.is_spent |= is_tainted
-        if is_tainted and not slot.kept:
+        if goes_on:
+            self._slots.part(slot, slot.task)
+        elif is_tainted and not slot.kept:
             self._slots.end(slot)
         else:
             self._slots.vacate(slot)
@@ -445,6 +447,7 @@ class Tasks:
 
     def _withdraw(self, task: Task) -> None:
         """Takes it off the queue, or ends its process."""
+        assert task.card is None
         if task in self._slots.queue:
             self._slots.queue.remove(task)
         for slot in self._processes_of(task):
@@ -455,6 +458,7 @@ class Tasks:
 
     def _forget(self, task: Task) -> None:
         del self.assigned[task.run.key]
-        self._ledger.charge(heap=-task.description)
+        if task.description:
+            self._ledger.charge(heap=-task.description)
         for each in task.stored:
             self._store.unuse(each.key)

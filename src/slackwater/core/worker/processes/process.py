@@ -60,6 +60,8 @@ class Process(Account):
     claim: Task | None = None  # which waits for it to be idle
     # Its task.
     task: Task | None = None
+    suit: int = 0  # of the offers that it may go on to
+    card: int = 0  # unless the task was dealt
     started: float = 0.0
     pinned: list[Copy] = field(default_factory=list)
     output: Copy | None = None  # space set aside for the result

@@ -110,11 +110,16 @@ class Sharing:
         growth += sum(_growth(each, each.taken) for each in self._tree.leaves if each.taken)
         return growth + self._store.ledger.usable // 12  # short of a pause
 
-    def place(self, process: Process, task: Task, inputs: list[Placed]) -> None:
-        """Says which inputs of a task that is starting are to be kept."""
+    def mark(self, task: Task, inputs: list[Placed]) -> None:
+        """Says which of a task's inputs are to be kept, whichever process takes it."""
+        values = {each.key for each in self.values_of(task)} if task.reused else ()
         for each, placed in zip(task.run.inputs, inputs, strict=False):
-            if (each.hot or each.single) and COSTLY_BYTES <= each.size < LARGE_VALUE:
-                placed.keep = not task.from_disk
+            if each.hot or each.single:
+                is_modest = COSTLY_BYTES <= each.size < LARGE_VALUE and not task.from_disk
+                placed.keep = is_modest or each.key in values
+
+    def place(self, process: Process, task: Task, inputs: list[Placed]) -> None:
+        """A task is starting. If it was taken from the board, it is too late to give `inputs`."""
         if not task.reused:
             return
         process.taken = values = self.values_of(task)
@@ -124,9 +129,8 @@ class Sharing:
         self.holders.note_use(process.holder, task.run.user)
         new = [each for each in values if not (process.holder and each in process.holder.values)]
         new = [each for each in new if each.key not in task.loaded]
-        process.offered = list(filter(self._may_share, new))
+        process.offered = [] if process.card else list(filter(self._may_share, new))
         for placed in inputs:
-            placed.keep |= any(placed.key == value.key for value in values)
             placed.offer = any(placed.key == value.key for value in process.offered)
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> list[Value]:

@@ -9,7 +9,7 @@ from slackwater.core.worker.effects import End, Start, Tell
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.processes.process import Process, State
 from slackwater.protocol.memory import ToGate
-from slackwater.protocol.slots import ToSlot
+from slackwater.protocol.slots import Execute, ToSlot
 
 FRESH_PROCESS = 18 * MIB  # reserved while a task process starts
 FRESH_FORK = 4 * MIB  # the pages that a fork copies as it starts
@@ -38,7 +38,7 @@ class Tree:
         self._emit(Start(new.index, origin.index if origin else None))
         return new
 
-    def tell(self, process: Process, message: ToSlot | ToGate) -> None:
+    def tell(self, process: Process, message: ToSlot | Execute | ToGate) -> None:
         self._emit(Tell(process.index, message))
 
     def order(self, process: Process, message: ToSlot) -> None:
