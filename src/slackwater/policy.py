@@ -1,7 +1,9 @@
 """The public interface for writing a memory policy. See docs/memory.md."""
 
+from slackwater.core.replicas.exposure import Exposure
 from slackwater.core.replicas.interface import (
     Add,
+    Checkpoint,
     Drop,
     Move,
     Node,
@@ -11,4 +13,15 @@ from slackwater.core.replicas.interface import (
     View,
 )
 
-__all__ = ["Add", "Drop", "Move", "Node", "Policy", "Result", "Suggestion", "View"]
+__all__ = [
+    "Add",
+    "Checkpoint",
+    "Drop",
+    "Exposure",
+    "Move",
+    "Node",
+    "Policy",
+    "Result",
+    "Suggestion",
+    "View",
+]

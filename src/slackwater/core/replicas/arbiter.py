@@ -54,7 +54,7 @@ class Arbiter:
     """The only way for a needed result to gain a copy unasked by a task, or to give one up."""
 
     def __init__(self, cluster: Cluster, transfers: Transfers) -> None:
-        self._cluster = cluster
+        self.cluster = cluster
         self._transfers = transfers
         self.coming: dict[int, dict[Worker, Worker | None]] = {}  # targets, and whom they relieve
         self.dropping: dict[int, set[Worker]] = {}
@@ -74,7 +74,7 @@ class Arbiter:
         to_disk: bool = False,
     ) -> bool:
         """Asks a worker for a copy. Once it has one, the copy on `instead_of` is dropped."""
-        cluster, key = self._cluster, result.key
+        cluster, key = self.cluster, result.key
         coming = self.coming.get(key, {})
         if (
             not (result.ready or result.holders)
@@ -98,7 +98,7 @@ class Arbiter:
 
     def cannot_spill(self, worker: Worker) -> bool:
         """A worker itself forgets its disk's failure as soon as it has nothing to write."""
-        lately = self._cluster.now - worker.disk_failed_at < FAILED_DISK_SECONDS
+        lately = self.cluster.now - worker.disk_failed_at < FAILED_DISK_SECONDS
         return lately or worker.health.out_of_room or not worker.health.disk_room
 
     def answered(self, worker: Worker, key: int) -> None:
@@ -110,7 +110,7 @@ class Arbiter:
         if not self.coming[key]:
             del self.coming[key]
         if (result := worker.held.get(key)) is None:
-            worker.declined_at = self._cluster.now
+            worker.declined_at = self.cluster.now
         elif relieved is not None:
             self.drop(result, relieved, f"it moved to {worker.name}")
 
@@ -145,8 +145,8 @@ class Arbiter:
             self._gathering -= keys
 
     def keep(self, result: Result, worker: Worker, reason: str) -> None:
-        self._cluster.tell(worker, Keep(result.key))
-        self._cluster.note("keep", result, worker, reason)
+        self.cluster.tell(worker, Keep(result.key))
+        self.cluster.note("keep", result, worker, reason)
 
     def advance(self) -> None:
         """Asks each voucher once, about all its keys."""
@@ -154,8 +154,8 @@ class Arbiter:
             number = next(self._round_numbers)
             self._unchecked[voucher] += sum(each[0].size for each in drops.values())
             allowed = VOUCH_SECONDS + voucher.alive * self._unchecked[voucher] / SLOWEST_CHECK
-            self._rounds[number] = _Round(voucher, self._cluster.now + allowed, drops)
-            self._cluster.tell(voucher, Vouch(number, list(drops)))
+            self._rounds[number] = _Round(voucher, self.cluster.now + allowed, drops)
+            self.cluster.tell(voucher, Vouch(number, list(drops)))
         self._unasked.clear()
 
     def vouched(self, voucher: Worker, answer: Vouched) -> None:
@@ -169,18 +169,18 @@ class Arbiter:
             del self._rounds[answer.round]
 
     def commit(self, result: Result, worker: Worker, reason: str) -> None:
-        self._cluster.strike(result, worker)
+        self.cluster.strike(result, worker)
         self._transfers.lost(result, worker)
-        self._cluster.totals.bytes_dropped += result.size
-        self._cluster.note("drop", result, worker, reason)
+        self.cluster.totals.bytes_dropped += result.size
+        self.cluster.note("drop", result, worker, reason)
         if self.cannot_spill(worker):  # so even a safeguard may have gone
-            self._cluster.weakened[result.key] = result
+            self.cluster.weakened[result.key] = result
         worker.dropped[result.key] = None
         if len(worker.dropped) > REMEMBERED_DROPS:
             del worker.dropped[next(iter(worker.dropped))]
 
     def tick(self) -> None:
-        now = self._cluster.now
+        now = self.cluster.now
         for number in [number for number, each in self._rounds.items() if each.deadline <= now]:
             self._give_up(number, f"{self._rounds[number].voucher.name} did not answer in time")
 
@@ -217,7 +217,7 @@ class Arbiter:
         for key in list(self._rounds[number].drops):
             for drop in self._take(number, key):
                 self._close(drop)
-                self._cluster.totals.drops_unconfirmed += 1
+                self.cluster.totals.drops_unconfirmed += 1
                 self.keep(drop.result, drop.worker, reason)
         del self._rounds[number]
 
@@ -225,13 +225,13 @@ class Arbiter:
         """How many copies beyond those required would be left without this one."""
         if result.key in self._gathering and not leaving.retiring:
             return -1
-        required = self._cluster.requested_copies.get(result.key, 1)
+        required = self.cluster.requested_copies.get(result.key, 1)
         if leaving.retiring:
-            required = min(required, max(self._cluster.staying, 1))
+            required = min(required, max(self.cluster.staying, 1))
         elif required > 1 and _is_alone_on_second_machine(result, leaving):
             return -1
         elif required > 1:
-            required += sum(result.key in each.held for each in self._cluster.retiring)
+            required += sum(result.key in each.held for each in self.cluster.retiring)
         return len(result.holders or ()) - 1 - required
 
     def _close(self, drop: _Drop) -> None:

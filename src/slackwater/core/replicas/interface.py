@@ -9,6 +9,8 @@ from itertools import islice
 from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.checkpoints import Checkpoints
+from slackwater.core.replicas.exposure import Exposure
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
@@ -114,6 +116,11 @@ class Result:
         return _is_held(self._record)
 
     @property
+    def checkpoint(self) -> str | None:
+        """The reason for the checkpoint that it is in."""
+        return self._arbiter.cluster.checkpointed.get(self._record)
+
+    @property
     def block(self) -> bool:
         """An exchange reads its sections where it is, so a copy would send them twice."""
         dependents = self._record.dependents
@@ -155,7 +162,11 @@ class View:
     """The cluster during one policy cycle."""
 
     def __init__(
-        self, cluster: Cluster, arbiter: Arbiter, changed: Iterable[records.Result]
+        self,
+        cluster: Cluster,
+        arbiter: Arbiter,
+        checkpoints: Checkpoints,
+        changed: Iterable[records.Result],
     ) -> None:
         self.now = cluster.now
         self.network_rate = cluster.network_rate
@@ -163,7 +174,17 @@ class View:
         self.machines = len(cluster.hosts)
         self._cluster = cluster
         self._arbiter = arbiter
+        self._checkpoints = checkpoints
         self._changed = changed
+
+    @property
+    def loss_rate(self) -> float:
+        """How often a second workers have lately been lost. Those that went together count once."""
+        return self._checkpoints.loss_rate()
+
+    def exposures(self) -> Iterator[Exposure]:
+        """The checkpoints that one client could have, fullest first. Clients take turns."""
+        return self._checkpoints.exposures()
 
     def nodes(self) -> list[Node]:
         return [Node(worker, self._arbiter) for worker in self._cluster.workers.values()]
@@ -180,13 +201,20 @@ class View:
         return (Node(worker, self._arbiter) for worker in self._cluster.speeds.slow if worker.alive)
 
     def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
-        """Results made since the last cycle, and hot or held ones that lost a holder."""
-        return self._existing(each for each in self._changed if each.group.seconds >= least_seconds)
+        """Results made or checkpointed since the last cycle, and those that lost a holder."""
+        return self._existing(
+            each for each in self._changed if each.hot or each.group.seconds >= least_seconds
+        )
 
     def newly_held(self, most_bytes: int) -> Iterator[Result]:
         """Those of `changed` that are `held`, if they and their siblings have at most so much."""
         held = (each for each in self._changed if each.holds and _is_held(each))
         return self._existing(each for each in held if each.size * each.group.live <= most_bytes)
+
+    def newly_checkpointed(self) -> Iterator[Result]:
+        """Those of `changed` that are in a checkpoint."""
+        kept = self._cluster.checkpointed
+        return self._existing(filter(kept.__contains__, self._changed) if kept else ())
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""
@@ -223,7 +251,15 @@ class Move:
     reason: str
 
 
-Suggestion = Add | Drop | Move
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    """Keeps these results past their last use, until a later one is on two machines."""
+
+    exposure: Exposure
+    reason: str
+
+
+Suggestion = Add | Drop | Move | Checkpoint
 
 
 class Policy:

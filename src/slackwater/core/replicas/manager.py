@@ -9,7 +9,18 @@ from functools import partial
 from itertools import islice
 
 from slackwater.core.replicas.arbiter import Arbiter
-from slackwater.core.replicas.interface import Add, Drop, Move, Node, Policy, Result, View
+from slackwater.core.replicas.checkpoints import Checkpoints
+from slackwater.core.replicas.exposure import Exposure
+from slackwater.core.replicas.interface import (
+    Add,
+    Checkpoint,
+    Drop,
+    Move,
+    Node,
+    Policy,
+    Result,
+    View,
+)
 from slackwater.core.replicas.tuning import MOST_CHANGED, MOST_SUGGESTIONS, SUSPENDED_SECONDS
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
@@ -19,7 +30,7 @@ from slackwater.protocol.workers import Keep, Offer
 # Makes each call into a policy. The real scheduler's interrupts one that overruns.
 Guard = Callable[[Callable[[], None]], None]
 # A result, its source and target, the reason, and whether the target may spill for it.
-_Decision = tuple[records.Result, Worker | None, Worker | None, str, bool]
+_Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint
 
 
 class Manager:
@@ -34,19 +45,25 @@ class Manager:
     ) -> None:
         self.policies = policies
         self.changed: deque[records.Result] = deque(maxlen=MOST_CHANGED)
+        self.checkpoints = Checkpoints(cluster)
         self._cluster = cluster
         self._arbiter = arbiter
         self._guard = guard
         self._suspended: dict[int, float] = {}
 
     def cycle(self) -> None:
-        arbiter = self._arbiter
-        view = View(self._cluster, arbiter, list(self.changed))
+        arbiter, changed = self._arbiter, list(self.changed)
+        changed += self.checkpoints.advance(changed)
+        view = View(self._cluster, arbiter, self.checkpoints, changed)
         self.changed.clear()
         for policy in self._available():
             decisions: list[_Decision] = []
             self._contain(policy, partial(self._ask, policy, view, decisions))
-            for record, source, target, reason, to_disk in decisions:
+            for decision in decisions:
+                if isinstance(decision, Checkpoint):
+                    self.checkpoints.begin(decision.exposure, decision.reason)
+                    continue
+                record, source, target, reason, to_disk = decision
                 if target is not None:
                     # Any other disk is a better place to spill than a slow one.
                     to_disk |= bool(source and source.slow and source.slow.disk > 1)
@@ -61,7 +78,8 @@ class Manager:
         if record is None or record.holders is None or len(record.holders) < 2:
             self._cluster.tell(worker, Keep(offer.key))
             return
-        view, result, reasons = View(self._cluster, arbiter, ()), Result(record, arbiter), []
+        view = View(self._cluster, arbiter, self.checkpoints, ())
+        result, reasons = Result(record, arbiter), []
 
         def consult(policy: Policy) -> None:
             if answer := policy.offered(view, result, Node(worker, arbiter)):
@@ -99,4 +117,6 @@ class Manager:
                 return record, source, None, str(reason), False
             case Move(Result(record), Node(source), Node(target), reason):
                 return record, source, target, str(reason), False
+            case Checkpoint(Exposure() as found, reason):
+                return Checkpoint(found, str(reason))
         raise TypeError(f"{suggestion!r} is not an Add, Drop or Move of a result on a node")

@@ -2,19 +2,29 @@
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Iterator
 from itertools import chain, cycle, islice, takewhile
 from math import inf
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.replicas.interface import Add, Move, Node, Policy, Result, Suggestion, View
+from slackwater.core.replicas.interface import (
+    Add,
+    Checkpoint,
+    Move,
+    Node,
+    Policy,
+    Result,
+    Suggestion,
+    View,
+)
 from slackwater.core.replicas.tuning import (
     ASSUMED_DISK_RATE,
     COSTLY_SECONDS,
     FEW_SIBLINGS,
     GUARDED_AT_ONCE,
-    HELD_AT_ONCE,
     HOT_RESULTS,
+    LEAST_RISK,
     MOST_NODES,
     SMALL_HELD_BYTES,
 )
@@ -30,17 +40,18 @@ def _on_several_machines(result: Result, without: Node | None = None) -> bool:
     return False
 
 
-def _is_precious(result: Result, view: View) -> bool:
-    """Hot, or one of a few results that took far longer to make than to copy."""
+def _stake(result: Result, view: View) -> str | None:
+    """Why its loss would cost more than a second copy, if it would."""
+    if result.held and result.size * result.siblings <= SMALL_HELD_BYTES:
+        return "a user holds it, and it is small and may not come out the same again"
+    if result.size <= KIB:
+        return None
     if result.hot:
-        return result.size > KIB
-    if result.siblings > FEW_SIBLINGS or result.size <= KIB or result.block:
-        return False
-    return result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate)
-
-
-def _is_small_and_held(result: Result) -> bool:
-    return result.held and result.size * result.siblings <= SMALL_HELD_BYTES
+        return "it is hot, and on one machine only"
+    is_few = result.siblings <= FEW_SIBLINGS and not result.block
+    if is_few and result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate):
+        return f"it took {result.seconds:,.0f} s to make, and is on one machine only"
+    return result.checkpoint
 
 
 def _roomy(view: View, below: float) -> Iterator[Node]:
@@ -73,61 +84,64 @@ class Spread(Policy):
 
 
 class Safeguard(Policy):
-    """Keeps hot and costly results on two machines, so that losing one costs little.
+    """Keeps a result on two machines where losing it would cost more than the copy.
 
-    So it does with small results that users hold. If one of those is lost, and comes out
-    differently, nothing can take its place.
+    A hot or costly one is worth that alone. Others are worth it together, as a checkpoint that cuts
+    their lineage short. In the limit, one that a user holds may not be made again at any price.
     """
 
     def __init__(self) -> None:
-        self._guarded: dict[Result, None] = {}  # looked at in turn, since any may lose a copy
-        self._held: dict[Result, None] = {}  # and not yet seen on two machines
+        self._unsafe: dict[Result, None] = {}  # not yet seen on two machines
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        return chain(self._copy_precious(view), self._copy_held(view))
+        return chain(self._copies(view), islice(self._checkpoints(view), 1))
 
-    def _copy_held(self, view: View) -> Iterator[Suggestion]:
-        self._held.update(dict.fromkeys(view.newly_held(SMALL_HELD_BYTES)))
-        if not self._held:
-            return
-        able = (each for each in _roomy(view, below=inf) if not each.disk_full)
-        roomy = list(islice(able, MOST_NODES)) if view.machines > 1 else []
-        targets = cycle(roomy)
-        for result in list(islice(self._held, HELD_AT_ONCE)):
-            del self._held[result]
-            if not (result.copies and result.held) or _on_several_machines(result):
+    def _checkpoints(self, view: View) -> Iterator[Suggestion]:
+        """Young's rule: one is due when the loss expected since the last has reached its cost."""
+        for each in view.exposures():
+            risk = min(max(view.loss_rate * each.age / 2, LEAST_RISK), 1.0)
+            if risk * each.redo_seconds >= each.copy_seconds:
+                yield Checkpoint(
+                    each,
+                    f"it is in a checkpoint: a lost machine would cost {each.redo_seconds:,.1f} s "
+                    f"of work, at a risk of {risk:.0%}, and the copies {each.copy_seconds:,.2f} s",
+                )
+
+    def _copies(self, view: View) -> Iterator[Suggestion]:
+        new = chain(
+            islice(view.hot(), HOT_RESULTS),
+            (each for each in view.changed(COSTLY_SECONDS) if _stake(each, view)),
+            view.newly_held(SMALL_HELD_BYTES),
+            view.newly_checkpointed(),
+        )
+        self._unsafe.update(dict.fromkeys(new))
+        roomy: deque[Node] | None = None
+        for result in list(islice(self._unsafe, GUARDED_AT_ONCE)):
+            del self._unsafe[result]
+            is_alone = result.copies and not _on_several_machines(result)
+            if not (is_alone and (reason := _stake(result, view))):
                 continue
-            self._held[result] = None
+            self._unsafe[result] = None
+            if result.coming or view.machines < 2:
+                continue
+            roomy = self._targets(view) if roomy is None else roomy
             home = next(result.holders()).machine
-            others = (each for each in islice(targets, len(roomy)) if each.machine != home)
-            if not result.coming and (target := next(others, None)):
-                reason = "a user holds it, and it is small and on one machine"
-                yield Add(result, target, reason, to_disk=True)
+            for _ in range(len(roomy)):
+                roomy.rotate(-1)
+                if roomy[-1].machine != home and result.size < roomy[-1].room:
+                    yield Add(result, roomy[-1], reason, to_disk=True)
+                    break
 
-    def _copy_precious(self, view: View) -> Iterator[Suggestion]:
-        new = [each for each in view.changed(COSTLY_SECONDS) if _is_precious(each, view)]
-        self._guarded.update(dict.fromkeys(new))
-        in_turn = list(islice(self._guarded, GUARDED_AT_ONCE))
-        for result in in_turn:
-            del self._guarded[result]
-        candidates = chain(new[-GUARDED_AT_ONCE:], in_turn, islice(view.hot(), HOT_RESULTS))
-        precious = dict.fromkeys(e for e in candidates if e.copies and _is_precious(e, view))
-        self._guarded.update(precious)
-        unsafe = [each for each in precious if not (each.coming or _on_several_machines(each))]
-        if view.machines < 2 or not unsafe:
-            return
-        targets: dict[str, Node] = {}  # the emptiest of each machine
+    @staticmethod
+    def _targets(view: View) -> deque[Node]:
+        """The emptiest, on two machines at least."""
+        found = deque[Node]()
         for node in (each for each in _roomy(view, below=inf) if not each.disk_full):
-            targets.setdefault(node.machine, node)
-            if len(targets) == min(MOST_NODES, view.machines):
+            if len(found) < MOST_NODES or node.machine != found[0].machine:
+                found.append(node)
+            if len(found) > MOST_NODES:
                 break
-        for result in unsafe:
-            home = next(result.holders()).machine
-            able = (n for m, n in targets.items() if m != home and result.size < n.room)
-            if target := next(able, None):
-                del targets[target.machine]
-                reason = "it is hot or costly, and on one machine only"
-                yield Add(result, target, reason, to_disk=True)
+        return found
 
 
 class DropOnDemand(Policy):
@@ -136,8 +150,7 @@ class DropOnDemand(Policy):
     def offered(self, view: View, result: Result, node: Node) -> str | None:
         if node.disk_full:
             return "its space is needed and the disk is full"
-        is_guarded = _is_precious(result, view) or _is_small_and_held(result)
-        several = view.machines > 1 and is_guarded and _on_several_machines(result)
+        several = view.machines > 1 and _stake(result, view) and _on_several_machines(result)
         if several and not _on_several_machines(result, without=node):
             return None
         # A hot result that will be back is better written once, and then only read.

@@ -27,13 +27,29 @@ MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
 MOST_CHANGED = 20_000  # results that are shown as new in one cycle; the latest are kept
 SUSPENDED_SECONDS = 5.0  # for which a policy that raised or overran is left out
 HOT_RESULTS = 32  # looked at in one cycle
-GUARDED_AT_ONCE = 128  # hot or costly results whose copies are counted in one cycle
+GUARDED_AT_ONCE = 512  # results that may want a second copy, looked at in one cycle
 MOST_NODES = 128  # that give, and that take, in one cycle
 COSTLY_SECONDS = 2.0  # to make; a result that took longer may be worth a second copy
 FEW_SIBLINGS = 16  # with more, a second copy of each would double a collection
 SMALL_HELD_BYTES = 16 * MIB  # of a held result and its siblings, for each to get a second copy
-HELD_AT_ONCE = 512  # of those, that are looked at in one cycle
 ASSUMED_DISK_RATE = 500e6  # bytes a second, until a worker has measured its own
+
+# --- Checkpoints. journal/checkpoints.md has the measurements
+
+LEAST_RISK = 0.02  # of a loss, before any is seen; so also the most of a job's time that they take
+ONE_LOSS_SECONDS = 2.0  # within which lost workers count as one event
+LOSSES_SECONDS = 3600.0  # for which those are remembered
+CALM_SECONDS = 15.0  # that are taken to have passed before the first of them
+COPY_SECONDS = 0.001  # that a copy takes of two workers and the scheduler, whatever its size
+SPILLING_LOAD = 0.8  # of the cluster, past which a checkpoint is taken to be written too
+CHECKPOINT_ROOM = 0.5  # of the cluster's memory and disks; short of where any task is held back
+SAMPLED_RESULTS = 24  # of a worker's newest, and as many of the rest
+LINEAGE_WIDTH, LINEAGE_VISITED = 48, 4_000  # tasks in a level, and inputs in all: about 3 ms
+LEAST_REST, REST_SHARE, MOST_REST = 0.5, 0.1, 10.0  # between estimates; a share of the cut's age
+SEARCHED_AT_ONCE = 30_000  # copies, for one checkpoint in one cycle
+CHECKPOINT_SECONDS = 120.0  # after which one that is not yet safe is given up
+BETWEEN_JOBS_SECONDS = 1.0  # for which they outlast a client's work, as a loop sends more
+USELESS_SECONDS = 60.0  # after which those that no sampled lineage has reached are let go
 
 # --- Users' orders
 

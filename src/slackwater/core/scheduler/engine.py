@@ -82,6 +82,8 @@ class Engine:
         self.facts = facts = Facts(cluster)
         self.reservations = reservations = Reservations(cluster, placement)
         self.states = states = Transitions(cluster, placement, reservations, transfers)
+        checkpoints = manager.checkpoints
+        checkpoints.unneeded = states.unneeded.append
         self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states)
         forgetting = Forgetting(cluster, facts, states)
@@ -119,7 +121,7 @@ class Engine:
             claims,
             placement,
             states.strays,
-            [arbiter.left, transfers.left, self.exchanges.left, bequests.left],
+            [arbiter.left, transfers.left, self.exchanges.left, bequests.left, checkpoints.left],
         )
         self.accounts = Accounts(
             cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
@@ -127,7 +129,7 @@ class Engine:
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
         self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations)
-        self.retries = Retries(cluster, states, lifecycle, failures)
+        self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(
             cluster,
             states,

@@ -57,6 +57,7 @@ class Cluster:
         self.finishing_runs: dict[int, int] = {}  # see Fact.RUN
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
+        self.checkpointed: dict[Result, str] = {}  # and why. They linger, for write 0 if no other
         self.workers: dict[str, Worker] = {}  # by name
         self.addresses: dict[str, Worker] = {}
         self.hosts: Counter[str] = Counter()
@@ -85,7 +86,7 @@ class Cluster:
         self.requested_copies: dict[int, int] = {}  # what users asked `replicate` for
         # Where other users have raised that count: what each session asked for, and as 0 the owner.
         self.guest_copies: dict[int, dict[int, int]] = {}
-        self.weakened: dict[int, Result] = {}  # hot or replicated results that lost a holder
+        self.weakened: dict[int, Result] = {}  # results that lost a holder
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from slackwater.core.replicas.checkpoints import Checkpoints
 from slackwater.core.scheduler.again.descent import too_late
 from slackwater.core.scheduler.recovering.absences import Absence
 from slackwater.core.scheduler.running.failures import Failures
@@ -36,8 +37,14 @@ class Retries:
     steer: Callable[[Task], None]  # see Misfits
 
     def __init__(
-        self, cluster: Cluster, states: Transitions, lifecycle: Lifecycle, failures: Failures
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        lifecycle: Lifecycle,
+        failures: Failures,
+        checkpoints: Checkpoints,
     ) -> None:
+        self._checkpoints = checkpoints
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
@@ -90,6 +97,10 @@ class Retries:
 
     def retry(self, results: list[Result]) -> None:
         retried = self._failures.retry(results)
+        for session in dict.fromkeys(task.group.session for task in retried):
+            for result in self._checkpoints.release(session):
+                if result.ready and not result.literal:
+                    self._lifecycle.undo(result.task)
         inputs = dict.fromkeys(dep for task in retried for dep in task.deps if dep in self._inputs)
         needed = too_late(inputs)
         for result in [each for each in inputs if each not in needed and each.refs == 1]:

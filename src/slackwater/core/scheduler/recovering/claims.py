@@ -165,11 +165,7 @@ class Claims:
         cluster = self._cluster
         self._transfers.lost(result, worker)
         cluster.strike(result, worker)
-        if (
-            result.hot
-            or (result.holds and result.holders)
-            or result.key in cluster.requested_copies
-        ):
+        if result.hot or result.holders or result.key in cluster.requested_copies:
             cluster.weakened[result.key] = result
         if result.holders is not None or result.data is not None or result.literal:
             return

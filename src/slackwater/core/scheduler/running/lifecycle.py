@@ -165,7 +165,9 @@ class Lifecycle:
         cluster = self._cluster
         for results in consume(self._lingering.pop(write)):
             for result in results:
-                if cluster.lingering.get(result) == write:
+                if result in cluster.checkpointed and cluster.lingering[result] == write:
+                    cluster.lingering[result] = 0
+                elif cluster.lingering.get(result) == write:
                     del cluster.lingering[result]
                     result.mentions -= 1
                     if not (result.refs or cluster.recovering):

@@ -1,0 +1,195 @@
+"""Keeps all that a client needed at one moment, so that no loss sends its work further back.
+
+Whatever it does afterwards comes of those results, so they are a cut of its graph whatever its
+shape. They *linger* past their last use: their copies stay, but they are not made again if lost.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import islice
+
+from slackwater.core.replicas import exposure, tuning
+from slackwater.core.replicas.exposure import Exposure
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Group, Result, Session, Worker
+
+
+@dataclass(slots=True)
+class _Cut:
+    at: float
+    reason: str = ""
+    without: frozenset[Group] = frozenset()
+    results: set[Result] = field(default_factory=set)
+    unsearched: list[Worker] = field(default_factory=list)
+    unsafe: list[Result] = field(default_factory=list)  # not yet seen on two machines
+
+
+@dataclass(slots=True)
+class _Cuts:
+    """One client's. A small state beside a large collection has cuts of its own, more often."""
+
+    whole: _Cut
+    part: _Cut
+    useful_at: float  # when they were last seen to shorten a lineage
+    active_at: float
+    rests_until: float = 0.0
+    coming: _Cut | None = None  # which replaces an earlier one only once it is safe
+
+
+class Checkpoints:
+    """Writes `Cluster.checkpointed`. A policy says when one is worth it, and makes the copies."""
+
+    unneeded: Callable[[Result], None]  # see Transitions
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._cuts: dict[Session, _Cuts] = {}
+        self._losses: deque[float] = deque()
+        self._turn = 0
+
+    def left(self, worker: Worker) -> None:
+        """Workers that go together count as one loss."""
+        now = self._cluster.now
+        is_new = not self._losses or now > self._losses[-1] + tuning.ONE_LOSS_SECONDS
+        if worker.name in self._cluster.lost and is_new:
+            self._losses.append(now)
+            for cuts in self._cuts.values():
+                cuts.rests_until = 0.0
+
+    def loss_rate(self) -> float:
+        """A second, in the whole cluster."""
+        now, losses = self._cluster.now, self._losses
+        while losses and losses[0] < now - tuning.LOSSES_SECONDS:
+            losses.popleft()
+        return len(losses) / (now - losses[0] + tuning.CALM_SECONDS) if losses else 0.0
+
+    def exposures(self) -> Iterator[Exposure]:
+        """Those of the next client that is due."""
+        cluster = self._cluster
+        workers = list(cluster.workers.values()) if len(cluster.hosts) > 1 else []
+        for _ in range(min(len(workers), tuning.MOST_NODES)):
+            self._turn = (self._turn + 1) % len(workers)
+            worker = workers[self._turn]
+            for session in dict.fromkeys(
+                each.group.session for each in islice(reversed(worker.held.values()), 2)
+            ):
+                if (cuts := self._if_due(session)) and (
+                    sample := exposure.sample_of(cluster, worker, session)
+                ):
+                    return self._appraise(session, cuts, worker, sample)
+        return iter(())
+
+    def begin(self, found: Exposure, reason: str) -> None:
+        cluster, cuts = self._cluster, self._cuts.get(found._session)
+        if cuts is not None and cuts.coming is None and self._has_room(2 * found.size):
+            workers = list(cluster.workers.values())
+            cuts.coming = _Cut(cluster.now, reason, found._without, unsearched=workers)
+
+    def advance(self, made: list[Result]) -> list[Result]:
+        """Takes the results of the last cycle. Returns those that now want a second copy."""
+        now, found = self._cluster.now, list[Result]()
+        for session, cuts in list(self._cuts.items()):
+            if any(job.active for job in session.jobs.values()):
+                cuts.active_at = now
+            if (
+                now > cuts.active_at + tuning.BETWEEN_JOBS_SECONDS
+                or now > cuts.useful_at + tuning.USELESS_SECONDS
+                or not self._has_room(0)
+            ):
+                self.release(session)
+            elif cuts.coming is not None and cuts.coming.unsearched:
+                found += self._search(session, cuts.coming, made)
+            elif cuts.coming is not None:
+                self._settle(cuts, cuts.coming)
+        if checkpointed := self._cluster.checkpointed:
+            for worker in self._cluster.workers.values():
+                if worker.health.out_of_room:
+                    self._let_go([each for each in worker.held.values() if each in checkpointed])
+        return found
+
+    def release(self, session: Session) -> list[Result]:
+        """Returns the results that only its checkpoints kept."""
+        if (cuts := self._cuts.pop(session, None)) is None:
+            return []
+        coming = cuts.coming.results if cuts.coming else ()
+        return self._let_go({*cuts.whole.results, *cuts.part.results, *coming})
+
+    def _has_room(self, size: int) -> bool:
+        return self._cluster.stored + size < tuning.CHECKPOINT_ROOM * self._cluster.capacity
+
+    def _if_due(self, session: Session) -> _Cuts | None:
+        now = self._cluster.now
+        if (cuts := self._cuts.get(session)) is None:
+            began = min((job.started for job in session.jobs.values() if job.active), default=now)
+            if now - began < tuning.LEAST_REST or session.principal.kept_quota:
+                return None
+            cuts = self._cuts[session] = _Cuts(_Cut(began), _Cut(began), now, now)
+        return cuts if now >= cuts.rests_until and cuts.coming is None else None
+
+    def _appraise(
+        self, session: Session, cuts: _Cuts, worker: Worker, sample: exposure.Sample
+    ) -> Iterator[Exposure]:
+        cluster, now, spared_by = self._cluster, self._cluster.now, set[Result]()
+        rest = (now - cuts.part.at) * tuning.REST_SHARE
+        cuts.rests_until = now + min(max(rest, tuning.LEAST_REST), tuning.MOST_REST)
+        redo = exposure.redo_seconds(sample, worker.host, spared_by)
+        has_any = cuts.whole.results or cuts.part.results
+        if not (has_any and cluster.checkpointed.keys().isdisjoint(spared_by)):
+            cuts.useful_at = now
+
+        def of(some: exposure.Sample, redo: float, last: _Cut, but: frozenset[Group]) -> Exposure:
+            copy, age = exposure.copy_seconds(cluster, worker, some), now - last.at
+            redo = min(redo, age * cluster.slots)
+            return Exposure(redo, copy, exposure.size_of(cluster, some), age, session, but)
+
+        yield of(sample, redo, cuts.whole, frozenset())
+        largest = exposure.largest_groups(sample)
+        if small := {each: n for each, n in sample.items() if each.group not in largest}:
+            large = {each: n for each, n in sample.items() if each.group in largest}
+            redo -= exposure.redo_seconds(large, worker.host, set())
+            yield of(small, redo, cuts.part, largest)
+
+    def _search(self, session: Session, cut: _Cut, made: list[Result]) -> list[Result]:
+        """What is needed when the search ends was either found by it, or made meanwhile."""
+        cluster, results = self._cluster, list(made)
+        while cut.unsearched and len(results) < tuning.SEARCHED_AT_ONCE + len(made):
+            results += cut.unsearched.pop().held.values()
+        cut.unsafe += [each for each in results if each.group.session is session]
+        if cut.unsearched:
+            return []
+        found = (each for each in dict.fromkeys(cut.unsafe) if each.group not in cut.without)
+        cut.unsafe = [each for each in found if each.refs and exposure.can_be_kept(each)]
+        cut.results = set(cut.unsafe)
+        for result in cut.unsafe:
+            cluster.checkpointed[result] = cut.reason
+            if result not in cluster.lingering:
+                cluster.lingering[result] = 0
+                result.mentions += 1
+        return cut.unsafe
+
+    def _settle(self, cuts: _Cuts, cut: _Cut) -> None:
+        unsafe, now = cut.unsafe, self._cluster.now
+        while unsafe and len({each.host for each in unsafe[-1].holders or ()}) > 1:
+            unsafe.pop()
+        if unsafe and unsafe[-1].ready and now < cut.at + tuning.CHECKPOINT_SECONDS:
+            cuts.useful_at = now
+            return
+        before = cuts.whole.results | cuts.part.results | cut.results
+        if not unsafe:
+            cuts.whole, cuts.part = (cuts.whole, cut) if cut.without else (cut, _Cut(cut.at))
+        cuts.coming, cuts.useful_at = None, now
+        self._let_go(before - cuts.whole.results - cuts.part.results)
+
+    def _let_go(self, results: Iterable[Result]) -> list[Result]:
+        cluster, unneeded = self._cluster, []
+        for result in sorted(results, key=lambda each: each.key):
+            if cluster.checkpointed.pop(result, None) is not None and not cluster.lingering[result]:
+                del cluster.lingering[result]
+                result.mentions -= 1
+                if not result.refs:
+                    unneeded.append(result)
+                    self.unneeded(result)
+        return unneeded
