@@ -104,6 +104,7 @@ class World:
         self.arrivals: dict[Worker, dict[Copy, Arrival]] = {}
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
+        self.blocked_spans: dict[Worker, list[tuple[float, float]]] = {}  # nobody could read it
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
@@ -186,6 +187,9 @@ class World:
             is_rewritten = self.work.may_fail(tasks, cause)  # so no original counts any more
             return is_rewritten or may_be_lost(self, tasks, lambda task: task.has_differed)
         if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
+            return True
+        spans = (min(b, self.clock.now) - a for each in self.blocked_spans.values() for a, b in each)
+        if cause is Cause.LOST and max(spans, default=0.0) > self.settings.holder_timeout:
             return True
         return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)
 

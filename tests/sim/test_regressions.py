@@ -248,7 +248,7 @@ def test_a_result_that_is_tied_to_an_unreadable_worker_fails_once_that_is_given_
         part = client.task("part", size=MIB, options=on("a"))
         reader = client.task("read", [part], options=on("b"))
         client.submit([part, reader], [reader])
-        yield from client.sleep(400.0)
+        yield from client.sleep(world.settings.holder_timeout - 1)
         assert not world.scheduler.machine.cluster.result(reader.key).error
         world.may_fail = lambda _, cause: cause is Cause.LOST
         assert not (yield from client.ask("give_up", workers=["a"])).error

@@ -99,7 +99,7 @@ class Safeguard(Policy):
     def _checkpoints(self, view: View) -> Iterator[Suggestion]:
         """Young's rule: one is due when the loss expected since the last has reached its cost."""
         for each in view.exposures():
-            risk = min(max(view.loss_rate * each.age / 2, LEAST_RISK), 1.0)
+            risk = max(min(view.loss_rate * each.age / 2, 1.0), LEAST_RISK)
             if risk * each.redo_seconds >= each.copy_seconds:
                 yield Checkpoint(
                     each,
