@@ -188,7 +188,9 @@ class World:
             return is_rewritten or may_be_lost(self, tasks, lambda task: task.has_differed)
         if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
             return True
-        spans = (min(b, self.clock.now) - a for each in self.blocked_spans.values() for a, b in each)
+        spans = (
+            min(b, self.clock.now) - a for each in self.blocked_spans.values() for a, b in each
+        )
         if cause is Cause.LOST and max(spans, default=0.0) > self.settings.holder_timeout:
             return True
         return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)

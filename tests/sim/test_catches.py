@@ -11,8 +11,8 @@ from simulator.roll_calls import Story
 from simulator.slot import Slot
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.interface import View
 from slackwater.core.replicas.orders import Orders
-from slackwater.core.replicas.policies import Safeguard
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
@@ -147,7 +147,7 @@ def always(*_):
 RULES = {
     "1: small results are not kept": ([(Keeping, "keep", nothing)], "rule 1"),
     "2: held results are undone": ([(Generations, "_is_too_late", nothing)], "rule 2: .* undone"),
-    "2: small ones have one copy": ([(Safeguard, "_copy_held", lambda *_: ())], "on one machine"),
+    "2: small ones have one copy": ([(View, "newly_held", lambda *_: ())], "on one machine"),
     "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),
     "3: peers are not told": ([(Juries, "is_fenced", always)], "had started elsewhere"),
     "3: a held run is trusted": ([(Slot, "end_if_overheld", nothing)], "download.* wrong value"),
