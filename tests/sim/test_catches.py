@@ -3,7 +3,6 @@
 import re
 
 import pytest
-from msgspec.structs import replace
 
 from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers, webs
 from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
@@ -18,7 +17,6 @@ from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.fleet.juries import Juries
-from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.recovering import roll_call
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
@@ -97,8 +95,8 @@ def overlook_pins(self, pinned, job, inputs, pin=Slots.pin, **more):
     return placed
 
 
-def ignore_inventories(self, hello, join=Membership.join):
-    return join(self, replace(hello, inventory=[]))
+def ignore_inventories(self, worker, copies):
+    return ()
 
 
 BREAKAGES = {
@@ -112,7 +110,7 @@ BREAKAGES = {
         lambda _, spare=0: None,
         "promise 3: .* holds",
     ),
-    "inventories are ignored": (Membership, "join", ignore_inventories, "promise 4"),
+    "inventories are ignored": (Claims, "inventory", ignore_inventories, "promise 4"),
     "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
     "leases are not awaited": (Strays, "left", Strays._end_all, "after it had started elsewhere"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
