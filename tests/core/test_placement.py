@@ -53,6 +53,7 @@ class Scene:
         kind, key = self.groups[client, group], next(self.keys)
         kind.seconds, kind.size, kind.last_key = seconds, size, key
         kind.live += 1
+        kind.job.active += 1
         client.tasks += 1
         options = Options(**options) if options else None
         task = records.make_task(key, f"{group}-{key}", kind, Batch(key), inputs, b"", options)

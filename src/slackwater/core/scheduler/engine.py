@@ -45,6 +45,7 @@ from slackwater.core.scheduler.serving.probes import Probes
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
+from slackwater.core.state.native import native
 from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Worker
 from slackwater.protocol import workers
@@ -207,15 +208,8 @@ class Engine:
         if worker.resources:
             self.reservations.offered(worker)
 
-    def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
-        if not worker.alive:
-            return
-        self.membership.hear(worker)
-        if self.cluster.recovering:
-            self.claims.withdraw(worker, messages)
-        for message in messages:
-            if handler := self._handlers.get(type(message)):
-                handler(worker, message)
+    @native
+    def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None: ...
 
     def _fetched(self, worker: Worker, fetched: workers.Fetched) -> None:
         self.claims.fetched(worker, fetched)

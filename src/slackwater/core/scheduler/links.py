@@ -14,6 +14,7 @@ from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
@@ -127,18 +128,7 @@ class Links:
         if self._joining:  # its mail follows its welcome
             worker_mail.pop(self._joining, None)
         self._names.mailing(worker_mail)
-        for worker in worker_mail:
-            messages, worker.outbox = worker.outbox, []
-            if struck := worker.struck:
-                starts = range(0, len(struck), FREES_AT_ONCE)
-                messages[:0] = [workers.Free(struck[at : at + FREES_AT_ONCE]) for at in starts]
-                worker.struck = []
-            if (link := link_of.get(worker)) is None:
-                continue
-            if not worker.alive:
-                self._hang_up(link)
-            elif messages:
-                mail.append((link, messages))
+        self._collect(worker_mail, mail)
         client_mail, cluster.client_mail = cluster.client_mail, {}
         for session in client_mail:
             replies, session.outbox = session.outbox, []
@@ -147,6 +137,10 @@ class Links:
         ready.mail, ready.close, ready.replaced = mail, list(self._closing), self._replaced
         ready.busy_workers = len(cluster.workers) - self._engine.placement.idle_workers
         self._greetings, self._closing = [], {}
+
+    @native
+    def _collect(self, workers: dict[Worker, None], mail: list[tuple[Link, list[Any]]]) -> None:
+        """Empties their outboxes, with orders to free copies first. Hangs up on the dead."""
 
     def _consider(self, link: Link, newcomer: _Newcomer) -> None:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""

@@ -483,9 +483,9 @@ class Worker:
         return self.stray_slots >= self.all_slots
 
     @property
+    @native
     def load(self) -> float:
         """The share of its room for results that is taken or promised."""
-        return (self.in_memory + self.asked_bytes) / (self.health.room or self.memory_limit)
 
     @property
     def worth_waiting_for(self) -> bool:

@@ -212,9 +212,9 @@ class Speeds:
         slow = worker.slow
         self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
 
+    @native
     def lags(self, worker: Worker) -> bool:
         """This never lapses, since it costs a worker only the tasks that others are free for."""
-        return worker.pace >= LAGGING * self._typical
 
     def awaited(self, senders: list[Worker], reader: Worker) -> None:
         for sender in senders:

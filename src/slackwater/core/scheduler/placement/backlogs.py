@@ -12,6 +12,7 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Task, Worker
 
 
@@ -24,8 +25,8 @@ class Backlog:
     urgent: dict[int, float] = field(default_factory=dict)  # slots' seconds, of those sent as such
 
     @property
-    def queued_and_sent(self) -> int:
-        return len(self.worker.assigned) + sum(map(len, self.queues.values()))
+    @native
+    def queued_and_sent(self) -> int: ...
 
 
 class Backlogs(dict[Worker, Backlog]):
@@ -44,12 +45,8 @@ class Backlogs(dict[Worker, Backlog]):
         self._rotation.append(worker)
         return backlog
 
-    def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
-        queues = self[worker].queues
-        if (queue := queues.get(share)) is None:
-            queue = queues[share] = Queue(self._cluster.tasks, worker)
-        queue.push(task, hurried)
-        self.changed[worker] = self.long[worker] = None
+    @native
+    def add(self, task: Task, share: Share, worker: Worker) -> None: ...
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues

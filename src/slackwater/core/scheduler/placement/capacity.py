@@ -160,8 +160,8 @@ class Capacity:
 
     def _hold(self, task: Task) -> None:
         self._states.set_aside(task, HELD_BACK)
-        empty = Queue(self._cluster.tasks, None, HELD_BACK)
-        self._held_back.setdefault(task.group.job, empty).push(task)
+        empty = Queue(None, HELD_BACK)
+        self._held_back.setdefault(task.group.job, empty).push(task, False)
 
     def _is_limited(self, task: Task) -> bool:
         small = self.quota.is_small(task.group.session.principal)

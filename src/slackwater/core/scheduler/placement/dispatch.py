@@ -3,28 +3,28 @@
 from __future__ import annotations
 
 from itertools import islice
+from typing import Literal
 
 from slackwater.core.scheduler.placement import locality
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending
-from slackwater.core.scheduler.placement.following import follows_input, partners
+from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.pacing import Pacing, is_large
-from slackwater.core.scheduler.placement.queues import priority
+from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
-from slackwater.core.scheduler.placement.teams import Teams
+from slackwater.core.scheduler.placement.teams import Teams, has_team
 from slackwater.core.scheduler.placement.tuning import (
-    FILLING,
     MOST_URGENT_SECONDS,
     SAMPLE,
     STUCK_TIMES,
 )
 from slackwater.core.scheduler.placement.turns import Turns
-from slackwater.core.scheduler.placement.windows import window
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
 
@@ -85,17 +85,12 @@ class Placement:
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """Puts a task straight into a window: it runs there already, or has reserved the worker."""
-        self._enter_window(task, self._shares.of(task), self._backlogs[worker], False)
+        self._enter_window(task, self._shares.of(task), self._backlogs[worker].worker)
+        if has_team(task):
+            self._stealing.jobs_with_teams[task.group.job] = None
 
-    def remove(self, task: Task) -> None:
-        worker, task.worker = task.worker, None
-        if worker is None or worker.assigned.pop(task.key, None) is None:
-            return
-        self._shares.returned(task)
-        if self.pacing.waits:
-            self.pacing.ended(task)
-        self._backlogs[worker].urgent.pop(task.key, None)
-        self._backlogs.changed[worker] = None
+    @native
+    def remove(self, task: Task) -> None: ...
 
     def opened(self, worker: Worker) -> None:
         self._backlogs.changed[worker] = None
@@ -127,25 +122,12 @@ class Placement:
         workers = self.turns.admit(workers, self._cluster.now, behind)
         workers.update(dict.fromkeys(self.pacing.woken()))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
-        for worker in workers:
-            if worker.open and len(worker.assigned) < worker.slots:
-                # What is now ready may have waited for this worker, as it is the slowest.
-                defers = bool(backlogs.idle) and self._cluster.speeds.lags(worker)
-                self._fill(worker, whole_window=False, from_lanes=not defers)
-                is_held = worker.spared or worker in self.pacing.waits
-                if len(worker.assigned) < worker.slots and not is_held:
-                    backlogs.idle[worker] = None
-                if defers:
-                    backlogs.put_last(worker)
+        self._fill_slots(workers)
         grown, lanes.grown = lanes.grown, {}
         for lane in grown if backlogs.idle else ():
             workers.update(dict.fromkeys(self._offer(lane)))
-        for worker in workers:
-            self._stirred = True
-            if worker.open:
-                self._fill(worker, whole_window=True)
-                if self._shares.any_nested:
-                    self._fill_nested(worker)
+        self._stirred |= bool(workers)
+        self._fill_windows(workers)
         assignments, self._assignments = self._assignments, []
         return assignments
 
@@ -176,66 +158,55 @@ class Placement:
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
+    @native
     def _route_all(self, tasks: list[Task]) -> None:
-        """A task that is just like the one before it follows that into its lane."""
-        lane, last = None, tasks[0]
-        any_diverted = self._cluster.steered or self._stealing.recalled
-        for task in tasks:
-            if task.state != QUEUED or task.worker is not None:
-                continue
-            is_alike = task.group is last.group and task.deps == last.deps
-            if lane is not None and is_alike and task.options == last.options and not any_diverted:
-                lane.push(task)
-            else:
-                lane, last = self._route(task, is_alone=len(tasks) == 1), task
+        """Puts each in the backlog of its thief, of a `_wished` worker, of its home or of a member
+        of its team, unless it `_goes_ahead`. One just like the last follows that into its lane."""
 
-    def _route(self, task: Task, is_alone: bool) -> Lane | None:
-        """Puts a ready task where it is to wait, or sends it at once. Returns its lane, if any."""
-        cluster, backlogs = self._cluster, self._backlogs
-        options, share, worker = task.options, self._shares.of(task), None
-        if self._stealing.recalled and (worker := self._stealing.thief_of(task)):
-            backlogs.add(task, share, worker)
-            return None
-        if options is not None or task.key in cluster.steered:
-            share.has_priorities |= bool(priority(task))
-            wished = preferred(cluster, task)
-            if wished and options and options.sets_up:  # it takes no slot, so nothing holds it up
-                self._assign(task, share, backlogs[wished[0]], urgent=True)
-                return None
-            is_steered = task.key in cluster.steered
-            waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
-            if (worker := backlogs.soonest(task, waited_for)) is None and tied_to(task):
-                note_parked(task)
-                self._parked.append(task)
-                return None
-        if worker is None and (worker := locality.home(task, backlogs)) is not None:
-            if backlogs.idle and self._by_memory and worker.load > FILLING:
-                worker = locality.emptier(cluster, task, worker, backlogs)
-        elif worker is None and options is not None and options.team is not None:
-            worker = self._teams.member_for(task)
-        urgent = options is not None and options.urgent
+    def _wished(self, task: Task, share: Share) -> Worker | Literal[True] | None:
+        """For a task that names workers, or was steered to some. True if it is dealt with."""
+        cluster, backlogs, options = self._cluster, self._backlogs, task.options
+        wished = preferred(cluster, task)
+        if wished and options and options.sets_up:  # it takes no slot, so nothing holds it up
+            self._assign(task, share, backlogs[wished[0]], urgent=True)
+            return True
+        is_steered = task.key in cluster.steered
+        waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
+        if (worker := backlogs.soonest(task, waited_for)) is None and tied_to(task):
+            note_parked(task)
+            self._parked.append(task)
+            return True
+        return worker
+
+    def _goes_ahead(self, task: Task, share: Share, worker: Worker | None) -> bool:
+        """Sends a task at once if it is urgent, or its client is owed a turn."""
+        backlogs = self._backlogs
+        urgent = task.options is not None and task.options.urgent
         if not urgent and self._shares.is_owed_a_turn(share):
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
             urgent = urgent and not self._settling.keeps_in_lane(task)
         if urgent and worker is None and not backlogs.idle:
             worker = self._soonest_free(task)
-        is_plain = worker is None and is_alone and not (task.deps or self._lanes)
+        if not (urgent and worker and worker.open):
+            return False
+        backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
+        self._assign(task, share, backlogs[worker], urgent=True)
+        return True
+
+    def _add_homeless(self, task: Task, share: Share, is_alone: bool) -> Lane | None:
+        """Returns its lane, if those like it may follow it there."""
+        backlogs = self._backlogs
+        is_plain = is_alone and not (task.deps or self._lanes)
         if is_plain and (taker := next(iter(backlogs.idle), None)) and not is_large(task, taker):
             # As its lane would, in half the time: journal/one-task.md.
             self._assign(task, share, backlogs[taker], urgent=False)
             backlogs.put_last(taker)
-        elif worker is None:
-            lane = self._lanes.add(task, share)
-            if not share.depth:
-                return lane
+            return None
+        lane = self._lanes.add(task, share)
+        if share.depth:
             backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
-        elif urgent and worker.open:
-            backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
-            self._assign(task, share, backlogs[worker], urgent=True)
-        else:
-            backlogs.add(task, share, worker, follows_input(task, worker))
-        return None
+        return None if share.depth else lane
 
     def _soonest_free(self, task: Task) -> Worker | None:
         """Of a sample of workers, the one where it would end first if it went ahead. [small-job]"""
@@ -262,58 +233,26 @@ class Placement:
             if not (is_holder or self._lanes.is_worth_joining(lane, worker)):
                 break
             self._lanes.take_run(lane, worker)
-            self._fill(worker, whole_window=False, from_lanes=False)
+            self._fill_from_backlog(worker)
             backlogs.put_last(worker)
             takers.append(worker)
         return takers
 
-    def _fill(self, worker: Worker, whole_window: bool, from_lanes: bool = True) -> None:
-        """Assigns tasks to a worker's free slots, or to its whole window."""
-        backlog = self._backlogs[worker]
-        while whole_window or len(worker.assigned) < worker.slots:
-            if (share := self._next_share(backlog, from_lanes)) is None:
-                self.pacing.waits.pop(worker, None)
-                return
-            if not self._serve(share, backlog, whole_window, from_lanes):
-                return
+    @native
+    def _fill_slots(self, workers: dict[Worker, None]) -> None:
+        """Lists as idle those that are left with a free one."""
 
-    def _serve(self, share: Share, backlog: Backlog, whole_window: bool, from_lanes: bool) -> bool:
-        """Assigns a client's task, or many if no other waits. False once the worker has enough."""
-        worker, queue, lanes = backlog.worker, backlog.queues[share], self._lanes
-        in_key_order = len(backlog.queues) == 1 and not share.has_priorities  # as pacing assumes
-        no_other_waits = in_key_order and not lanes.has_others_than(share)
-        from_lanes = from_lanes and share in lanes
-        any_step = from_lanes and lanes.first_step(share) is not None
-        group, most, rival = None, worker.slots, None
-        whole_window &= not (
-            worker in self._stealing.stuck or (worker.slow and worker.slow.tasks > 1)
-        )
-        while (task := queue.first()) is not None:
-            if task.group is not group:
-                group = task.group
-                most = window(task, worker, self._cluster.lag) if whole_window else most
-            if len(worker.assigned) >= most:
-                return False
-            if worker.spared and (rival := self._relief(task, share, worker, rival)):
-                self._backlogs.add(task, share, rival)
-                continue
-            may_yield = any_step or (from_lanes and task.options is not None)
-            if may_yield and lanes.take_earlier_step(task, share, worker):
-                continue
-            hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
-            if in_key_order and not hurried and self.pacing.delays(task, share, worker):
-                self._backlogs.idle.pop(worker, None)
-                return False
-            queue.drop_first()
-            self._assignments.append((task, worker, hurried))
-            self._enter_window(task, share, backlog, urgent=False)
-            if len(group.session.jobs) > 1 and not share.depth:
-                for root in partners(task, worker):
-                    queue.push(root, hurried=True)
-            if queue and not no_other_waits:
-                return True
-        del backlog.queues[share]
-        return True
+    @native
+    def _fill_from_backlog(self, worker: Worker) -> None:
+        """Its free slots."""
+
+    @native
+    def _fill_windows(self, workers: dict[Worker, None]) -> None:
+        """A slow worker asks for `_relief` before it takes a task, and a full one asks `Pacing`."""
+
+    def _hurry_partners(self, task: Task, worker: Worker, queue: Queue) -> None:
+        for root in partners(task, worker):
+            queue.push(root, True)
 
     def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
         """A worker to take a slow one's task, and its neighbours while that pays. [slow-tasks]"""
@@ -348,13 +287,9 @@ class Placement:
                 queue.drop_first()
                 self._assign(task, share, backlog, urgent=False)
 
-    def _next_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
+    def _choose_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
         """The client to serve next. If its best task was in a lane, that is now in the backlog."""
         queues, lanes = backlog.queues, self._lanes
-        if len(queues) == 1:
-            (share,) = queues
-            if not (share.has_priorities or lanes.has_others_than(share)):
-                return share
         if lanes.crowded:
             return self._settling.next_share(backlog, from_lanes)
         if not (from_lanes and lanes):
@@ -363,15 +298,10 @@ class Placement:
         return next((share for share in in_turn if lanes.stock(share, backlog)), None)
 
     def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
-        self._enter_window(task, share, backlog, urgent)
+        self._enter_window(task, share, backlog.worker)
+        if urgent:
+            share.user.urgent.add(task.key)
         self._assignments.append((task, backlog.worker, urgent))
 
-    def _enter_window(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
-        worker = task.worker = backlog.worker
-        assigned = worker.assigned
-        if not assigned:
-            worker.busy_since = self._cluster.now
-        assigned[task.key] = task
-        if len(assigned) == worker.slots:
-            self._backlogs.idle.pop(worker, None)
-        self._shares.sent(share, task.key, urgent)
+    @native
+    def _enter_window(self, task: Task, share: Share, worker: Worker) -> None: ...

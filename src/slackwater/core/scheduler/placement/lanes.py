@@ -10,14 +10,12 @@ from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
-from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
 from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
     CROWDED_RUN_SECONDS,
     LANE_INPUT,
-    LEAST_WAITING,
     LONGEST_RUN,
     MOST_LANES_SEARCHED,
     RUN_ROOM,
@@ -25,6 +23,7 @@ from slackwater.core.scheduler.placement.tuning import (
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task, Worker
 
 
@@ -38,8 +37,8 @@ class Lane(Queue):
 
     __slots__ = ("dealt", "hot", "served", "share")
 
-    def __init__(self, cluster: Cluster, share: Share, hot: tuple[Result, ...]) -> None:
-        super().__init__(cluster.tasks, None)
+    def __init__(self, share: Share, hot: tuple[Result, ...]) -> None:
+        super().__init__(None)
         self.share = share
         self.hot = hot
         # Runs are dealt in rounds, so that the last are equal and need no stealing. [nightly]
@@ -73,8 +72,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             self._turns.setdefault(share.user, {})[share] = None
             self._nested.setdefault(share.depth, {})[share] = None
         if (lane := lanes.get(hot)) is None:
-            lane = lanes[hot] = Lane(self._cluster, share, hot)
-        lane.push(task)
+            lane = lanes[hot] = Lane(share, hot)
+        lane.push(task, False)
         self.grown[lane] = None
         return lane
 
@@ -82,9 +81,6 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """Has lanes offered again, since one that was not worth joining may be by now."""
         for lanes in self.values():
             self.grown.update(dict.fromkeys(islice(lanes.values(), SAMPLE)))
-
-    def has_others_than(self, share: Share) -> bool:
-        return len(self) > (share in self)
 
     def deepest(self) -> list[Share]:
         """One of the clients that are nested deepest in other tasks."""
@@ -149,11 +145,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         rivals = (each for each in islice(holders, SAMPLE) if each.open)
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
+    @native
     def first_step(self, share: Share) -> Task | None:
         """The first task that takes no large input, if it follows on from others."""
-        lane = self.get(share, {}).get(())
-        task = lane.first() if lane else None
-        return task if task and not all(dep.hot for dep in task.deps) else None
 
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
         """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]
@@ -193,9 +187,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         elif head is not None:
             part = worker.slots / cluster.slots
             length = min(max(round(lane.foreseen(head) * part), 1), self.longest_run(head, worker))
-            for task in _take_neighbours(lane, length, int(RUN_ROOM * cluster.room * part)):
-                self._backlogs.add(task, share, worker)
-                lane.dealt += 1
+            lane.dealt += self._deal(lane, worker, length, int(RUN_ROOM * cluster.room * part))
             lane.served += worker.slots
             if lane.served >= cluster.slots:
                 lane.dealt = lane.served = 0
@@ -204,6 +196,15 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         turns[share.user][share] = turns[share.user].pop(share)
         if len(turns) > SAMPLE and share.user.sent + 1 >= self._shares.slots_due(share.user):
             turns[share.user] = turns.pop(share.user)
+
+    @native
+    def _deal(self, lane: Lane, worker: Worker, most: int, budget: int) -> int:
+        """Gives a worker at least one task from the front of a lane. Returns how many.
+
+        Results that are soon used may add up to `budget` bytes, if that is not 0, so that all
+        workers stay near the same place in the graph and none piles up results that can't be used
+        yet. Inputs of one task stay together whatever their size, as they must meet. [anomalies]
+        """
 
     def _close(self, lane: Lane) -> None:
         share = lane.share
@@ -220,25 +221,3 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
 
 def _want_of_workers(lane: Lane, worker: Worker) -> tuple[bool, float]:
     return not missing_bytes(lane.hot, worker), len(lane) / (1 + len(lane.hot[0].holders or ()))
-
-
-def _take_neighbours(lane: Lane, most: int, budget: int) -> list[Task]:
-    """Takes at least one task from the front of a lane, and at most `most`.
-
-    Results that are soon used may add up to `budget` bytes, if that is not 0, so that all workers
-    stay near the same place in the graph and none piles up results that can't be used yet.
-    Inputs of one task stay together whatever their size, since they must meet anyway. [anomalies]
-    """
-    run: list[Task] = []
-    made = previous_use = 0
-    while len(run) < most and (task := lane.first()) is not None and not group_made(task):
-        group, use = task.group, last_use(task.result)
-        # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
-        if use and (use < group.last_key or use == previous_use):
-            made += group.size or budget // LEAST_WAITING
-            if 0 < budget < made and len(run) >= LEAST_WAITING and use != previous_use:
-                break
-        previous_use = use
-        run.append(task)
-        lane.drop_first()
-    return run

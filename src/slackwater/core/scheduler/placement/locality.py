@@ -8,21 +8,20 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterable
-from itertools import chain, islice
+from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.estimate import memory_growth, missing_bytes
 from slackwater.core.scheduler.placement.tuning import (
-    CROSSING_USES,
     FILLING,
     HOT_HOLDERS,
     HOT_USES,
     HOT_USES_A_SIBLING,
-    NEGLIGIBLE_INPUT,
     SAMPLE,
     SMALL_PART,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task, Worker
 
 
@@ -38,26 +37,14 @@ def mark_much_used(cluster: Cluster, results: Iterable[Result]) -> None:
 
 def mark_wanted_at_once(cluster: Cluster, ready: list[Task]) -> None:
     if len(ready) >= HOT_USES:
-        for result, count in Counter(chain.from_iterable([task.deps for task in ready])).items():
-            if count >= HOT_USES and not (result.hot or _is_split(result)):
+        for result, count in Counter(_cold_and_shared(ready)).items():
+            if count >= HOT_USES and not _is_split(result):
                 cluster.mark_hot(result)
 
 
+@native
 def home(task: Task, backlogs: Backlogs) -> Worker | None:
     """The worker that holds most of a task's inputs, or None if any will do. [nightly]"""
-    largest = None
-    for dep in task.deps:
-        if dep.holders and not dep.hot and (largest is None or dep.size > largest.size):
-            largest = dep
-    if largest is None or largest.size <= NEGLIGIBLE_INPUT or not largest.holders:
-        return None
-    if len(largest.holders) == 1 and len(task.deps) == 1:
-        worker = next(iter(largest.holders))
-    elif largest.uses >= CROSSING_USES and _is_crossing(task, largest):
-        return None
-    else:
-        worker = _holder_of_most(task, backlogs)
-    return worker if worker.keeps_backlog else None
 
 
 def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -> Worker:
@@ -71,6 +58,11 @@ def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -
     cluster.note("place", task, emptiest, f"{filling.name} is filling up")
     del backlogs.idle[emptiest]
     return emptiest
+
+
+@native
+def _cold_and_shared(tasks: list[Task]) -> list[Result]:
+    """Each one's inputs that are not hot, and that HOT_USES need."""
 
 
 def _is_split(result: Result) -> bool:

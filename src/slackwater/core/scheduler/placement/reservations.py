@@ -58,7 +58,7 @@ class Reservations:
         self.booked: dict[Task, Worker] = {}
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
-        queue = partial(Queue, cluster.tasks, None, RESERVING)
+        queue = partial(Queue, None, RESERVING)
         self._queues = defaultdict[_Demand, Queue](queue)
         # The same tasks again, by the worker that holds their largest input.
         self._near = defaultdict[tuple[_Demand, Worker], Queue](queue)
@@ -82,9 +82,9 @@ class Reservations:
         demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
         if not self._queues.get(demand):
             self._untried.add(demand)
-        self._queues[demand].push(task)
+        self._queues[demand].push(task, False)
         if home := self._home(task):
-            self._near[demand, home].push(task)
+            self._near[demand, home].push(task, False)
 
     def offered(self, worker: Worker) -> None:
         """A worker with resources has joined. If it is like another, the next tick will do."""
@@ -198,7 +198,7 @@ class Reservations:
             if ending(cluster, head, taker, 0) < there:
                 return head, taker
             queue.drop_first()
-            near.push(head)
+            near.push(head, False)
             self._left.append(head)
         return None
 

@@ -53,28 +53,13 @@ class Shares:
             self.any_nested |= depth > 0
         return share
 
-    def sent(self, share: Share, key: int, urgent: bool) -> None:
+    def count_client(self, share: Share, change: int) -> None:
+        """Its first task has gone out, or its last has come back. The table counts the tasks."""
         user = share.user
-        if not share.sent:
-            self.active += 1
-            self._weight += 0.0 if user.clients else user.weight
-            user.clients += 1
-        share.sent += 1
-        user.sent += 1
-        if urgent:
-            user.urgent.add(key)
-
-    def returned(self, task: Task) -> None:
-        share = self.of(task)
-        user = share.user
-        share.sent -= 1
-        user.sent -= 1
-        if user.urgent:
-            user.urgent.discard(task.key)
-        if not share.sent:
-            self.active -= 1
-            user.clients -= 1
-            self._weight -= 0.0 if user.clients else user.weight
+        self.active += change
+        user.clients += change
+        if user.clients == (change > 0):
+            self._weight += change * user.weight
 
     def waiting(self) -> list[Share]:
         """The clients that have ready tasks beyond those that are out."""

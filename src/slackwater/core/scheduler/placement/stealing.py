@@ -22,7 +22,7 @@ from slackwater.core.scheduler.placement.tuning import (
     VICTIMS_TRIED,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.records import Job, Task, Worker
 
 _Victims = list[tuple[float, int, Worker]]  # a heap, with the most tasks for each slot first
 
@@ -35,6 +35,7 @@ class Stealing:
         self._backlogs = backlogs
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
         self.stuck: set[Worker] = set()
+        self.jobs_with_teams: dict[Job, None] = {}
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._next_round = 0.0
 
@@ -79,11 +80,12 @@ class Stealing:
         Returns those that had not been sent, to be placed again.
         """
         cluster, unsent = self._cluster, []
+        self.jobs_with_teams = {job: None for job in self.jobs_with_teams if job.active}
 
         def must_leave(task: Task, worker: Worker) -> bool:
             return has_team(task) and not task.reserves and is_held_up(cluster, task, worker)
 
-        for worker in self._backlogs.long:
+        for worker in self._backlogs.long if self.jobs_with_teams else ():
             queued = islice(worker.assigned.values(), worker.slots, None)
             if keys := [task.key for task in queued if must_leave(task, worker)]:
                 cluster.recall(worker, keys)

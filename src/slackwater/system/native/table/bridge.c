@@ -159,10 +159,17 @@ Any define_type(Any types, TypeSpec *spec) {
     return new_reference(type);
 }
 
+void free_object(Any object) {
+    Any type = type_of(object);
+    ((void (*)(Any))PyType_GetSlot(type, TP_FREE))(object);
+    Py_DecRef(type);
+}
+
 static Any define(Any unused, Any const *args) {
     Any types = args[0], functions = args[1], methods = args[2];
     define_records(types);
     define_index(types);
+    define_queue(types);
     for (Entry *each = entries; each; each = each->next) {
         MethodDef *it = &each->definition;
         checked(PyDict_SetItemString(functions, it->name, own(PyCFunction_NewEx(it, NULL, NULL))));

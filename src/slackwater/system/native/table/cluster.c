@@ -22,6 +22,12 @@ void tell(Any cluster, Any worker, Any message) {
 
 NATIVE(Cluster_tell, 2) { return tell(self, args[0], args[1]), None; }
 
+Any only_holder(Result *result) {
+    if (!result->holders || type_of(result->holders) != &PyDict_Type) return result->holders;
+    if (length(result->holders) == 1) EACH_ENTRY(worker, copy, result->holders) return worker;
+    return NULL;
+}
+
 static void count_in_memory(Any cluster, Result *result, Any worker, i64 change) {
     Any group = result->task->group, job = GET(group, job), report = GET(group, report);
     ADD(cluster, in_memory, change), ADD(worker, in_memory, change);

@@ -158,14 +158,12 @@ static Any keys_in(Index *index, Any numbers) { return listed(index, numbers, tr
 static Any values_in(Index *index, Any numbers) { return listed(index, numbers, false); }
 
 static void free_index(Index *index) {
-    Any type = type_of(index);
     for (Page *page = index->oldest, *next; page; page = next) {
         for (int at = 0; at < PAGE; at++) Py_DecRef(page->values[at]);
         next = page->newer, PyMem_Free(page);
     }
     PyMem_Free(index->places);
-    ((void (*)(Any))PyType_GetSlot(type, TP_FREE))(index);
-    Py_DecRef(type);
+    free_object(index);
 }
 
 void define_index(Any types) {

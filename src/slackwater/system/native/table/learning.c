@@ -34,6 +34,12 @@ static double time_worker(Any speeds, Any worker, Any group, double seconds) {
 
 NATIVE(Speeds_timed, 3) { return real(time_worker(self, args[0], args[1], as_real(args[2]))); }
 
+bool lags(Any speeds, Any worker) {
+    return REAL(worker, pace) >= NUMBER(SPEEDS, LAGGING) * REAL(speeds, _typical);
+}
+
+NATIVE(Speeds_lags, 1) { return boolean(lags(self, args[0])); }
+
 static void learn_size(Any group, double seconds, i64 size) {
     Any report = GET(group, report);
     /* Until one has finished, what it knows is an earlier job's, which only shared its name. */

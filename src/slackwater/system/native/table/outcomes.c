@@ -12,12 +12,17 @@ static bool takes_any(Task *task, Any results) {
     return false;
 }
 
+static bool takes_from_slow_worker(Task *task) {
+    EACH_DEP(dep, task) if (only_holder(dep) && GET(only_holder(dep), slow) != None) return true;
+    return false;
+}
+
 static void start(Any self, Task *task, Any worker, Any urgent, Any overflows) {
     Any cluster = GET(self, _cluster);
     if (task->state != QUEUED) return;
     if (may_have_run(cluster, task) && !truth(CALL(GET(self, _second_runs), admits, task, worker))) return;
     if (takes_any(task, GET(GET(self, _keeping), unwritten))) return (void)CALL(self, _await_journal, task);
-    if (IS(GET(cluster, speeds), slow)) CALL(self, _rescue_inputs, task);
+    if (IS(GET(cluster, speeds), slow) && takes_from_slow_worker(task)) CALL(self, _rescue_inputs, task);
     Any run = make_run(task, urgent, cluster, false, overflows);
     if (run == None) return (void)CALL(self, _await_input, task);
     ADD(cluster, last_run, 1), SET(run, number, GET(cluster, last_run));

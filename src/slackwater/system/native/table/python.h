@@ -58,6 +58,7 @@ const char *PyUnicode_AsUTF8AndSize(Any, ssize_t *);
 Any PyTuple_New(ssize_t), PyTuple_GetItem(Any, ssize_t), PyTuple_Pack(ssize_t, ...);
 Any PyList_New(ssize_t), PyList_GetItem(Any, ssize_t), PySequence_List(Any);
 int PyTuple_SetItem(Any, ssize_t, Any), PyList_Append(Any, Any), PyList_Insert(Any, ssize_t, Any);
+Any PyList_GetSlice(Any, ssize_t, ssize_t);
 Any PyDict_New(void), PyDict_GetItemWithError(Any, Any);
 int PyDict_SetItem(Any, Any, Any), PyDict_DelItem(Any, Any);
 int PyDict_SetItemString(Any, const char *, Any), PyDict_Next(Any, ssize_t *, Any *, Any *);

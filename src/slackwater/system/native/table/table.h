@@ -49,6 +49,7 @@ typedef struct Task {
 
 static inline bool is_active(Task *task) { return IDLE < task->state && task->state < DONE; }
 static inline Any job_of(Task *task) { return GET(task->group, job); }
+static inline bool has_team(Task *task) { return task->options != None && GET(task->options, team) != None; }
 
 /* The modules that the table takes numbers, classes and functions FROM. */
 #define ATTEMPTS "core.state.attempts"
@@ -62,6 +63,7 @@ static inline Any job_of(Task *task) { return GET(task->group, job); }
 
 /* bridge.c */
 Any define_type(Any types, TypeSpec *spec);
+void free_object(Any object);
 
 /* records.c */
 void define_records(Any types);
@@ -84,6 +86,7 @@ void index_put(Any index, i64 key, Any value), index_remove(Any index, i64 key);
 
 /* cluster.c */
 Result *find_result(Any cluster, Any key); /* or NULL */
+Any only_holder(Result *result);          /* or NULL */
 void record_copy(Any cluster, Result *result, Any worker, Any copy);
 void strike_all(Any cluster, Result *result), remove_task(Any cluster, Task *task);
 void tell(Any cluster, Any worker, Any message);
@@ -94,6 +97,7 @@ void record_kept(Any cluster, Result *result, Any key, Any data);
 
 /* learning.c */
 void learn_from(Any cluster, Task *task, Any worker, Any done);
+bool lags(Any speeds, Any worker);
 
 /* transitions.c */
 void begin_waiting(Any states, Task *task, Any idle_inputs), queue_task(Any states, Task *task);
@@ -111,3 +115,18 @@ Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows); /*
 /* following.c */
 i64 last_use(Result *result);
 Task *follower(Task *task); /* or NULL */
+
+/* queues.c */
+void define_queue(Any types);
+Any new_queue(Any worker);
+i64 priority_of(Task *task);
+void push(Any queue, Task *task, bool hurried), drop_first(Any queue);
+Task *first_in(Any queue); /* or NULL */
+bool is_first_hurried(Any queue);
+
+/* routing.c */
+Any share_of(Any placement, Task *task), backlog_of(Any backlogs, Any worker);
+void add_to_backlog(Any backlogs, Task *task, Any share, Any worker, bool hurried);
+
+/* windows.c */
+void leave_window(Any placement, Task *task);

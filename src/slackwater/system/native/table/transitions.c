@@ -87,7 +87,7 @@ static void leave_worker(Any states, Task *task) {
         CALL(GET(states, once), clear, task);
     take_key(GET(worker, seceded), task->key);
     if (IS(reservations, booked)) CALL(reservations, release, task);
-    CALL(GET(states, _placement), remove, task);
+    leave_window(GET(states, _placement), task);
 }
 
 NATIVE(Transitions__leave_worker, 1) { return leave_worker(self, as_task(args[0])), None; }

@@ -1,0 +1,169 @@
+/* Moves tasks from a worker's backlog to its window, and out of that. `self` is the Placement.
+ * Python chooses the client when there are several, and stocks the backlog from the lanes. */
+#include "table.h"
+
+/* The one rule for how many tasks like this one a worker is sent, counting those that run: so many
+ * seconds of work, and bytes of room. [short-tasks, tiny-tasks] */
+static i64 window_of(Task *task, Any worker, double lag) {
+    i64 slots = INT(worker, slots), size = INT(task->group, size), room = INT(GET(worker, health), room);
+    double seconds = NUMBER(PLACING, WINDOW_SECONDS) +
+                     MIN(NUMBER(PLACING, LAGS_COVERED) * lag, NUMBER(PLACING, MOST_LAG_SECONDS));
+    double each = REAL(task->group, seconds) + seconds / NUMBER(PLACING, MOST_QUEUED);
+    i64 queued = slots * (1 + (i64)(seconds / each));
+    bool is_known = size;
+    EACH_DEP(dep, task) {
+        /* Or it would be gathered from many workers long before it is needed. */
+        if (!dep->holders && dep->data == None) queued = slots;
+        if (!is_known && !dep->hot) size += dep->size; /* they stand in for its own [large-parts] */
+    }
+    if (size && room) /* inputs come early, and push out others [tall-anomalies] */
+        queued = MIN(queued, (i64)(NUMBER(PLACING, WINDOW_ROOM) * room / size) - slots);
+    double least = NUMBER(PLACING, LEAST_QUEUED) * slots;
+    return slots + MAX(queued, (i64)least + ((i64)least < least));
+}
+
+/* Counts a task that a client has out, or has no longer. */
+static void count_out(Any self, Any share, int change) {
+    ADD(GET(share, user), sent, change);
+    if (ADD(share, sent, change) == (change > 0)) CALL(GET(self, _shares), count_client, share, integer(change));
+}
+
+static void enter_window(Any self, Task *task, Any share, Any worker) {
+    Any assigned = GET(worker, assigned);
+    store(&task->worker, worker);
+    if (!length(assigned)) SET(worker, busy_since, GET(GET(self, _cluster), now));
+    put(assigned, integer(task->key), task);
+    if (length(assigned) == INT(worker, slots)) take(GET(GET(self, _backlogs), idle), worker);
+    count_out(self, share, 1);
+}
+
+NATIVE(Placement__enter_window, 3) { return enter_window(self, as_task(args[0]), args[1], args[2]), None; }
+
+void leave_window(Any self, Task *task) {
+    Any worker = pin(task->worker), backlogs = GET(self, _backlogs), pacing = GET(self, pacing);
+    store(&task->worker, None);
+    if (worker == None || !take_key(GET(worker, assigned), task->key)) return;
+    Any share = share_of(self, task), urgent = GET(GET(share, user), urgent);
+    count_out(self, share, -1);
+    if (length(urgent)) checked(PySet_Discard(urgent, integer(task->key)));
+    if (IS(pacing, waits)) CALL(pacing, ended, task);
+    take_key(GET(backlog_of(backlogs, worker), urgent), task->key);
+    put(GET(backlogs, changed), worker, None);
+}
+
+NATIVE(Placement_remove, 1) { return leave_window(self, as_task(args[0])), None; }
+
+static Task *first_step(Any lanes, Any share) {
+    Any own_lanes = find(lanes, share), lane = own_lanes ? find(own_lanes, own(PyTuple_New(0))) : NULL;
+    Task *task = lane ? first_in(lane) : NULL;
+    if (task) EACH_DEP(dep, task) if (!dep->hot) return task;
+    return NULL;
+}
+
+NATIVE(Lanes_first_step, 1) { return first_step(self, args[0]) ?: None; }
+
+static bool precedes(Task *task, Task *other) {
+    i64 first = priority_of(task), second = priority_of(other);
+    return first == second ? task->key <= other->key : first > second;
+}
+
+/* Only a large result, on a worker that its window would make nearly full, can have to wait. */
+static bool is_paced(Any self, Task *task, Any share, Any worker) {
+    Any pacing = GET(self, pacing);
+    double room = REAL(GET(worker, health), room), coming = INT(task->group, size);
+    if (room > 0 && coming >= NUMBER(PLACING, PACED_SIZE) * room) {
+        EACH_ENTRY(key, sent, GET(worker, assigned)) coming += INT(as_task(sent)->group, size);
+        if (INT(worker, in_memory) + coming >= NUMBER(PLACING, FULL) * room)
+            return truth(CALL(pacing, delays, task, share, worker));
+    }
+    return take(GET(pacing, waits), worker), false;
+}
+
+static bool has_others_than(Any lanes, Any share) { return length(lanes) > (find(lanes, share) != NULL); }
+
+/* Assigns a client's task, or many if no other waits. False once the worker has enough. */
+static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from_lanes) {
+    Any worker = GET(backlog, worker), queues = GET(backlog, queues), lanes = GET(self, _lanes);
+    Any queue = own(PyObject_GetItem(queues, share)), backlogs = GET(self, _backlogs);
+    Any group = NULL, slow = GET(worker, slow), rival = None; /* which its backlog keeps */
+    bool in_key_order = length(queues) == 1 && !IS(share, has_priorities); /* as pacing assumes */
+    bool no_other_waits = in_key_order && !has_others_than(lanes, share);
+    from_lanes = from_lanes && find(lanes, share);
+    bool any_step = from_lanes && first_step(lanes, share);
+    if (has(GET(GET(self, _stealing), stuck), worker) || (slow != None && REAL(slow, tasks) > 1))
+        whole_window = false;
+    i64 most = INT(worker, slots);
+    for (Task *task; (task = first_in(queue));) {
+        SCOPE;
+        pin(task);
+        if (whole_window && task->group != group) most = window_of(task, worker, REAL(GET(self, _cluster), lag));
+        group = task->group;
+        if (length(GET(worker, assigned)) >= most) return false;
+        if (GET(worker, spared) != None && (rival = CALL(self, _relief, task, share, worker, rival)) != None) {
+            add_to_backlog(backlogs, task, share, rival, false);
+            continue;
+        }
+        Task *step = any_step ? first_step(lanes, share) : NULL;
+        if (!any_step && from_lanes && task->options != None) step = first_step(lanes, share);
+        bool may_yield = (step && precedes(step, task)) || (from_lanes && has_team(task));
+        if (may_yield && truth(CALL(lanes, take_earlier_step, task, share, worker))) continue;
+        bool hurried = is_first_hurried(queue); /* urgent at the worker, but no part of a burst */
+        if (in_key_order && !hurried && is_paced(self, task, share, worker))
+            return take(GET(backlogs, idle), worker), false;
+        drop_first(queue);
+        append(GET(self, _assignments), TUPLE(task, worker, boolean(hurried)));
+        enter_window(self, task, share, worker);
+        if (length(GET(GET(group, session), jobs)) > 1 && !IS(share, depth) && follower(task))
+            CALL(self, _hurry_partners, task, worker, queue);
+        if (length(queue) && !no_other_waits) return true;
+    }
+    checked(PyDict_DelItem(queues, share));
+    return true;
+}
+
+static Any next_share(Any self, Any backlog, bool from_lanes) {
+    Any queues = GET(backlog, queues), lanes = GET(self, _lanes);
+    if (!length(queues) && !(from_lanes && length(lanes))) return None;
+    if (length(queues) == 1) EACH_ENTRY(share, queue, queues)
+        if (!IS(share, has_priorities) && !has_others_than(lanes, share)) return pin(share);
+    return CALL(self, _choose_share, backlog, boolean(from_lanes));
+}
+
+static bool has_free_slot(Any worker) { return length(GET(worker, assigned)) < INT(worker, slots); }
+
+static void fill(Any self, Any worker, bool whole_window, bool from_lanes) {
+    Any backlog = pin(backlog_of(GET(self, _backlogs), worker));
+    while (whole_window || has_free_slot(worker)) {
+        SCOPE;
+        Any share = next_share(self, backlog, from_lanes);
+        if (share == None) take(GET(GET(self, pacing), waits), worker);
+        if (share == None || !serve(self, share, backlog, whole_window, from_lanes)) return;
+    }
+}
+
+NATIVE(Placement__fill_from_backlog, 1) { return fill(self, args[0], false, false), None; }
+
+NATIVE(Placement__fill_slots, 1) {
+    Any backlogs = GET(self, _backlogs);
+    EACH_ENTRY(worker, unused, args[0]) {
+        SCOPE;
+        if (!IS(worker, open) || !has_free_slot(worker)) continue;
+        /* What is now ready may have waited for this worker, as it is the slowest. */
+        bool defers = IS(backlogs, idle) && lags(GET(GET(self, _cluster), speeds), worker);
+        fill(self, worker, false, !defers);
+        bool is_held = GET(worker, spared) != None || find(GET(GET(self, pacing), waits), worker);
+        if (has_free_slot(worker) && !is_held) put(GET(backlogs, idle), worker, None);
+        if (defers) CALL(backlogs, put_last, worker);
+    }
+    return None;
+}
+
+NATIVE(Placement__fill_windows, 1) {
+    EACH_ENTRY(worker, unused, args[0]) {
+        SCOPE;
+        if (!IS(worker, open)) continue;
+        fill(self, worker, true, true);
+        if (IS(GET(self, _shares), any_nested)) CALL(self, _fill_nested, worker);
+    }
+    return None;
+}
