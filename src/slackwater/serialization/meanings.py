@@ -30,6 +30,7 @@ from slackwater.serialization import (
     masks,
     native,
     picklers,
+    records,
     sets,
     values,
     views,
@@ -40,6 +41,7 @@ FOLLOWS_FROM_INPUTS = 1  # the meaning of what Slackwater's own code makes of it
 MOST_STEPS = 16  # for each stored byte, in hashing the members of sets one by one
 
 _steps_left: ContextVar[int] = ContextVar("steps_left")
+_items_of_tuple = vars(tuple)["__getnewargs__"]
 _MOST_TYPES = 1024
 _PIECE_BYTES = MIB
 # Whether equal objects of these packages are one object depends on what their process did before.
@@ -96,24 +98,9 @@ def _treatment(kind: Any) -> Treatment:
         return Treatment(_definition)
     reducer, is_by_value = reducer_for(kind)
     flags = 0 if is_by_value or not kind.__dictoffset__ else native.HAS_IDENTITY
-    if reducer is None and (fields := _fields_of(kind)):
-        return Treatment(fields, kind, flags)
+    if reducer is None and (plain := records.plain_kind(kind)):
+        return Treatment(vars if plain == records.INSTANCE else _items_of_tuple, kind, flags)
     return Treatment(functools.partial(_reduced, reducer), None, flags)
-
-
-def _fields_of(kind: Any) -> canonical.Reducer | None:
-    """A built-in function that gives all that pickle would save of an instance, if there is one."""
-    hooks = "__reduce_ex__", "__reduce__", "__getstate__", "__getnewargs_ex__"
-    if kind in copyreg.dispatch_table or any(
-        getattr(kind, each, None) is not getattr(object, each, None) for each in hooks
-    ):
-        return None
-    if (arguments := getattr(kind, "__getnewargs__", None)) is not None:
-        is_named_tuple = getattr(arguments, "__module__", None) == "collections"
-        return vars(tuple)["__getnewargs__"] if is_named_tuple and not kind.__dictoffset__ else None
-    has_slots = any(vars(base).get("__slots__") for base in kind.__mro__)
-    is_bare = (kind.__basicsize__, kind.__itemsize__) == (canonical.Call.__basicsize__, 0)
-    return vars if is_bare and kind.__dictoffset__ and not has_slots else None
 
 
 def _reduced(reducer: canonical.Reducer | None, value: Any) -> Any:

@@ -42,6 +42,9 @@ needs_no_hooks: Callable[[Any], bool] = _function("needs_no_hooks")
 table_of = _function("table_of")  # these two are described in `set_tables`
 (_emptied := {0}).remove(0)
 lay_out = _function("lay_out", _emptied)
+write_records = _function("write_records")  # and these in `records`
+shared_records = _function("shared_records")
+read_records = _function("read_records", [_emptied, "__setstate__", "_fields", ()])
 
 
 def finder(pattern: bytes) -> Callable[[Any], bool]:
@@ -57,9 +60,9 @@ def unless_usual(hook: Hook, usual: dict[type, bool]) -> Hook:
     return _function("unless_usual", (hook, usual, "__module__"))
 
 
-def for_sets_and_nans(hook: Hook) -> Hook:
-    """A `persistent_id` that gives None for anything else."""
-    return _function("for_sets_and_nans", hook)
+def for_sets_and_nans(hook: Hook, met: list[Any] | None) -> Hook:
+    """A `persistent_id` that gives None for anything else. It adds every object to `met`."""
+    return _function("for_sets_and_nans", [hook, met])
 
 
 def digester(

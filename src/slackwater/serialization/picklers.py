@@ -26,6 +26,7 @@ class Output:
 
     repeats_objects = False  # an object is pickled again each time that it is met
     names_nans = False
+    met: list[Any] | None = None  # is given every object, if they are sorted
     has_ids = False  # some set or NaN has been written as a persistent id
     leave_to_pickle: Callable[[type], None]  # says that `reduce` need see no more of this type
 
@@ -131,7 +132,9 @@ def _attempt(kind: Any, value: Any, output: _Output, sort: bool) -> _Output:
     usual: dict[type, bool] = {}
     output.leave_to_pickle = functools.partial(_note_usual, usual, kind is not _PlainPickler)
     if sort:
-        pickler.persistent_id = native.for_sets_and_nans(functools.partial(_id_of, output, {}))
+        pickler.persistent_id = native.for_sets_and_nans(
+            functools.partial(_id_of, output, {}), output.met
+        )
     pickler.reducer_override = native.unless_usual(pickler.reduce, usual)
     try:
         pickler.dump(value)

@@ -28,6 +28,7 @@ from slackwater.serialization import (
     nans,
     native,
     numbers,
+    records,
     sentinels,
     set_tables,
     sets,
@@ -51,6 +52,7 @@ _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets or NaNs as persistent ids
 _BUNDLE = 2  # a flag
 _PLAIN_ARRAY = 4  # a flag: the value is one contiguous numpy array of numbers or text
+_RECORDS = 8  # a flag: the pickle is followed by records, which count in its length
 _NAMING = pickle.STACK_GLOBAL[0]  # a pickle with no such byte names no class
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
@@ -122,7 +124,33 @@ def serialize(
     is_table = kind is dict and len(value) >= _LONG_TABLE
     if is_table and (pieces := tables.pickled(value)) and not _has_nans(pieces):
         return _assemble(0, pieces, [])
+    if first is None and not _is_of_a_release() and (stored := _as_records(value, dense)):
+        return stored
     return _pickled(value, dense, first)
+
+
+def _as_records(value: Any, dense: bool) -> Serialized | None:
+    if (written := records.write(value)) is None:
+        return None
+    chunks: list[Any] = []
+
+    def start() -> _Storing:
+        chunks.clear()
+        written.met.clear()
+        (output := _Storing(chunks.append, dense)).met = written.met
+        return output
+
+    try:
+        output = dump(written.rest, start, True)
+    finally:
+        written.met.clear()  # which is in a cycle
+    if written.is_repeated:
+        return None
+    flags = _RECORDS | _SORTED_SETS * output.has_ids
+    stream = [records.MARK, *chunks, written.data]
+    result = _assemble(flags, stream, [[each] for each in output.buffers])
+    result.kinds = output.kinds.union(written.kinds) - {records.Records}
+    return result
 
 
 def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = None) -> Serialized:
@@ -200,8 +228,8 @@ def deserialize(
     if flags & _BUNDLE:
         return [Packed([memoryview(buffer)], len(buffer)) for buffer in buffers]
     try:
-        if unpickler or flags & _SORTED_SETS:
-            return classes.loaded(lambda: (unpickler or sets.Unpickler)(stream, buffers).load())
+        if unpickler or flags & (_SORTED_SETS | _RECORDS):
+            return classes.loaded(functools.partial(_load, unpickler, flags, stream, buffers))
         if length <= numbers.LONGEST_PICKLE:
             short = stream.tobytes()
             if _NAMING not in short:
@@ -211,6 +239,13 @@ def deserialize(
         return classes.loaded(functools.partial(pickle.loads, stream, buffers=buffers))
     finally:
         buffers.clear()  # a module that was imported meanwhile may hold on to this frame
+
+
+def _load(unpickler: Any, flags: int, stream: memoryview, buffers: list[Any]) -> Any:
+    unpickler = unpickler or sets.Unpickler
+    if flags & _RECORDS:
+        return records.read(unpickler(stream[len(records.MARK) :], buffers).load(), stream)
+    return unpickler(stream, buffers).load()
 
 
 def buffer_spans(head: memoryview) -> list[tuple[int, int]]:

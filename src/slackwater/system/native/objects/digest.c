@@ -9,26 +9,19 @@
 
 #define LONG_TEXT 512 /* is worth a call to xxHash, and remembering */
 #define SHORT_TUPLE 8
-#define FIRST_PLACES 32
 
 enum { HAS_IDENTITY = 1, IS_LEAF = 2, IS_ITERATOR = 4 }; /* as in native.py */
 enum { NONE = 1, BOOL, INT, FLOAT, TEXT, BYTES, TUPLE, LIST, DICT, OTHER, NUMBERED };
 enum { TREATMENTS, LEARN, HASH_BUFFER, DICT_NAME }; /* the items of `bound` */
 
-extern long long PyLong_AsLongLongAndOverflow(Object *, int *);
 extern unsigned long long PyLong_AsUnsignedLongLongMask(Object *);
-extern const char *PyUnicode_AsUTF8AndSize(Object *, intptr_t *);
 extern Object *PyMemoryView_FromMemory(const char *, intptr_t, int), *PyIter_Next(Object *);
 extern int Py_EnterRecursiveCall(const char *), PyObject_IsTrue(Object *);
 extern void Py_LeaveRecursiveCall(void);
-extern Object *PyExc_UnicodeError;
-extern int PyErr_ExceptionMatches(Object *);
 
-typedef struct { Object *object; uint64_t hash; } Met; /* 0 until it has a hash or a number */
 typedef struct {
     Object *bound;
-    Met *met, first[FIRST_PLACES];
-    size_t places, used;
+    Table met; /* each with its hash or number, once it has one. They are held, to keep their addresses */
     uint64_t numbers, aside, steps;
     int failed;
 } Walk;
@@ -45,30 +38,10 @@ static inline uint64_t mix(uint64_t hash, uint64_t word) {
 
 static uint64_t fail(Walk *walk) { return walk->failed = 1; }
 
-static Met *place_of(Walk *walk, Object *object) {
-    size_t at = (uintptr_t)object * 0x9E3779B97F4A7C15 >> 28;
-    for (;; at++) {
-        Met *met = &walk->met[at & (walk->places - 1)];
-        if (!met->object || met->object == object) return met;
-    }
-}
+static Entry *place_of(Walk *walk, Object *object) { return table_find(&walk->met, (uintptr_t)object); }
 
-/* Holds the object, so that no other gets its address. */
-static int remember(Walk *walk, Object *object) {
-    if (3 * ++walk->used > 2 * walk->places) {
-        Met *old = walk->met, *larger = PyMem_Calloc(2 * walk->places, sizeof(Met));
-        if (!larger) return PyErr_NoMemory(), 0;
-        walk->met = larger, walk->places *= 2;
-        for (size_t at = 0; at < walk->places / 2; at++)
-            if (old[at].object) *place_of(walk, old[at].object) = old[at];
-        if (old != walk->first) PyMem_Free(old);
-    }
-    place_of(walk, object)->object = held(object);
-    return 1;
-}
-
-static uint64_t hash_or_number(Walk *walk, Met *met) {
-    return met->hash ? met->hash : (met->hash = mix(NUMBERED, ++walk->numbers));
+static uint64_t hash_or_number(Walk *walk, Entry *met) {
+    return met->value ? met->value : (met->value = mix(NUMBERED, ++walk->numbers));
 }
 
 static uint64_t of_bytes(Walk *walk, uint64_t hash, const char *bytes, intptr_t size) {
@@ -142,9 +115,10 @@ static uint64_t of_compound(Walk *walk, Object *value, Object *treatment, const 
     int may_recur = value->references > 2; /* its holder's, and this walk's */
     int is_noted = has_identity || (may_recur && !(flags & IS_LEAF) && !is_short_and_flat(value));
     if (is_noted) {
-        Met *met = place_of(walk, value);
-        if (met->object) return hash_or_number(walk, met);
-        if (!remember(walk, value)) return fail(walk);
+        Entry *met = place_of(walk, value);
+        if (met->key) return hash_or_number(walk, met);
+        if (!table_add(&walk->met, (uintptr_t)value)) return fail(walk);
+        Py_IncRef(value);
         if (has_identity) hash_or_number(walk, place_of(walk, value));
     }
     if (walk->failed || Py_EnterRecursiveCall(" while hashing a value")) return fail(walk);
@@ -153,10 +127,10 @@ static uint64_t of_compound(Walk *walk, Object *value, Object *treatment, const 
                               : of_container(walk, value);
     Py_LeaveRecursiveCall();
     if (!is_noted) return hash;
-    Met *met = place_of(walk, value);
-    if (!met->hash) return met->hash = hash;
-    walk->aside = mix(mix(walk->aside, met->hash), hash);
-    return met->hash;
+    Entry *met = place_of(walk, value);
+    if (!met->value) return met->value = hash;
+    walk->aside = mix(mix(walk->aside, met->value), hash);
+    return met->value;
 }
 
 static uint64_t hash_of(Walk *walk, Object *value) {
@@ -169,8 +143,7 @@ static uint64_t hash_of(Walk *walk, Object *value) {
         const char *bytes = is_text ? PyUnicode_AsUTF8AndSize(value, &size) : PyBytes_AsString(value);
         if (bytes && size < LONG_TEXT) return of_bytes(walk, is_text ? TEXT : BYTES, bytes, size);
         if (bytes) return of_compound(walk, value, NULL, bytes, size);
-        if (!PyErr_ExceptionMatches(PyExc_UnicodeError)) return fail(walk);
-        PyErr_Clear(); /* it has a lone surrogate */
+        if (!has_surrogate()) return fail(walk);
     } else if (type == PyLong_Type) {
         int overflow;
         long long number = PyLong_AsLongLongAndOverflow(value, &overflow);
@@ -190,11 +163,11 @@ static uint64_t hash_of(Walk *walk, Object *value) {
 }
 
 static Object *digest(Object *bound, Object *value) {
-    Walk walk = {bound, walk.first, .places = FIRST_PLACES};
+    Walk walk = {bound};
+    table_open(&walk.met);
     unsigned long long hash = of_borrowed(&walk, value);
-    for (size_t at = 0; at < walk.places; at++)
-        if (walk.met[at].object) Py_DecRef(walk.met[at].object);
-    if (walk.met != walk.first) PyMem_Free(walk.met);
+    for (size_t at = 0; at < walk.met.places; at++) Py_DecRef((Object *)walk.met.entries[at].key);
+    table_close(&walk.met);
     hash = mix(hash, walk.aside);
     return walk.failed ? NULL : Py_BuildValue("KK", hash, (unsigned long long)walk.steps);
 }

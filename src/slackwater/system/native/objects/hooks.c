@@ -25,7 +25,10 @@ static Object *reduce(Object *bound, Object *value) {
     return PyObject_CallOneArg(item_of(bound, 0), value);
 }
 
-static Object *identify(Object *hook, Object *value) {
+/* `bound` is (hook, a list or None). */
+static Object *identify(Object *bound, Object *value) {
+    Object *hook = item_of(bound, 0), *met = item_of(bound, 1);
+    if (met->type == PyList_Type && PyList_Append(met, value)) return NULL;
     if (value->type == PySet_Type || value->type == PyFrozenSet_Type || is_nan(value))
         return PyObject_CallOneArg(hook, value);
     return held(&_Py_NoneStruct);

@@ -25,11 +25,23 @@ extern Object *Py_BuildValue(const char *, ...);
 extern int PyDict_Next(Object *, intptr_t *, Object **, Object **);
 extern char *PyBytes_AsString(Object *);
 extern void *PyMem_Calloc(size_t, size_t), PyMem_Free(void *);
-extern intptr_t PyObject_Size(Object *);
+extern intptr_t PyObject_Size(Object *), PyLong_AsSsize_t(Object *);
+extern long long PyLong_AsLongLongAndOverflow(Object *, int *);
+extern const char *PyUnicode_AsUTF8AndSize(Object *, intptr_t *);
+extern Object *PyBytes_FromStringAndSize(const char *, intptr_t), *PySet_New(Object *);
+extern int PyErr_ExceptionMatches(Object *), PyList_Append(Object *, Object *);
+extern Object *PyExc_UnicodeError;
+
+#include "table.h"
+
+/* Whether that is why a string had no UTF-8. If so, it is no error. */
+static inline int has_surrogate(void) {
+    return PyErr_ExceptionMatches(PyExc_UnicodeError) && (PyErr_Clear(), 1);
+}
 
 static inline Object *held(Object *object) { return Py_IncRef(object), object; }
 
-/* Of a list or a tuple. */
+/* Of a list or a tuple. Dicts, strings and bytes have their lengths in the same place. */
 static inline intptr_t length_of(Object *items) { return ((List *)items)->length; }
 static inline Object *item_of(Object *items, intptr_t at) {
     return items->type == PyList_Type ? ((List *)items)->items[at] : PyTuple_GetItem(items, at);

@@ -17,9 +17,8 @@ typedef struct {
     Slot small[SMALL_SLOTS];
 } Set;
 
-extern Object *PyObject_GetIter(Object *), *PySet_New(Object *);
-extern Object *PyBytes_FromStringAndSize(const char *, intptr_t);
-extern intptr_t PyObject_Hash(Object *), PyLong_AsSsize_t(Object *);
+extern Object *PyObject_GetIter(Object *);
+extern intptr_t PyObject_Hash(Object *);
 extern int PySet_Contains(Set *, Object *);
 
 static char kind_of(Slot slot) { return !slot.member ? EMPTY : slot.hash == -1 ? REMOVED : MEMBER; }
@@ -36,7 +35,7 @@ static int is_as_if_new(Set *set) {
     return Py_DecRef(&fresh->head), is_same;
 }
 
-static Object *read_table(Object *unused, Object *value) {
+Object *read_table(Object *unused, Object *value) {
     Set *set = (Set *)value;
     int is_usual = set->mask < MOST_COMPARED ? is_as_if_new(set) : 0;
     if (is_usual) return is_usual < 0 ? NULL : held(&_Py_NoneStruct);
@@ -56,7 +55,7 @@ static void drop_table(Set *set) {
 
 /* Of (a new set, a list of its members, slots, finger). Gives whether all can still be found.
  * The first slot of the set `emptied` shows how Python marks a removal. */
-static Object *write_table(Object *emptied, Object *given) {
+Object *write_table(Object *emptied, Object *given) {
     Set *set = (Set *)item_of(given, 0);
     List *members = (List *)item_of(given, 1);
     const char *kinds = PyBytes_AsString(item_of(given, 2));
