@@ -103,10 +103,7 @@ def test_a_reduction_that_yields_can_be_fetched(fleet):
         assert list(db.range(8, npartitions=2).reduction(list, joined).compute()) == [*range(8)]
 
 
-SLOW = pytest.mark.xfail(strict=True, reason="the whole document is walked for each element")
-
-
-@pytest.mark.parametrize("count", [10, pytest.param(3000, marks=SLOW)])
+@pytest.mark.parametrize("count", [10, 3000])
 def test_a_documents_elements_pass_to_the_next_task(fleet, count):
     """A generator's items may all refer to one large structure of objects with slots."""
 

@@ -11,7 +11,7 @@ from __future__ import annotations
 import datetime
 import operator
 import sys
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from copy import deepcopy
@@ -36,10 +36,13 @@ from dask.task_spec import Alias
 from xxhash import xxh3_128_digest
 
 from slackwater.dask_compat.diverting import divert
-from slackwater.serialization import deserialize, serialize
+from slackwater.serialization import deserialize, native, serialize
 from slackwater.serialization.values import fingerprint
 
 MOST_NAMES = 10_000
+LEAST_COMMON = 100  # objects that items share, for which one record serves them all
+MOST_REUSES = 500  # of such a record, which may have far more than later items refer to
+RETRIED_EVERY = 16  # items, where such a record was of no use
 _LAZY = frozenset({"builtins", "itertools", "dask", "toolz", "cytoolz"})  # nothing but iterators
 _FIXED = (
     *(str, int, float, bytes, type(None), Number, Enum, PurePath, UUID, range),
@@ -50,6 +53,7 @@ _CONTAINERS = (list, dict, set, deque)
 _PICKLING = "__reduce_ex__", "__reduce__", "__getstate__"
 _RECORDS = "__dataclass_fields__", "__attrs_attrs__"  # with slots, they are given a `__getstate__`
 
+_NO_STATES: list[_State] = []
 Kept = dict[bytes, bytes]  # the parts of pickles, by their hashes, so that each is held once
 
 # The names of the latest bags that were taken as delayed values, of which nothing else tells.
@@ -84,15 +88,25 @@ def copied(partition: Any) -> Any:
     items, seen = [], []
     latest: dict[int, _State] = {}
     kept: Kept = {}
+    common = _Common([])
     for item in partition:
         items.append(item)
-        seen.append(_look(item, latest, kept))
+        own, used, again = _look(item, latest, kept, common)
+        seen.append((own, used))
+        if len(again) >= LEAST_COMMON and (common.uses > 1 or len(items) % RETRIED_EVERY == 2):
+            common = _Common(_look(tuple(again), latest, kept, _Common([]))[0])
     last = {number: state.renewed() for number, state in latest.items()}
+
+    def outdated(states: list[_State]) -> list[_State]:
+        return [state for state in states if state is not last[id(state.owner)]]
+
+    in_common = {id(used): used for _, used in seen}
+    in_common = {number: outdated(used) for number, used in in_common.items()}
     changes = {}
-    for at, states in enumerate(seen):
-        changed = [state for state in states if state is not last[id(state.owner)]]
+    for at, (own, used) in enumerate(seen):
+        changed = outdated(own) + in_common[id(used)]
         if not all(state.can_be_restored for state in changed):
-            items[at] = _as_it_was(items[at], states)
+            items[at] = _as_it_was(items[at], own + used)
         elif changed:
             changes[at] = [(each.owner, each.saved, last[id(each.owner)].saved) for each in changed]
     return Replay(items, changes) if changes else iter(items)
@@ -159,13 +173,52 @@ class _State:
         return self if is_same else _State(self.owner, self.kept)
 
 
-def _look(item: Any, latest: dict[int, _State], kept: Kept) -> list[_State]:
-    """The present states of an item's objects that can change."""
+class _Common:
+    """The states of all that some objects lead to, which native code can see to be unchanged."""
+
+    def __init__(self, states: list[_State]) -> None:
+        self.states = [each for each in states if type(each.saved) is tuple]
+        self.others = [each.owner for each in states if type(each.saved) is not tuple]
+        self.ids = {id(each.owner) for each in self.states}
+        by_kind = defaultdict(list)
+        for each in self.states:
+            by_kind[type(each.owner)].append(each.owner)
+        self._groups = [
+            (owners, kind.__basicsize__, bool(kind.__dictoffset__), _container_of(kind))
+            for kind, owners in by_kind.items()
+        ]
+        self._hashes, self.uses = list(map(native.hash_of_addresses, self._groups)), 0
+
+    def use(self) -> bool:
+        """False, and it is then empty, unless its states are the present ones."""
+        self.uses += 1
+        hashes = map(native.hash_of_addresses, self._groups)
+        if self.uses > MOST_REUSES or list(hashes) != self._hashes:
+            self.ids.clear()
+        return bool(self.ids)
+
+
+def _container_of(kind: type) -> type | None:
+    return next((each for each in _CONTAINERS if issubclass(kind, each)), None)
+
+
+def _look(
+    item: Any, latest: dict[int, _State], kept: Kept, common: _Common
+) -> tuple[list[_State], list[_State], list[Any]]:
+    """The present states of an item's objects that can change: its own, and any `common` ones.
+
+    Also those of its own objects that an earlier item had in the same state.
+    """
     states, stack, visited = [], [item], set()
+    used, again = _NO_STATES, []
     while stack:
         each = stack.pop()
         kind: type = type(each)
         if id(each) in visited or _is_fixed(kind):
+            continue
+        if id(each) in common.ids and (used or common.use()):
+            stack += () if used else common.others
+            used = common.states
             continue
         visited.add(id(each))
         if isinstance(each, tuple | frozenset):
@@ -182,7 +235,9 @@ def _look(item: Any, latest: dict[int, _State], kept: Kept) -> list[_State]:
         states.append(state)
         if type(state.saved) is tuple:
             stack += state.saved
-    return states
+            if state is known:
+                again.append(each)
+    return states, used, again
 
 
 @lru_cache(maxsize=1024)

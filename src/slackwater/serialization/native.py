@@ -39,6 +39,7 @@ def _function(name: str, bound: Any = None) -> Hook:
 # Whether it is a few short scalars in tuples, lists and dicts, with no NaN.
 needs_no_hooks: Callable[[Any], bool] = _function("needs_no_hooks")
 
+hash_of_addresses = _function("hash_of_addresses")  # see addresses.c
 table_of = _function("table_of")  # these two are described in `set_tables`
 (_emptied := {0}).remove(0)
 lay_out = _function("lay_out", _emptied)
