@@ -660,12 +660,16 @@ class Model:
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like reading a total")
 @pytest.mark.parametrize("case", HARMLESS)
-def test_a_tally_can_be_read_by_code_that_needs_no_total(cluster, case):
+def test_code_that_needs_no_total_is_told_how_to_read_a_tally(cluster, case):
     script = """
-for start in 0, 4:
-    client.gather(client.map(Model().fit, range(start, start + 4)))
+try:
+    for start in 0, 4:
+        client.gather(client.map(Model().fit, range(start, start + 4)))
+except RuntimeError as error:
+    assert "side by side" in str(error) and "keep it in the instance" in str(error), error
+else:
+    raise AssertionError("a short tally was read")
 """
     run(cluster, HARMLESS[case] + script)
 

@@ -43,8 +43,9 @@ class Tally:
             return self.value
         raise RuntimeError(
             f"{kind.__name__}.{self.name} is incomplete: tasks have added to it side by side, each "
-            "in its own copy of the class. Have tasks return what is to be added up. To start "
-            "afresh, assign it"
+            "in its own copy of the class. Have tasks return what is to be added up. If this "
+            "code needs no total, read it in the method that adds to it, or keep it in the "
+            "instance. To start afresh, assign it"
         )
 
     __add__, __iadd__ = _keeping(operator.add), _keeping(operator.iadd)

@@ -23,7 +23,7 @@ typedef struct {
     Object *bound;
     Table met; /* each with its hash or number, once it has one. They are held, to keep their addresses */
     uint64_t numbers, aside, steps;
-    int failed;
+    int failed, iterators; /* that it is within. Their holders are unseen, and so may recur */
 } Walk;
 
 static uint64_t hash_of(Walk *, Object *);
@@ -89,8 +89,10 @@ static uint64_t of_treated(Walk *walk, Object *value, Object *treatment, int fla
     if (walk->failed) return 0;
     if (!(flags & IS_ITERATOR))
         return mix(hash, of_new(walk, PyObject_CallOneArg(item_of(treatment, 0), value)));
+    walk->iterators++;
     for (Object *item; !walk->failed && (item = PyIter_Next(value));)
         hash = mix(hash, of_new(walk, item));
+    walk->iterators--;
     return PyErr_Occurred() ? fail(walk) : hash;
 }
 
@@ -113,21 +115,22 @@ static uint64_t of_compound(Walk *walk, Object *value, Object *treatment, const 
     int flags = treatment ? PyLong_AsUnsignedLongLongMask(item_of(treatment, 2)) : 0;
     int has_identity = flags & HAS_IDENTITY && has_attributes(walk, value);
     int may_recur = value->references > 2; /* its holder's, and this walk's */
-    int is_noted = has_identity || (may_recur && !(flags & IS_LEAF) && !is_short_and_flat(value));
+    int is_noted = has_identity ? may_recur || walk->iterators
+                                : may_recur && !(flags & IS_LEAF) && !is_short_and_flat(value);
+    Entry unnoted = {0};
     if (is_noted) {
         Entry *met = place_of(walk, value);
         if (met->key) return hash_or_number(walk, met);
         if (!table_add(&walk->met, (uintptr_t)value)) return fail(walk);
         Py_IncRef(value);
-        if (has_identity) hash_or_number(walk, place_of(walk, value));
     }
+    if (has_identity) hash_or_number(walk, is_noted ? place_of(walk, value) : &unnoted);
     if (walk->failed || Py_EnterRecursiveCall(" while hashing a value")) return fail(walk);
     uint64_t hash = treatment ? of_treated(walk, value, treatment, flags)
                     : bytes   ? of_bytes(walk, value->type == PyBytes_Type ? BYTES : TEXT, bytes, size)
                               : of_container(walk, value);
     Py_LeaveRecursiveCall();
-    if (!is_noted) return hash;
-    Entry *met = place_of(walk, value);
+    Entry *met = is_noted ? place_of(walk, value) : &unnoted;
     if (!met->value) return met->value = hash;
     walk->aside = mix(mix(walk->aside, met->value), hash);
     return met->value;

@@ -27,7 +27,7 @@ typedef struct {
     Table made; /* those that recur, by their offsets plus one */
 } Reader;
 
-static Object *take(Reader *);
+static inline Object *take(Reader *);
 
 static inline uint64_t take_number(Reader *reader) {
     uint64_t number = 0;
@@ -137,20 +137,16 @@ static Object *take_with_class(Reader *reader, int tag, intptr_t count, uintptr_
 }
 
 static inline Object *take_new(Reader *reader, int tag, uintptr_t key) {
-    double real;
-    if (tag == FLOAT) return memcpy(&real, take_bytes(reader, 8), 8), PyFloat_FromDouble(real);
     uint64_t number = take_number(reader);
     Object *text;
     switch (tag) {
     case CONSTANT: return number ? PyBool_FromLong(number - 1) : held(&_Py_NoneStruct);
-    case INT: return PyLong_FromLongLong(number >> 1 ^ -(number & 1));
     case TEXT:
     case NAME:
         text = PyUnicode_DecodeUTF8(take_bytes(reader, number), number, NULL);
         if (text && tag == NAME) PyUnicode_InternInPlace(&text);
         return text;
     case BYTES: return PyBytes_FromStringAndSize(take_bytes(reader, number), number);
-    case AGAIN: return held((Object *)table_find(&reader->made, number + 1)->value);
     case PICKLED: return held(item_of(reader->pickled, reader->next_pickled++));
     case TUPLE: return take_tuple(reader, number);
     case LIST: return take_list(reader, number, key);
@@ -167,9 +163,8 @@ static void find_next_shared(Reader *reader) {
 }
 
 /* An object that pickle has made too is read only to get past it. */
-static Object *take(Reader *reader) {
-    intptr_t offset = reader->at - reader->start;
-    int tag = *reader->at++;
+static Object *take_other(Reader *reader, int tag) {
+    intptr_t offset = reader->at - 1 - reader->start;
     uintptr_t key = tag & RECURS ? offset + 1 : 0;
     Object *shared = NULL;
     if (offset == reader->shared_offset) {
@@ -177,8 +172,19 @@ static Object *take(Reader *reader) {
         if (!shared) return NULL;
         find_next_shared(reader);
     }
-    Object *made = noted(reader, take_new(reader, tag & ~RECURS, key), key);
+    Object *made = take_new(reader, tag & ~RECURS, key);
+    if (key) made = noted(reader, made, key);
     return !shared ? made : made ? (Py_DecRef(made), shared) : dropped(shared);
+}
+
+static inline __attribute__((always_inline)) Object *take(Reader *reader) {
+    int tag = *reader->at++;
+    double real;
+    if (tag == FLOAT) return memcpy(&real, take_bytes(reader, 8), 8), PyFloat_FromDouble(real);
+    if (tag != INT && tag != AGAIN) return take_other(reader, tag);
+    uint64_t number = take_number(reader);
+    if (tag == INT) return PyLong_FromLongLong(number >> 1 ^ -(number & 1));
+    return held((Object *)table_find(&reader->made, number + 1)->value);
 }
 
 /* Of (data, pickled, shared). */
