@@ -22,6 +22,7 @@ class _Cut:
     at: float
     reason: str = ""
     without: frozenset[Group] = frozenset()
+    most: float = 0.0  # bytes to copy, past which the estimate was too far out
     results: set[Result] = field(default_factory=set)
     unsearched: list[Worker] = field(default_factory=list)
     unsafe: list[Result] = field(default_factory=list)  # not yet seen on two machines
@@ -68,25 +69,17 @@ class Checkpoints:
 
     def exposures(self) -> Iterator[Exposure]:
         """Those of the next client that is due."""
-        cluster = self._cluster
-        workers = list(cluster.workers.values()) if len(cluster.hosts) > 1 else []
-        for _ in range(min(len(workers), tuning.MOST_NODES)):
-            self._turn = (self._turn + 1) % len(workers)
-            worker = workers[self._turn]
-            for session in dict.fromkeys(
-                each.group.session for each in islice(reversed(worker.held.values()), 2)
-            ):
-                if (cuts := self._if_due(session)) and (
-                    sample := exposure.sample_of(cluster, worker, session)
-                ):
-                    return self._appraise(session, cuts, worker, sample)
+        for worker, session, cuts in islice(self._in_turn(), tuning.SAMPLED_WORKERS):
+            if sample := exposure.sample_of(self._cluster, worker, session):
+                return self._appraise(session, cuts, worker, sample)
         return iter(())
 
     def begin(self, found: Exposure, reason: str) -> None:
         cluster, cuts = self._cluster, self._cuts.get(found._session)
         if cuts is not None and cuts.coming is None and self._has_room(2 * found.size):
             workers = list(cluster.workers.values())
-            cuts.coming = _Cut(cluster.now, reason, found._without, unsearched=workers)
+            most = tuning.TIMES_ESTIMATE * found.size
+            cuts.coming = _Cut(cluster.now, reason, found._without, most, unsearched=workers)
 
     def advance(self, made: list[Result]) -> list[Result]:
         """Takes the results of the last cycle. Returns those that now want a second copy."""
@@ -101,7 +94,7 @@ class Checkpoints:
             ):
                 self.release(session)
             elif cuts.coming is not None and cuts.coming.unsearched:
-                found += self._search(session, cuts.coming, made)
+                found += self._search(session, cuts, cuts.coming, made)
             elif cuts.coming is not None:
                 self._settle(cuts, cuts.coming)
         if checkpointed := self._cluster.checkpointed:
@@ -119,6 +112,16 @@ class Checkpoints:
 
     def _has_room(self, size: int) -> bool:
         return self._cluster.stored + size < tuning.CHECKPOINT_ROOM * self._cluster.capacity
+
+    def _in_turn(self) -> Iterator[tuple[Worker, Session, _Cuts]]:
+        """The clients that are due, of those that made the next workers' latest results."""
+        workers = list(self._cluster.workers.values()) if len(self._cluster.hosts) > 1 else []
+        for _ in range(min(len(workers), tuning.MOST_NODES)):
+            self._turn = (self._turn + 1) % len(workers)
+            latest = islice(reversed(workers[self._turn].held.values()), 2)
+            for session in dict.fromkeys(each.group.session for each in latest):
+                if cuts := self._if_due(session):
+                    yield workers[self._turn], session, cuts
 
     def _if_due(self, session: Session) -> _Cuts | None:
         now = self._cluster.now
@@ -152,7 +155,7 @@ class Checkpoints:
             redo -= exposure.redo_seconds(large, worker.host, set())
             yield of(small, redo, cuts.part, largest)
 
-    def _search(self, session: Session, cut: _Cut, made: list[Result]) -> list[Result]:
+    def _search(self, session: Session, cuts: _Cuts, cut: _Cut, made: list[Result]) -> list[Result]:
         """What is needed when the search ends was either found by it, or made meanwhile."""
         cluster, results = self._cluster, list(made)
         while cut.unsearched and len(results) < tuning.SEARCHED_AT_ONCE + len(made):
@@ -162,6 +165,9 @@ class Checkpoints:
             return []
         found = (each for each in dict.fromkeys(cut.unsafe) if each.group not in cut.without)
         cut.unsafe = [each for each in found if each.refs and exposure.can_be_kept(each)]
+        if sum(each.size for each in cut.unsafe if not _is_safe(each)) > cut.most:
+            cuts.coming = None
+            return []
         cut.results = set(cut.unsafe)
         for result in cut.unsafe:
             cluster.checkpointed[result] = cut.reason
@@ -172,7 +178,7 @@ class Checkpoints:
 
     def _settle(self, cuts: _Cuts, cut: _Cut) -> None:
         unsafe, now = cut.unsafe, self._cluster.now
-        while unsafe and len({each.host for each in unsafe[-1].holders or ()}) > 1:
+        while unsafe and _is_safe(unsafe[-1]):
             unsafe.pop()
         if unsafe and unsafe[-1].ready and now < cut.at + tuning.CHECKPOINT_SECONDS:
             cuts.useful_at = now
@@ -193,3 +199,9 @@ class Checkpoints:
                     unneeded.append(result)
                     self.unneeded(result)
         return unneeded
+
+
+def _is_safe(result: Result) -> bool:
+    hosts = (each.host for each in result.holders or ())
+    first = next(hosts, None)
+    return any(each != first for each in hosts)
