@@ -83,7 +83,7 @@ def test_a_task_that_changes_it_changes_only_its_own_view(rig, log):
     table = rig.client.submit(Table, log)
     seen = rig.client.gather(rig.client.map(change, range(60), table=table))
     assert seen == [([4, 8 << 40], 8, ENTRIES)] * 60
-    assert log.read_text() == "x"
+    assert log.read_text() == "xx"  # once more, by a holder that can undo changes
 
 
 def draw(_, table):

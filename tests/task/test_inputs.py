@@ -168,3 +168,10 @@ def test_a_step_that_only_reads_gets_arrays_in_place_and_the_rest_copied(worker)
     reads = (*step(lambda x, y: x.sum() + increment(y[0]), 0, 1), True)
     assert worker.run(reads, inputs=[array, nested]) == 2 * MIB + 10_000
     assert not worker.waits and not worker.end.tainted
+
+
+def test_a_change_is_not_undone_under_the_step_that_carries_it(worker):
+    placed = worker.place(list(map(str, range(9_000))), hot=True, keep=True)
+    grow = step(lambda rows: rows.append("new") or rows, 0)
+    count = step(lambda grown, rows: (len(grown), len(rows)), CARRIED, 0)
+    assert {worker.run(grow, count, inputs=[placed]) for _ in range(3)} == {(9_001, 9_000)}

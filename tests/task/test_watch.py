@@ -197,6 +197,16 @@ def test_every_change_is_seen_and_reading_is_none(watched, reads, inherits):
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_watch_that_undoes_sees_every_change_too(watched):
+    watch = Watch(model := Model(), undoes=True)
+
+    def is_missed(change):
+        return verdicts(model, watch, change, 1) != (True, False)
+
+    assert [each for each in CHANGES if in_a_fork(functools.partial(is_missed, each))] == []
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_a_change_is_seen_after_the_task_has_forked(watched):
     model, watch = watched
 
@@ -286,6 +296,12 @@ def table():
     return frame.set_index(["text", "day"], drop=False), lambda f: (f.loc["a"], f.text.str.len())
 
 
+def calendar():
+    pytest.importorskip("cftime")
+    days = pytest.importorskip("xarray").date_range("2000", periods=99, calendar="noleap")
+    return days, lambda days: (days.get_loc(days[7]), days.month)
+
+
 def records():
     Pair = collections.namedtuple("Pair", "a b")
     Local = dataclasses.make_dataclass("Local", [("a", int | None)], bases=(), frozen=True)
@@ -296,6 +312,7 @@ def records():
     "make",
     [
         table,
+        calendar,
         records,
         lambda: fitted("sklearn.ensemble", "RandomForestClassifier", n_estimators=2),
         lambda: fitted("sklearn.ensemble", "GradientBoostingClassifier", n_estimators=2),

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import KIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import Message
 
 COSTLY_BYTES = 16 * KIB  # to parse or copy: about 0.2 ms
 # As stored. From this size the worker learns what a value takes when loaded, which may be 20 times
 # as much, and processes may share one copy.
 LARGE_VALUE = 512 * KIB
+MOST_UNDONE = 64 * MIB  # as stored: looking through a larger value costs more than a new fork
 
 
 class Loaded(Message):
@@ -28,3 +29,14 @@ class Hold(Message):
 
 class Stale(Message):
     """A value that it inherited has been changed. It runs nothing more, even a task that it has."""
+
+    changed: list[int] = []  # their keys
+    modules: list[str] = []  # that it had to import for itself
+
+
+class Costly(Message):
+    """The running task has spent long on loading an input that is not kept, or on its index."""
+
+    key: int
+    seconds: float
+    is_index: bool = False

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Message, Output, Record
 from slackwater.protocol.libraries import Import, Importing
-from slackwater.protocol.live import Hold, Loaded, Stale
+from slackwater.protocol.live import Costly, Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied
 
@@ -27,6 +27,9 @@ class Placed(Record):
     is_absent: bool = False  # the process should have it loaded, and must ask for it if not
     keep: bool = False  # keep it loaded for later tasks, if loading it is costly
     offer: bool = False  # and say Loaded, even if it was loaded already
+    is_partition: bool = False  # one of many that are kept, for queries that are yet to come
+    is_changed: bool = False  # by most tasks, so keep what is needed to undo that
+    imports: tuple[str, ...] = ()  # for its holder to make, as each fork has had to
 
 
 class Identity(Record):
@@ -225,7 +228,7 @@ _Answers = Granted | Access | MayGoOn
 ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn
 _Ends = Rested | Ring | Raising
-_Watched = Sampled | Timed
+_Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied
 FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised

@@ -11,6 +11,7 @@ from slackwater import program
 from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol import slots
 from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.live import LARGE_VALUE, Costly
 from slackwater.protocol.memory import Stage
 from slackwater.protocol.observing import PLUMBING
 from slackwater.serialization import (
@@ -29,12 +30,14 @@ from slackwater.task import draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
+from slackwater.task.live.indexes import has_built_table
 from slackwater.task.live.kept import Kept
 from slackwater.task.outputs import NoRoomError, write_all
 from slackwater.task.progress import Progress
 from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
+SLOWEST_COPY = 400 * MIB  # a second: a slower load is busy making objects
 SECOND_RUN = (
     "This task had finished, and ran again since its result was gone. Earlier tasks with small "
     "results, such as a path, did not. If it needs what one of those made, as with a download "
@@ -134,6 +137,7 @@ class Execution:
             self._stage(list(dict.fromkeys(step.inputs)))
         values = {at: self._load(at, step.only_reads, given) for at in step.inputs}
         self._doing = ""
+        placed = self._placed
         if is_last and worker.task is not None:
             worker.task.let_go = self._let_go
             self._let_go()
@@ -141,6 +145,9 @@ class Execution:
         self._kept.doubt()
         with draws.Noting(given):
             result = step.run(self._carried, values)
+        for at, value in values.items():
+            if placed[at].size >= LARGE_VALUE and not placed[at].keep and has_built_table(value):
+                self._link.send(Costly(placed[at].key, program.laps.current[1], is_index=True))
         if given:
             self._given |= dict.fromkeys(given, step.name)
         return result
@@ -164,7 +171,13 @@ class Execution:
                 return deserialize(memoryview(placed.data), copy=True)
             if placed.on_disk:
                 return self._spill_file.load(placed)
-            return self._arena.load(placed, only_read)
+            if placed.size < LARGE_VALUE or not self._arena.has_long_pickle(placed):
+                return self._arena.load(placed, only_read)
+            started = time.perf_counter()
+            value = self._arena.load(placed, only_read)
+        if (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY:
+            self._link.send(Costly(placed.key, seconds))
+        return value
 
     def _lacks(self, position: int) -> bool:
         placed = self._placed[position]

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
+import importlib
 import sys
 import time
+from collections.abc import Iterable
 
 from slackwater.protocol.libraries import LIBRARIES, Importing
 from slackwater.task.link import Link
@@ -30,6 +33,22 @@ class ImportClock:
         if now - self._last < LONGEST_MODULE:
             self.seconds += now - self._last
         self._last = now
+
+
+def installed_modules() -> dict[str, int]:
+    """The imported modules of installed libraries, each with its place among all modules."""
+    found = {}
+    for place, (name, module) in enumerate(list(sys.modules.items())):
+        with contextlib.suppress(Exception):  # an ordinary look would wake a lazy one
+            if "-packages/" in object.__getattribute__(module, "__file__"):
+                found[name] = place
+    return found
+
+
+def import_quietly(modules: Iterable[str]) -> None:
+    for name in modules:
+        with contextlib.suppress(Exception):  # a task that needs it will say what is wrong
+            importlib.import_module(name)
 
 
 def _is_import() -> bool:

@@ -22,7 +22,7 @@ from typing import Any
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, is_plain_data
+from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.system import pages
 
 COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
@@ -89,6 +89,10 @@ class ArenaMap:
         if self._is_intact(offset, size):
             return self._bytes[offset : offset + size]
         return self._copy(offset, size)
+
+    def has_long_pickle(self, placed: Placed) -> bool:
+        """A hint, which may be wrong once a task has written to the stored bytes."""
+        return pickle_bytes(self._bytes[placed.offset :]) > placed.size // 16
 
     def prepare(self, inputs: Collection[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""

@@ -15,7 +15,6 @@ from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
-from slackwater.protocol.live import Stale
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
     Close,
@@ -140,7 +139,7 @@ class Slot:
             self._allowance.rest(task_has_ended=True)
 
     def _give_up(self) -> NoReturn:
-        self._link.send(Stale())
+        self._link.send(self._kept.last_words())
         while True:
             if isinstance(order := self._link.receive(), Close):
                 self._close(order)

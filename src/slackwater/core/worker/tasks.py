@@ -22,7 +22,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
 from slackwater.protocol.base import Cause, Failure, Output, basis_of
 from slackwater.protocol.libraries import Importing
-from slackwater.protocol.live import Loaded, Stale
+from slackwater.protocol.live import Costly, Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
@@ -91,7 +91,10 @@ class Tasks:
             case Loaded():
                 if (task := slot.task) and not self._slots.loaded(slot, task, message):
                     self.restart(task, Reason.MOVED, has_run=False)
+            case Costly():
+                self._slots.sharing.partitions.note_costly(message)
             case Stale():
+                self._slots.sharing.went_stale(slot, message)
                 self._stop(slot, Reason.MOVED)
             case process.InputsCopied():
                 self._slots.unpin(slot)
@@ -152,6 +155,8 @@ class Tasks:
         if stored:
             task.is_crowded = task.cold_bytes > self._slots.share // 8
         self.assigned[run.key] = task
+        if stored:
+            self._slots.sharing.partitions.add_to(task)
         if not is_current:
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():

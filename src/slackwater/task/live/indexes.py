@@ -17,6 +17,7 @@ from slackwater.task.worker import memory_limit
 LEAST_LABELS = 16_384  # which take about 0.3 ms to hash
 BYTES_A_LABEL = 48  # in a hash table that has just doubled
 SAMPLED = 256  # labels, to find one that repeats
+_NUMBERS = "biufmM"  # kinds of dtype
 _NOT_THE_VALUES = (type, types.ModuleType, types.FunctionType)
 
 
@@ -34,10 +35,23 @@ def is_lookup_table(value: Any, placed: Placed) -> bool:
     ]
     if placed.size + BYTES_A_LABEL * sum(map(len, indexes)) > memory_limit() / 2:
         return False
+    if placed.is_partition and any(index.dtype.kind not in _NUMBERS for index in indexes):
+        return True
     return any(
         placed.hot if index.is_monotonic_increasing else not _numbers_rows(index)
         for index in indexes
     )
+
+
+def has_built_table(value: Any) -> bool:
+    """Whether a task has had pandas hash this frame's labels, or turn them into objects."""
+    pandas = sys.modules.get("pandas")
+    if type(value) not in (getattr(pandas, "DataFrame", None), getattr(pandas, "Series", None)):
+        return False
+    engine = getattr(index := value.index, "_cache", {}).get("_engine")
+    if engine is None or len(index) < LEAST_LABELS:
+        return False
+    return index.dtype.kind not in _NUMBERS or getattr(engine, "is_mapping_populated", False)
 
 
 def _numbers_rows(index: Any) -> bool:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import gc
+import sys
 import time
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
@@ -10,11 +11,12 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from slackwater import program
-from slackwater.protocol.live import LARGE_VALUE, Hold, Loaded
+from slackwater.protocol.live import LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Stale
 from slackwater.protocol.slots import Placed
 from slackwater.system.collector import collector_paused
 from slackwater.task import descriptors, forking, staying
 from slackwater.task.draws import Given, Noting
+from slackwater.task.imports import import_quietly, installed_modules
 from slackwater.task.live import native
 from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
 from slackwater.task.mapping import ArenaMap
@@ -36,17 +38,19 @@ class _Value:
     watch: Watch
     generators: list[Given]
     is_large: bool
+    is_partition: bool
     used_at: float
     uses: int = 0
+    could_undo: bool = False  # its changes, had it been loaded for that
     in_doubt: bool = False  # user code has run since it was last found intact
     is_lent: bool = False  # and was given it
     inherited: bool = False  # it can't be freed, and only a new fork can undo a change
 
-    def is_intact(self) -> bool:
+    def is_intact(self, may_undo: bool) -> bool:
         watch = self.watch
         if not watch.sees_all or (self.inherited and watch.pickling_seconds > FORK_SECONDS):
             return not (self.in_doubt and self.is_lent)  # any use counts as a change
-        if self.in_doubt and not watch.is_intact():
+        if self.in_doubt and not watch.is_intact(may_undo):
             return False
         self.in_doubt = self.is_lent = False
         return True
@@ -62,6 +66,11 @@ class Kept:
         self.arena = arena
         self.spill_file = spill_file
         self._values: dict[Name, _Value] = {}
+        # So that a task which takes none of them pays nothing for each.
+        self._lent: set[Name] = set()
+        self._are_in_doubt, self._tidy_until = False, 0.0
+        self._changed: set[int] = set()  # the keys of those that tasks here have changed
+        self._modules = 0  # how many it had when it was forked
         self._spoilt: list[_Value] = []  # freeing these would copy all of their pages
         self._unmapped: set[int] = set()  # once each, as a cheap one is then read from that map
 
@@ -73,6 +82,14 @@ class Kept:
     def must_end(self) -> bool:
         """A change can't be undone in this process, which has nothing that must stay."""
         return bool(self._spoilt) and not staying.kept
+
+    def last_words(self) -> Stale:
+        """With what a better holder would need to know, if there could be one."""
+        modules = installed_modules() if self._spoilt else {}
+        could_undo = any(each.could_undo for each in self._spoilt)
+        if could_undo or max(modules.values(), default=-1) >= self._modules:
+            return Stale(list(self._changed), list(modules))
+        return Stale()
 
     def has(self, placed: Placed) -> bool:
         return bool(self._values) and self._check(self._name(placed))
@@ -101,6 +118,7 @@ class Kept:
                 own = {n: v for n, v in found.items() if v and v.is_large and not v.inherited}
                 if own and is_offering:  # or else each fork would do this
                     first.import_code()
+                    import_quietly(name for each in reused for name in each.imports)
                     for kept in own.values():
                         kept.watch.prime()
                 forkable = bool(own) and forking.can_fork_after_tasks() and not self._must_stay()
@@ -111,11 +129,14 @@ class Kept:
 
     def lend(self, placed: Placed, given: list[Given]) -> Any:
         """Something that it `has`."""
-        kept = self._values[self._name(placed)]
+        kept = self._values[name := self._name(placed)]
+        self._lent.add(name)
         kept.is_lent, kept.used_at = True, time.monotonic()
         kept.uses += 1
         given += kept.generators
         kept.watch.restore_classes()
+        if kept.watch.undoing:
+            kept.watch.undoing.note_references()
         return kept.value
 
     def _load(self, placed: Placed) -> bool:
@@ -135,30 +156,45 @@ class Kept:
                 value = load_if_costly(placed, self.arena.descriptor, stored)
         if value is CHEAP:
             return False
-        kept = _Value(value, Watch(value), generators, placed.size >= LARGE_VALUE, time.monotonic())
+        is_changed = placed.is_changed or placed.key in self._changed
+        watch = Watch(value, undoes=is_changed and placed.size <= MOST_UNDONE)
+        is_large = placed.size >= LARGE_VALUE
+        kept = _Value(value, watch, generators, is_large, placed.is_partition, time.monotonic())
         kept.watch.sees_all &= descriptors.open_files().items() <= files.items()
+        kept.could_undo = watch.sees_all and not is_changed and placed.size <= MOST_UNDONE
         self._values[self._name(placed)] = kept
+        self._are_in_doubt, self._tidy_until = False, 0.0
         return True
 
     def _make_way(self, inputs: Collection[Placed]) -> None:
         """Drops the values that the task with these inputs, and later ones, seem not to want."""
-        wanted, oldest = set(map(self._name, inputs)), time.monotonic() - KEEP_SECONDS
+        if (now := time.monotonic()) < self._tidy_until:
+            return
+        wanted, oldest = set(map(self._name, inputs)), now - KEEP_SECONDS
+        self._tidy_until = now + 1 if wanted.isdisjoint(self._values) else 0.0
         spare = [n for n, kept in self._values.items() if not kept.inherited and n not in wanted]
         spare.sort(key=lambda name: -self._values[name].used_at)
-        for place, name in enumerate(spare):
+        count = 0
+        for name in spare:
             kept = self._values[name]
-            if place >= MOST_KEPT or kept.used_at < oldest or (kept.is_large and kept.uses < 2):
+            count += not kept.is_partition  # the worker limits those
+            is_unwanted = count > MOST_KEPT or (kept.is_large and kept.uses < 2)
+            if kept.used_at < oldest or (is_unwanted and not kept.is_partition):
                 del self._values[name]
 
     def doubt(self) -> None:
         """User code is about to run. It may reach any value, through a global."""
-        for kept in self._values.values():
-            kept.in_doubt = True
+        if not self._are_in_doubt:
+            self._are_in_doubt = True
+            for kept in self._values.values():
+                kept.in_doubt = True
 
     def check(self, everything: bool = False) -> None:
         """Of the values that were lent, so that the next task need not wait for it."""
-        for name in [name for name, kept in self._values.items() if kept.is_lent or everything]:
-            self._check(name)
+        if everything:
+            self._lent.update(self._values)
+        while self._lent:
+            self._check(self._lent.pop(), may_undo=True)
 
     def surrender(self, since: float) -> None:
         """Lends out no more what a task was lent, as something that outlives it may refer to it."""
@@ -171,6 +207,7 @@ class Kept:
     def drop(self) -> None:
         self._values = {name: kept for name, kept in self._values.items() if kept.inherited}
         self._unmapped.clear()
+        self._changed.clear()
         gc.collect()
 
     def _bequeath(self, own: dict[Name, _Value]) -> None:
@@ -183,16 +220,20 @@ class Kept:
         native.share_numbers()
 
     def after_fork(self) -> None:
+        self._modules = len(sys.modules)
+        self._changed.clear()
         for kept in self._values.values():
             kept.watch.inherit()
 
     def _name(self, placed: Placed) -> Name:
         return placed.key, placed.checksum, self.code
 
-    def _check(self, name: Name) -> bool:
-        if (kept := self._values.get(name)) is None or kept.is_intact():
+    def _check(self, name: Name, may_undo: bool = False) -> bool:
+        self._are_in_doubt = False
+        if (kept := self._values.get(name)) is None or kept.is_intact(may_undo):
             return kept is not None
         del self._values[name]
+        self._changed.add(name[0])
         if kept.inherited or kept.watch.outlasts_loads:
             self._spoilt.append(kept)
         return False

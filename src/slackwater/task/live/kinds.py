@@ -55,7 +55,10 @@ _LEAF_NAMES = (  # how they start
 _ARROW_DATA = {"Array", "ChunkedArray", "_Tabular", "Buffer"}
 _ARROW_LEAVES = {*_ARROW_DATA, "Scalar", "Schema", "DataType"}
 # Their attributes can't be watched: reading fills caches there, or they are native.
-_TABLE_NAMES = ("pandas.", "xarray.core.", "polars.dataframe.frame.", "polars.series.series.")
+_TABLE_NAMES = (
+    *("pandas.", "polars.dataframe.frame.", "polars.series.series."),
+    *("xarray.core.", "xarray.coding.cftimeindex."),
+)
 # The pickles of these show all that a task can change, but for attributes that it adds.
 _PICKLED_NAMES = (
     *_TABLE_NAMES,
@@ -68,12 +71,14 @@ _PICKLED_NAMES = (
 _METHOD_CACHE = type(functools.cache(id))
 
 
-def classify(kind: type) -> int:
+def classify(kind: type, undoes: bool = False) -> int:
     """How native/live/walk.c is to watch its objects, whatever they choose to pickle."""
     if issubclass(kind, enum.Enum) or is_arrow_data(kind):
         return _OTHER
     if is_leaf(kind):
         return _LEAF
+    if kind.__module__ == "cftime._cftime" and not kind.__dictoffset__:
+        return _BODY | kind.__basicsize__ << 8  # a date caches its weekday, and pickles that
     base = next(each for each in kind.__mro__ if not _is_written_in_python(each))
     classes = [each for each in kind.__mro__ if each not in base.__mro__]
     if base not in _BUILT_IN or not all(map(_keeps_state_in_attributes, classes)):
@@ -83,6 +88,8 @@ def classify(kind: type) -> int:
         flags |= _ATTRIBUTES | (_MANAGED if kind.__flags__ & _MANAGED_DICT else 0)
     if not flags & _BODY:
         return flags
+    if undoes and base in (list, dict, defaultdict):
+        flags = flags & ~(_LIST | _DICT) | (list if base is list else dict).__basicsize__ << 56
     return flags | kind.__basicsize__ << 8 | max(kind.__weakrefoffset__, 0) << 32
 
 

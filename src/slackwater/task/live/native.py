@@ -29,9 +29,15 @@ def library() -> ctypes.PyDLL:
         getattr(native, f"watch_{name}").argtypes = [address]
     native.watch_mark.argtypes = [address, ctypes.c_int, address, number]
     native.watch_is_intact.argtypes = [address, ctypes.c_int]
-    native.watch_walk.argtypes = [address, *[anything] * 4, address, number]
+    native.watch_walk.argtypes = [address, *[anything] * 5, address, number]
     native.watch_immortalise.argtypes = [anything, number]
     native.heap_share_numbers.argtypes = [ctypes.c_int, address, number, address]
+    native.undo_note_items.argtypes = [anything, anything, address]
+    native.undo_match.argtypes = [anything, anything, number, number, ctypes.c_int]
+    native.undo_find_changed.argtypes = [anything, anything, address, number]
+    native.undo_match.restype = native.undo_find_changed.restype = number
+    native.undo_note_references.argtypes = [anything, address]
+    native.undo_has_new_references.argtypes = [anything, address]
     return native
 
 

@@ -31,6 +31,7 @@ from slackwater.task.live.kinds import (
     is_shown_by_pickle,
 )
 from slackwater.task.live.native import HAS_IMMORTALS, IMMORTAL, library
+from slackwater.task.live.undoing import Undoing
 
 _HEADS, _TABLES = 0, 1
 _ARRAY_FIELDS = 52  # from data to flags, in numpy's PyArrayObject_fields
@@ -40,14 +41,17 @@ _DECLARATIONS = ("__annotat", "__dataclass_", "_abc_impl")  # in a class, by how
 class Watch:
     """Keeps the value's members alive."""
 
-    def __init__(self, value: Any) -> None:
+    def __init__(self, value: Any, undoes: bool = False) -> None:
+        """One that `undoes` changes needs more memory, and each check reads all containers."""
         self.sees_all = True  # or else `is_intact` means nothing
         self.outlasts_loads = False  # a new load in this process would not undo every change
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
         self._mark = functools.partial(native.watch_mark, self._watch)  # a layer, start and size
-        self._kinds = functools.cache(classify)
+        self._kinds = functools.cache(functools.partial(classify, undoes=undoes))
+        self._containers: list[Any] = []
+        self.undoing: Undoing | None = None
         self._members: list[Any] = []
         self._leaves: list[Any] = []
         self._others: list[Any] = []
@@ -60,6 +64,8 @@ class Watch:
         try:
             self._walk(value)
             self._survey()
+            if undoes and self.sees_all:
+                self.undoing = Undoing(self._containers, self._members)
             started = time.thread_time()
             self._digest = self._digest_rest()
             self.pickling_seconds = time.thread_time() - started  # in each check
@@ -86,6 +92,11 @@ class Watch:
 
     def make_permanent(self) -> None:
         """The members are then never freed, which saves the lists of them."""
+        if self.undoing:  # which needs the members, and their counts of references
+            if HAS_IMMORTALS:
+                scalars = [each for each in self.undoing.items if type(each) in SCALARS]
+                self._native.watch_immortalise(scalars, IMMORTAL)
+            return
         if HAS_IMMORTALS:
             self._native.watch_immortalise(self._members, IMMORTAL)
             self._native.watch_immortalise([self._leaves], IMMORTAL)
@@ -97,8 +108,19 @@ class Watch:
         """Comes first thing in a fork, of a process in which the value was intact."""
         self._native.watch_inherit(self._watch)
 
-    def is_intact(self) -> bool:
+    def is_intact(self, may_undo: bool = False) -> bool:
         """Once it has said no, it must not be asked again."""
+        if not self._has_same_words():
+            return False
+        if self.undoing is None or not self.undoing.has_changes():
+            return True
+        if not may_undo or self.undoing.is_referred_to():
+            return False
+        is_undone = self.undoing.undo() and self._has_same_words()  # finalisers may have run
+        self.outlasts_loads |= not is_undone
+        return is_undone
+
+    def _has_same_words(self) -> bool:
         native = self._native
         if native.watch_dict_changes() != self._dict_changes:
             return False
@@ -122,7 +144,7 @@ class Watch:
         self._walk_from((ctypes.py_object * len(roots))(*roots), len(roots))
 
     def _walk_from(self, table: Any, count: int) -> None:
-        lists = self._members, self._leaves, self._others
+        lists = self._members, self._leaves, self._others, self._containers
         self._native.watch_walk(self._watch, *lists, self._kinds, table, count)
 
     def _survey(self) -> None:
@@ -130,7 +152,8 @@ class Watch:
             known = len(self._opaque)
             while self._others:
                 other = self._others.pop()
-                (self._leaves if isinstance(other, type) else self._members).append(other)
+                is_named = isinstance(other, type | types.ModuleType) or goes_by_name(other)
+                (self._leaves if is_named else self._members).append(other)
                 self._look_into(other)
             self._add_parts(self._opaque[known:])
 

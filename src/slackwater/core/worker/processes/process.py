@@ -140,6 +140,10 @@ class Value:
     is_reused: bool = False
     is_cheap: bool = False  # to load, as arrays are, so it is not kept
     is_apart: bool = False  # each process keeps its own
+    is_partition: bool = False  # see partitions.py
+    changes: int = 0  # forks that have ended because their tasks changed it
+    renewals: int = 0  # of its holder, for that reason
+    imports: tuple[str, ...] = ()  # as in Placed
     refusals: int = 0  # by processes that could not be forked
 
     @property

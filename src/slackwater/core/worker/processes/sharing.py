@@ -13,25 +13,29 @@ from collections import OrderedDict
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.processes.holders import Holders
+from slackwater.core.worker.processes.partitions import Partitions
 from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, Loaded
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, MOST_UNDONE, Loaded, Stale
 from slackwater.protocol.slots import Placed
 
 TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
 LEAST_WEAR = 32 * MIB  # that is worth a new fork
 MOST_STACKED = 8  # values in a holder, for tasks that take none of them to be put on top
 MOST_REMEMBERED = 1_024  # values
+FEW_CHANGES = 2  # by tasks, for which no value is loaded again
+MOST_RENEWALS = 2
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
 
 
 class Sharing:
     def __init__(self, tree: Tree, setup: SetUp, files: Files, store: Store, slots: int) -> None:
         self.holders = Holders(tree, store)
+        self.partitions = Partitions(tree, store)
         self._tree = tree
         self._setup = setup
         self._files = files
@@ -48,6 +52,7 @@ class Sharing:
         """
         small = self._store.ledger.usable // 32
         found = self._find(task) if task.reused and not task.stepwise else []
+        found = [each for each in found if not each.is_partition or self.partitions.fits(each)]
         return [each for each in found if each.is_reused or each.uses or each.stored_size < small]
 
     def are_worth_sharing(self, values: list[Value]) -> bool:
@@ -92,6 +97,8 @@ class Sharing:
 
     def must_take_turns(self, task: Task, values: list[Value]) -> bool:
         """Whether loading these would push out values that other tasks here are about to use."""
+        if all(each.is_partition for each in values):
+            return self.partitions.must_wait(task, values)
         new = [each for each in values if each.key not in task.loaded]
         loading = [value for each in self._tree.leaves for value in each.offered]
         others = [each for each in self.holders.sound() if each.values.isdisjoint(values)]
@@ -117,12 +124,17 @@ class Sharing:
             if each.hot or each.single:
                 is_modest = COSTLY_BYTES <= each.size < LARGE_VALUE and not task.from_disk
                 placed.keep = is_modest or each.key in values
+            elif each.key in values:
+                placed.keep = placed.is_partition = True
 
     def place(self, process: Process, task: Task, inputs: list[Placed]) -> None:
         """A task is starting. If it was taken from the board, it is too late to give `inputs`."""
         if not task.reused:
             return
-        process.taken = values = self.values_of(task)
+        values = self.values_of(task)
+        process.taken = values = [
+            each for each in values if not each.is_partition or self.partitions.fits(each, process)
+        ]
         for value in self._find(task):
             value.uses += 1
         process.users.add(task.run.user)
@@ -130,8 +142,14 @@ class Sharing:
         new = [each for each in values if not (process.holder and each in process.holder.values)]
         new = [each for each in new if each.key not in task.loaded]
         process.offered = [] if process.card else list(filter(self._may_share, new))
+        by_key = {value.key: value for value in values}
         for placed in inputs:
-            placed.offer = any(placed.key == value.key for value in process.offered)
+            if (kept := by_key.get(placed.key)) is not None:
+                placed.offer, placed.is_changed = kept in process.offered, kept.renewals > 0
+                # Those imports may be why a process could not be forked.
+                placed.imports = kept.imports if placed.offer and not kept.refusals else ()
+            elif placed.is_partition:
+                placed.keep = False
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> list[Value]:
         """Returns the values that it has for itself."""
@@ -151,6 +169,8 @@ class Sharing:
 
     def task_ended(self, fork: Process) -> None:
         holder, taken, fork.taken, fork.offered = fork.holder, fork.taken, [], []
+        for value in taken:
+            value.is_cheap |= value.is_partition and not self.partitions.pays(value)
         if holder is None or holder.values.isdisjoint(taken):
             return
         copied, added = fork.growth, max(fork.held - fork.base, 0)
@@ -163,6 +183,18 @@ class Sharing:
         most = max(LEAST_WEAR, 2 * holder.first_copied, holder.size // (2 * self._slots))
         fork.is_spent |= copied > most and added > holder.first_copied // 2
 
+    def went_stale(self, fork: Process, said: Stale) -> None:
+        """Replaces a holder whose forks keep ending with one that is ready for that."""
+        for value in fork.holder.values if fork.holder and not fork.holder.is_retired else ():
+            value.changes += value.key in said.changed
+            most = max(FEW_CHANGES + value.stored_size // MOST_UNDONE, value.uses // 8)
+            if value.changes > most and value.renewals < MOST_RENEWALS:
+                value.changes, value.refusals, value.imports = 0, 0, tuple(said.modules)
+                value.renewals += 1
+                for holder in self.holders.sound():
+                    if value in holder.values:
+                        self.holders.retire(holder)
+
     def _may_share(self, value: Value) -> bool:
         """With one slot, that is known only once tasks have made it load the value again."""
         return not (value.is_apart or (self._slots == 1 and value.loads))
@@ -174,6 +206,11 @@ class Sharing:
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
                 value = self._known[name] = Value(each.key, each.size)
+                value.is_partition = value.is_apart = value.is_reused = not (
+                    each.hot or each.single
+                )
+            elif value.is_partition and (each.hot or each.single):
+                value.is_partition = value.is_apart = value.is_cheap = False
             self._known.move_to_end(name)
             value.is_reused |= each.hot or value.uses > 1 or self._store.uses.get(each.key, 0) > 1
             found[each.key] = value

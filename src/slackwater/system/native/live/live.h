@@ -4,6 +4,7 @@
  *   walk.c     marks those words, which never include a reference count
  *   words.c    keeps the marks, and a digest of each page's marked words
  *   written.c  finds the pages that were written to, as only those need comparing
+ *   undo.c     takes dicts and lists instead, if tasks are known to change them
  *
  * To load one:
  *   heap.c     lays its objects out so that forks copy few of them
@@ -26,6 +27,10 @@
 /* Layouts, here and in the other files, are those of Python 3.11 to 3.14. */
 typedef struct { intptr_t references; void *type; } Object;
 typedef struct { Object head; intptr_t length; Object **items; } List;
+
+extern int PyList_Append(List *, Object *), PyDict_Next(Object *, intptr_t *, Object **, Object **);
+extern unsigned long PyType_GetFlags(void *);
+enum { IS_DICT = 1 << 29 };
 
 /* Objects themselves, and the memory that they point to, which is there only while they do. */
 enum layer { HEADS, TABLES, LAYERS };

@@ -5,23 +5,21 @@ typedef struct { Object head; intptr_t used, version; void *keys; uint8_t *value
 typedef int Traverse(Object *, int (*)(Object *, void *), void *);
 
 extern Object *PyObject_GenericGetDict(Object *, void *), *PyObject_CallFunctionObjArgs(Object *, ...);
-extern int PyList_Append(List *, Object *);
-extern int PyDict_Next(Object *, intptr_t *, Object **, Object **);
-extern unsigned long PyType_GetFlags(void *);
 extern const unsigned long Py_Version;
 extern long long PyLong_AsLongLong(Object *);
 extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
 extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
-enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5, IS_DICT = 1 << 29 };
+enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5 };
 
 /* A kind of object, as in task/live/kinds.py: flags, its size, and where weak references are. */
 enum { FIXED = 1, BODY = 2, LIST = 4, SET = 8, DICT = 16, ATTRIBUTES = 32, MANAGED = 64, OTHER = 128 };
 #define SIZE_OF(kind) ((kind) >> 8 & 0xFFFFFF)
-#define WEAK_AT(kind) ((kind) >> 32)
+#define WEAK_AT(kind) ((kind) >> 32 & 0xFFFFFF)
+#define UNDONE(kind) ((kind) >> 56) /* the size of a dict or list that is left to undo.c */
 
 struct walk {
     struct watch *watch;
-    List *members, *leaves, *others;
+    List *members, *leaves, *others, *containers;
     Object *classify;
     int keeps_leaves;
     struct { void *type; int64_t kind; } kinds[64];
@@ -77,7 +75,9 @@ static int expand(struct walk *walk, Object *object) {
         Py_DecRef(attributes);
     }
     if (kind & MANAGED) failed |= watch_mark(watch, HEADS, at - 24, 8); /* its dict's address */
-    if (kind & BODY) failed |= watch_mark(watch, HEADS, at + 16, (weak ?: SIZE_OF(kind)) - 16);
+    int64_t head = UNDONE(kind) ?: 16;
+    if (UNDONE(kind)) failed |= PyList_Append(walk->containers, object);
+    if (kind & BODY) failed |= watch_mark(watch, HEADS, at + head, (weak ?: SIZE_OF(kind)) - head);
     if (weak) failed |= watch_mark(watch, HEADS, at + weak + 8, SIZE_OF(kind) - weak - 8);
     if (kind & LIST) failed |= watch_mark(watch, TABLES, (uintptr_t)list->items, 8 * list->length);
     if (kind & SET) failed |= watch_mark(watch, TABLES, (uintptr_t)set->table, 16 * (set->mask + 1));
@@ -87,13 +87,14 @@ static int expand(struct walk *walk, Object *object) {
     if (values) failed |= watch_mark(watch, TABLES, (uintptr_t)values, 8 + 8 * *values);
     Traverse *traverse = PyType_GetSlot(object->type, TP_TRAVERSE);
     walk->keeps_leaves = values || (kind != FIXED && (kind & 0xFF) != (BODY | DICT));
+    if (UNDONE(kind) && UNDONE(kind) == SIZE_OF(kind)) walk->keeps_leaves = 0;
     return failed < 0 ? -1 : traverse ? traverse(object, visit, walk) : 0;
 }
 
 /* Marks all that is reached from `count` objects. What `classify` calls OTHER goes in `others`. */
 EXPORT int watch_walk(struct watch *watch, List *members, List *leaves, List *others,
-                      Object *classify, Object **roots, int64_t count) {
-    struct walk walk = {watch, members, leaves, others, classify, 1};
+                      List *containers, Object *classify, Object **roots, int64_t count) {
+    struct walk walk = {watch, members, leaves, others, containers, classify, 1};
     intptr_t next = members->length;
     for (int64_t i = 0; i < count; i++)
         if (roots[i] && visit(roots[i], &walk)) return -1;
