@@ -51,11 +51,25 @@ def shuffles(client: Client, parts: int = 100, rounds: int = 4, size: int = 8 * 
     client.release(sums)
 
 
+def kept_shuffle(client: Client, parts: int = 320, size: int = 24 * MIB) -> Wait[None]:
+    """A shuffle's outputs are kept until a model has been fitted to all, and then scored."""
+    blocks = [block(client, [], size, parts, 0.3) for _ in range(parts)]
+    gathered = exchange(client, blocks, range(parts))
+    kept = [client.task("keep", [each], size, 0.3) for each in gathered.parts]
+    model = client.task("fit", [client.task("sum", [each], seconds=0.05) for each in kept])
+    scores = [client.task("score", [each, model], seconds=0.2) for each in kept]
+    client.submit([*blocks, gathered, *kept, *model.deps, model, *scores], scores)
+    yield from client.collect(scores)
+    client.release(scores)
+
+
 @dataclass(frozen=True)
 class Churn:
     program: Callable[[Client], Wait[None]]
     every: float  # seconds between losses. Each machine is replaced
     workers: int = 10
+    at_once: int = 1
+    times: float = inf
 
     def run(self, losing: bool = True, seed: int = 0, limit: float = 200.0) -> Figures:
         world = World(seed, None, PACE, link_rate=500e6)
@@ -65,7 +79,7 @@ class Churn:
         while not world.run_until(lambda: not client.alive, self.every):
             if world.clock.now > limit:
                 break
-            if losing:
+            for _ in range(self.at_once * (losing and world.faults < self.times * self.at_once)):
                 Faults(world).crash(names.pop(world.random.randrange(len(names))))
                 names.append(world.add_worker(f"w{len(world.workers)}", "", 512 * MIB).name)
         totals = world.scheduler.machine.cluster.totals
@@ -82,6 +96,8 @@ SCENARIOS = {
     "fit": Churn(partial(stencil, beside=48 * MIB), 8.0),
     "shuffles": Churn(shuffles, 15.0),
     "large-shuffles": Churn(partial(shuffles, size=48 * MIB), 15.0),
+    "quarter-midway": Churn(kept_shuffle, 17.0, 8, 2, 1),
+    "quarter-late": Churn(kept_shuffle, 30.0, 8, 2, 1),
     "nightly": Churn(partial(shapes.nightly, parts=600), 15.0),
 }
 

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from core.graph_rig import Rig, holders, state
 
-from benchmarks.churn import Churn, shuffles, stencil
+from benchmarks.churn import Churn, kept_shuffle, shuffles, stencil
 from simulator import chaos
 from slackwater.config.limits import MIB
 from slackwater.core.replicas import policies, tuning
@@ -23,6 +23,11 @@ from slackwater.protocol import workers
 )
 def test_a_loss_sends_a_deep_job_back_only_to_its_last_checkpoint(churn):
     assert churn.run(limit=60.0).redone < 0.35
+
+
+def test_a_loss_after_an_exchange_has_ended_makes_few_of_its_spilled_blocks_again():
+    job = partial(kept_shuffle, parts=80, size=64 * MIB)
+    assert 0 < Churn(job, 18.0, 4, times=1).run().redone < 0.2
 
 
 def checkpointed_input():

@@ -14,7 +14,7 @@ from itertools import islice
 from slackwater.core.replicas import exposure, tuning
 from slackwater.core.replicas.exposure import Exposure
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Group, Result, Session, Worker
+from slackwater.core.state.records import Group, Result, Session, Task, Worker
 
 
 @dataclass(slots=True)
@@ -38,6 +38,12 @@ class _Cuts:
     active_at: float
     rests_until: float = 0.0
     coming: _Cut | None = None  # which replaces an earlier one only once it is safe
+    blocks: _Cut = field(default_factory=lambda: _Cut(0.0))  # see `exchange_ended`
+
+    @property
+    def results(self) -> set[Result]:
+        cuts = self.whole, self.part, self.blocks, self.coming
+        return set[Result]().union(*(each.results for each in cuts if each))
 
 
 class Checkpoints:
@@ -105,10 +111,32 @@ class Checkpoints:
 
     def release(self, session: Session) -> list[Result]:
         """Returns the results that only its checkpoints kept."""
-        if (cuts := self._cuts.pop(session, None)) is None:
-            return []
-        coming = cuts.coming.results if cuts.coming else ()
-        return self._let_go({*cuts.whole.results, *cuts.part.results, *coming})
+        cuts = self._cuts.pop(session, None)
+        return self._let_go(cuts.results) if cuts else []
+
+    def exchange_ended(self, task: Task) -> None:
+        """Any lost output needs every block. So those that are on disk anyway stay there, with no
+        second copy, until a later exchange ends. Only the lost ones are then made again."""
+        now, cuts = self._cluster.now, self._cuts.get(task.group.session)
+        if cuts is None or not self._has_room(0):
+            return
+        spilled = (e for e in task.deps if all(e.key in w.on_disk for w in e.holders or ()))
+        if blocks := list(filter(exposure.can_be_kept, spilled)):
+            if now > cuts.blocks.at + tuning.ONE_STAGE_SECONDS:
+                earlier = cuts.blocks.results
+                cuts.blocks.results = {each for each in earlier if each.group is blocks[0].group}
+                self._let_go(earlier - cuts.results)
+            cuts.blocks.at = cuts.useful_at = now
+            cuts.blocks.results.update(blocks)
+            self._keep(blocks, "")
+
+    def _keep(self, results: list[Result], reason: str) -> None:
+        cluster = self._cluster
+        for result in results:
+            cluster.checkpointed[result] = reason or cluster.checkpointed.get(result, "")
+            if result not in cluster.lingering:
+                cluster.lingering[result] = 0
+                result.mentions += 1
 
     def _has_room(self, size: int) -> bool:
         return self._cluster.stored + size < tuning.CHECKPOINT_ROOM * self._cluster.capacity
@@ -139,7 +167,7 @@ class Checkpoints:
         rest = (now - cuts.part.at) * tuning.REST_SHARE
         cuts.rests_until = now + min(max(rest, tuning.LEAST_REST), tuning.MOST_REST)
         redo = exposure.redo_seconds(sample, worker.host, spared_by)
-        has_any = cuts.whole.results or cuts.part.results
+        has_any = cuts.whole.results or cuts.part.results or cuts.blocks.results
         if not (has_any and cluster.checkpointed.keys().isdisjoint(spared_by)):
             cuts.useful_at = now
 
@@ -169,11 +197,7 @@ class Checkpoints:
             cuts.coming = None
             return []
         cut.results = set(cut.unsafe)
-        for result in cut.unsafe:
-            cluster.checkpointed[result] = cut.reason
-            if result not in cluster.lingering:
-                cluster.lingering[result] = 0
-                result.mentions += 1
+        self._keep(cut.unsafe, cut.reason)
         return cut.unsafe
 
     def _settle(self, cuts: _Cuts, cut: _Cut) -> None:
@@ -183,11 +207,11 @@ class Checkpoints:
         if unsafe and unsafe[-1].ready and now < cut.at + tuning.CHECKPOINT_SECONDS:
             cuts.useful_at = now
             return
-        before = cuts.whole.results | cuts.part.results | cut.results
+        before = cuts.results
         if not unsafe:
             cuts.whole, cuts.part = (cuts.whole, cut) if cut.without else (cut, _Cut(cut.at))
         cuts.coming, cuts.useful_at = None, now
-        self._let_go(before - cuts.whole.results - cuts.part.results)
+        self._let_go(before - cuts.results)
 
     def _let_go(self, results: Iterable[Result]) -> list[Result]:
         cluster, unneeded = self._cluster, []

@@ -118,7 +118,7 @@ class Result:
     @property
     def checkpoint(self) -> str | None:
         """The reason for the checkpoint that it is in."""
-        return self._arbiter.cluster.checkpointed.get(self._record)
+        return self._arbiter.cluster.checkpointed.get(self._record) or None
 
     @property
     def block(self) -> bool:

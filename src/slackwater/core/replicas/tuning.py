@@ -39,7 +39,7 @@ ASSUMED_DISK_RATE = 500e6  # bytes a second, until a worker has measured its own
 LEAST_RISK = 0.02  # of a loss, before any is seen; so also the most of a job's time that they take
 ONE_LOSS_SECONDS = 2.0  # within which lost workers count as one event
 LOSSES_SECONDS = 3600.0  # for which those are remembered
-CALM_SECONDS = 15.0  # that are taken to have passed before the first of them
+CALM_SECONDS = 30.0  # that are taken to have passed before the first of them
 COPY_SECONDS = 0.001  # that a copy takes of two workers and the scheduler, whatever its size
 SPILLING_LOAD = 0.8  # of the cluster, past which a checkpoint is taken to be written too
 CHECKPOINT_ROOM = 0.5  # of the cluster's memory and disks; short of where any task is held back
@@ -51,6 +51,7 @@ LEAST_REST, REST_SHARE, MOST_REST = 0.5, 0.1, 10.0  # between estimates; a share
 SEARCHED_AT_ONCE = 30_000  # copies, for one checkpoint in one cycle
 CHECKPOINT_SECONDS = 120.0  # after which one that is not yet safe is given up
 BETWEEN_JOBS_SECONDS = 1.0  # for which they outlast a client's work, as a loop sends more
+ONE_STAGE_SECONDS = 2.0  # within which exchanges that end, as the two of a join do, count as one
 USELESS_SECONDS = 60.0  # after which those that no sampled lineage has reached are let go
 
 # --- Users' orders

@@ -92,6 +92,7 @@ class Engine:
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
+        self.exchanges.used_up = checkpoints.exchange_ended
         self.saving = saving = Saving(cluster, facts, lifecycle)
         self.keeping = keeping = Keeping(cluster, facts, self.quota, saving)
         self.delivery = Delivery(cluster, facts, lifecycle, failures, saving)

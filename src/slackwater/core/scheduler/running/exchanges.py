@@ -6,6 +6,7 @@ blocks' sections, and tells each reader once where the blocks are.
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import count
 from statistics import median
@@ -47,6 +48,8 @@ class _Open:
 class Exchanges:
     """Between `start` and `end`, every block of an exchange has a holder on record."""
 
+    used_up: Callable[[Task], None]  # see Checkpoints
+
     def __init__(self, cluster: Cluster, generations: Generations, failures: Failures) -> None:
         self._cluster = cluster
         self._generations = generations
@@ -65,6 +68,8 @@ class Exchanges:
         if exchange := self._open.pop(task.key, None):
             for worker in exchange.told:
                 self._cluster.tell(worker, Directory(task.key, []))
+            if exchange.told and not task.needed:
+                self.used_up(task)
 
     def measured(self, worker: Worker, answer: SectionSizes) -> None:
         exchange = self._open.get(answer.exchange)
