@@ -218,7 +218,7 @@ def test_a_later_format_is_refused(journal, folder):
     [
         lambda data: b"not a database" * 100,
         lambda data: data[: len(data) // 2],
-        lambda data: data.replace(b"row 77 ", b"row 78 ", 1),
+        lambda data: data.replace(b"row 77 " * 50, b"row 78 " + b"row 77 " * 49),
     ],
     ids=["overwritten", "truncated", "one byte"],
 )

@@ -147,6 +147,8 @@ def test_a_damaged_row_at_the_leader_is_repaired(fleet, schedulers, shelf, copy)
         shutil.rmtree(fleet.folder / standby)
     assert list(client.list_datasets()) == ["first"]
     with contextlib.closing(sqlite3.connect(fleet.folder / leader / "journal.sqlite")) as database:
+        filed = f"SELECT 1 FROM entries WHERE shelf = {shelf}"
+        eventually(lambda: database.execute(filed).fetchall())
         garbled = "CAST(blob || 'x' AS BLOB)"
         with database:
             found = database.execute(f"UPDATE entries SET blob = {garbled} WHERE shelf = {shelf}")

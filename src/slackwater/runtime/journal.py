@@ -14,33 +14,31 @@ import sqlite3
 import struct
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
-
-import xxhash
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.stored import EXPENDABLE
 from slackwater.former import state as former_state
 from slackwater.former.effects import SEARCHED_BYTES
-from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
+from slackwater.runtime.journal_rows import begin_reading, file_entries, row_checksum
+from slackwater.runtime.journal_tail import Entry, Tail, read_tail
 from slackwater.runtime.literals import Literals, sync_folder
 from slackwater.runtime.recent import Recent
 
 log = logging.getLogger(__name__)
 
-Entry = tuple[int, int, bytes | None]
+_Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a position
 
 FORMAT_VERSION = 5
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
-_STATEMENT_ROWS = 4_000  # or as many as this build of SQLite takes
 _OLDEST_SQLITE = (3, 8, 8)  # which lifted the limit of 500 rows in VALUES
 _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
 _BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
@@ -80,7 +78,8 @@ class _Call:
     entries: list[Entry] = field(default_factory=list)
     done: Callable[[], object] = lambda: None  # called on the writer's thread
     replaces_all: bool = False
-    repair: tuple[int, bytes, int] | None = None  # a checksum and blob, for the row at a position
+    files: bool = False  # the tail too, from memory, which mends any damage to it
+    repair: _Repair | None = None
 
 
 class Journal:
@@ -112,10 +111,12 @@ class Journal:
             self._inode = self._path.stat().st_ino
             self._database = resources.enter_context(self._connect())
             version = self._prepare_database()
-            self._commits = self._commits_synced = self._count_commits()
+            latest = read_tail(self._database)
+            self._commits = self._commits_synced = self._count_commits(list(latest))
             self.literals = Literals(self._folder / "blobs", self.disk)
             if version < FORMAT_VERSION:
                 self._upgrade(version)
+            self._tail = Tail(self._database, latest)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)
             for parent in self._folder.parents:  # any may be new
@@ -229,16 +230,18 @@ class Journal:
             database.executemany(
                 "INSERT INTO entries (shelf, name, checksum, blob) VALUES (?,?,?,?)",
                 (
-                    (shelf, name, _row_checksum(shelf, name, blob), blob)
+                    (shelf, name, row_checksum(shelf, name, blob), blob)
                     for shelf, name, blob in rows
                 ),
             )
             database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         log.info("upgraded the state folder %s from format %d", self._folder, version)
 
-    def _count_commits(self) -> int:
+    def _count_commits(self, latest: list[int]) -> int:
         row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [_COMMITS])
         commits = max((_unpack_count(blob) for (blob,) in row), default=0)
+        if latest != list(range(commits + 1, (commits := commits + len(latest)) + 1)):
+            raise sqlite3.DatabaseError("its latest writes do not follow the others")
         if (missing := _unpack_count(os.pread(self._written, _COUNT.size, 0)) - commits) > 0:
             raise self._refusal(
                 f"is damaged (its journal lacks the last {missing} writes): restore it, "
@@ -250,19 +253,24 @@ class Journal:
         """Yields the rows of one shelf or all, in order. Raises StartError at a damaged one,
         unless it is only history."""
         with self._refusing(), self._connect() as database:
+            deleted, appended = begin_reading(database)
             rows = database.execute(
                 "SELECT position, shelf, name, checksum, blob FROM entries "
                 + ("ORDER BY position" if only is None else f"WHERE shelf = {only:d}")
             )
             for position, shelf, name, checksum, blob in rows:
                 typed = type(shelf) is type(name) is int and type(blob) is bytes
-                if not typed or checksum != _row_checksum(shelf, name, blob):
+                if not typed or checksum != row_checksum(shelf, name, blob):
                     if shelf not in EXPENDABLE or type(name) is not int:
                         raise self._damaged_row(position, shelf, name, checksum, blob)
                     log.warning("a damaged row of the history in %s is dropped", self._folder)
-                    self._calls.put(_Call([(shelf, name, None)]))
-                elif only is not None or shelf not in (_COMMITS, OWN_SHELF):
+                    if name not in deleted.get(shelf, ()):
+                        self._calls.put(_Call([(shelf, name, None)]))
+                elif _is_asked_for(shelf, only) and name not in deleted.get(shelf, ()):
                     yield shelf, name, blob
+        yield from (
+            (shelf, name, blob) for shelf, name, _, blob in appended if _is_asked_for(shelf, only)
+        )
 
     def _damaged_row(
         self, position: int, shelf: Any, name: Any, checksum: Any, blob: Any
@@ -273,21 +281,22 @@ class Journal:
             return refusal
         row = DamagedRow(*refusal.args)
         row.position, row.shelf, row.name = position, shelf, name
-        row.checksums = [checksum, _row_checksum(shelf, name, blob)]
+        row.checksums = [checksum, row_checksum(shelf, name, blob)]
         return row
 
     def find(self, shelf: int, name: int, checksums: list[int]) -> bytes:
         """The blob of a whole row that has one of these checksums, or b""."""
         query = "SELECT checksum, blob FROM entries WHERE shelf = ? AND name = ?"
         with self._refusing(), self._connect() as database:
-            for checksum, blob in database.execute(query, (shelf, name)):
-                if checksum in checksums and checksum == _row_checksum(shelf, name, blob):
+            latest = [row[2:] for row in begin_reading(database)[1] if row[:2] == (shelf, name)]
+            for checksum, blob in chain(latest, database.execute(query, (shelf, name))):
+                if checksum in checksums and checksum == row_checksum(shelf, name, blob):
                     return bytes(blob)
         return b""
 
     async def repair(self, row: DamagedRow, blob: bytes) -> bool:
         """False unless this is the blob that it had."""
-        if (checksum := _row_checksum(row.shelf, row.name, blob)) not in row.checksums:
+        if (checksum := row_checksum(row.shelf, row.name, blob)) not in row.checksums:
             return False
         self._calls.put(_Call(repair=(checksum, blob, row.position)))
         await self.flush()
@@ -305,8 +314,9 @@ class Journal:
         self._calls.put(_Call(list(entries), report, replaces_all))
 
     async def flush(self, entries: Iterable[Entry] = ()) -> None:
-        """Returns once these entries, and all before, are durable."""
-        self.write(entries, (flushed := asyncio.Event()).set)
+        """Returns once these entries, and all before, are durable and filed."""
+        report = partial(_call_on, asyncio.get_running_loop(), (flushed := asyncio.Event()).set)
+        self._calls.put(_Call(list(entries), report, files=True))
         await flushed.wait()
 
     def delete_literals(self, keys: Iterable[int]) -> None:
@@ -315,6 +325,7 @@ class Journal:
 
     def close(self) -> None:
         """Flushes and unlocks. If the disk is failing, what is still queued is never `done`."""
+        self._calls.put(_Call(files=True))
         self._closing.set()
         self._calls.put(_Call())
         self._writer.join()
@@ -398,16 +409,31 @@ class Journal:
         fresh = [index for index, call in enumerate(calls) if call.replaces_all]
         entries = [entry for call in calls[max(fresh, default=0) :] for entry in call.entries]
         repairs = [call.repair for call in calls if call.repair]
-        if not (entries or fresh or repairs):
+        files = any(call.files for call in calls)
+        if not (entries or fresh or repairs or (files and self._tail.entries)):
             return
-        count = _pack_count(self._commits + 1)
-        deleted, appended = _net_effect([*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
-        # Not `executemany`: it gives up the GIL for each row, and a busy loop keeps it for 5 ms.
-        values = self._database.getlimit(sqlite3.SQLITE_LIMIT_VARIABLE_NUMBER)  # 999 before 3.32
-        most = min(_STATEMENT_ROWS, values // 4)
+        number = self._commits + 1
+        # On a failing disk, deletions must take effect, since the rows need their room.
+        if files or fresh or repairs or self.error or not self._tail.append(number, entries):
+            self._file(number, entries, bool(fresh), repairs)
+        try:
+            if os.stat(self._path).st_ino != self._inode:
+                raise FileNotFoundError
+        except (FileNotFoundError, NotADirectoryError):
+            raise _Gone("it has been removed or replaced") from None
+        self._commits = number
+        with contextlib.suppress(OSError):  # a count that lags refuses nothing wrongly
+            os.pwrite(self._written, _pack_count(number), 0)
+
+    def _file(
+        self, commits: int, entries: list[Entry], fresh: bool, repairs: list[_Repair]
+    ) -> None:
+        """Stores the tail's entries and then these by their names, in one transaction."""
+        count, entries = _pack_count(commits), entries if fresh else self._tail.entries + entries
         with self._database:
             execute = self._database.execute
             execute("BEGIN IMMEDIATE")
+            self._tail.delete()
             for repair in repairs:  # unless another row has taken its place
                 execute(
                     "UPDATE entries SET checksum = ?1, blob = ?2 "
@@ -416,31 +442,15 @@ class Journal:
                 )
             if fresh:
                 execute("DELETE FROM entries")
-            places = [(shelf, name) for shelf, names in deleted.items() for name in sorted(names)]
-            for start in range(0, len(places), most):
-                some = places[start : start + most]
-                execute(
-                    "DELETE FROM entries WHERE position IN (SELECT position FROM (VALUES "
-                    + ",".join(["(?,?)"] * len(some))
-                    + ") CROSS JOIN entries ON shelf = column1 AND name = column2)",
-                    [value for place in some for value in place],
-                )
-            for start in range(0, len(appended), most):
-                rows = appended[start : start + most]
-                marks = ",".join(["(?,?,?,?)"] * len(rows))
-                execute(
-                    f"INSERT INTO entries (shelf, name, checksum, blob) VALUES {marks}",
-                    [value for row in rows for value in row],
-                )
-        if not self._path.exists() or self._path.stat().st_ino != self._inode:
-            raise _Gone("it has been removed or replaced")
-        self._commits += 1
-        with contextlib.suppress(OSError):  # a count that lags refuses nothing wrongly
-            os.pwrite(self._written, count, 0)
+            file_entries(self._database, [*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
+        self._tail.filed()
 
     def _tidy(self, idle: bool = False) -> None:
         """Gives space back to the disk, in steps that need little of it. A write comes first."""
         with contextlib.suppress(OSError, sqlite3.Error):
+            if idle and self._tail.entries:
+                with self.disk.writing():
+                    self._file(self._commits, [], False, [])
             # While writes keep coming they reuse free pages, which is cheaper.
             if (idle or self.free < _AMPLE_BYTES) and self._unused_bytes() > _WAL_BYTES:
                 while self._unused_bytes() and self._calls.empty():
@@ -487,7 +497,7 @@ def _may_pass(error: OSError | sqlite3.OperationalError) -> bool:
 
 
 def _pack_count(count: int) -> bytes:
-    return _COUNT.pack(count, _row_checksum(_COMMITS, count, b""))
+    return _COUNT.pack(count, row_checksum(_COMMITS, count, b""))
 
 
 def _unpack_count(data: bytes) -> int:
@@ -496,21 +506,5 @@ def _unpack_count(data: bytes) -> int:
     return count if data == _pack_count(count) else 0
 
 
-def _net_effect(
-    entries: list[Entry],
-) -> tuple[dict[int, set[int]], list[tuple[int, int, int, bytes]]]:
-    """Returns the names to delete from each shelf, and the rows to append after that."""
-    deleted: dict[int, set[int]] = defaultdict(set)
-    appended = []
-    for shelf, name, blob in reversed(entries):
-        if blob is None:
-            deleted[shelf].add(name)
-        elif name not in deleted.get(shelf, ()):
-            appended.append((shelf, name, _row_checksum(shelf, name, blob), blob))
-    appended.reverse()
-    return deleted, appended
-
-
-def _row_checksum(shelf: int, name: int, blob: bytes) -> int:
-    # SQLite checks the shape of its pages, but not what they hold.
-    return as_checksum(xxhash.xxh3_64_intdigest(blob, seed=name) + shelf)
+def _is_asked_for(shelf: int, only: int | None) -> bool:
+    return shelf not in (_COMMITS, OWN_SHELF) if only is None else shelf == only

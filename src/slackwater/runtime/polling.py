@@ -6,10 +6,10 @@ A core that has gone to sleep is slow to wake, and its caches are cold: see jour
 from __future__ import annotations
 
 import asyncio
-import os
 import time
 
 from slackwater.system.cgroups import usable_cores
+from slackwater.system.linux import libc
 
 QUICK_SECONDS = 0.004  # between requests; the loop stays awake for as long after the latest
 LEAST_CORES = 4  # with fewer, the time may be taken from tasks
@@ -31,7 +31,7 @@ class Polling:
 
     def _poll(self) -> None:
         """While a callback is due, the loop looks at its sockets without sleeping."""
-        os.sched_yield()
+        libc.sched_yield()  # not `os`'s, which keeps the GIL from the journal's thread
         self._is_polling = time.monotonic() < self._until
         if self._is_polling:
             self._loop.call_soon(self._poll)
