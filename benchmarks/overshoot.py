@@ -21,6 +21,8 @@ from slackwater import Client, LocalCluster, wait
 from slackwater.config.limits import MIB
 from slackwater.runtime.measures import ARENA_NAME, anonymous_memory, process_tree
 
+HOW = list(itertools.product((1, 8, 32), (False, True), (True, False)))  # as `fill` takes them
+
 
 def fill(size: int, threads: int, huge: bool, ticks: bool) -> None:
     reserve = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE)
@@ -62,7 +64,7 @@ def main(cap_mib: int = 512, runs: int = 3) -> None:
         Client(cluster) as it,
     ):
         (worker,) = cluster.workers.values()
-        for how in itertools.product((1, 8, 32), (False, True), (True, False)):
+        for how in HOW:
             peaks = sorted(peak(it, worker.pid, cap, *how) // MIB for _ in range(runs))
             print("{} threads, huge pages {}, ticks {}:".format(*how), *peaks, "MiB", flush=True)
 

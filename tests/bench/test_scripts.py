@@ -1,0 +1,75 @@
+"""Runs every script in benchmarks/ to its end at a tiny size, so that none rots unseen."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+CHECKOUT = Path(__file__).parents[2]
+MAIN = 'if __name__ == "__main__":'
+SCRIPTS = sorted(each.stem for each in CHECKOUT.glob("benchmarks/*.py") if MAIN in each.read_text())
+
+# The arguments of each of its processes, and statements that shrink what no option does.
+TINY = {
+    "audit_spikes": ("30", "SPIKES = 1"),
+    "boosting": (
+        "slackwater --workers 1 --gb 0.0002 --parts 2 --rounds 1 --libraries lightgbm",
+        "",
+    ),
+    "churn": ("", "SCENARIOS = {'tiny': Churn(partial(shapes.nightly, parts=8), 15.0)}"),
+    "client_cost": ("--sizes 100", ""),
+    "dashboard_cost": ("--nodes 1 --keep-mib 4 --pairs 1", ""),
+    "history_cost": ("--jobs 50 --users 2", ""),
+    "kept_results": ("--tasks 2000", ""),
+    "links": ("1 127.0.8.1 127.0.8.2; 1 127.0.8.2 127.0.8.1", ""),
+    "overshoot": ("256 1", "HOW = [(8, False, True)]"),
+    "parts": ("squares --machines 1", "KEPT = 8 * BLOCK"),
+    "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
+    "plot": ("", ""),
+    "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
+    "restart": ("--tasks 3000", ""),
+    "scheduler_alone": ("--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0", ""),
+    "scheduler_stalls": ("--tasks 100", "WORKERS = 4"),
+    "soak": (
+        "--minutes 0.01 --slots 2 --mib-a-slot 512 --workers 1 --users 1",
+        "MOST_SECOND_STARTS = MOST_OVERCHARGE = 2",
+    ),
+    "table": ("--help", ""),  # test_table.py runs it
+    "takeover": ("--workers 1 --tasks 600 --pace-ms 5", ""),
+    "task_records": ("", "TASKS = 1000"),
+    "thrash": ("", "SCENARIOS = {'tiny': Tables((24,) * 2, 2, 6.0)}"),
+    "tradeoffs": ("", "NODES, SEEDS, TRADEOFFS = 2, [0], {'': (['scans'], ['default'], USUAL)}"),
+    "tradeoffs_processes": ("lopsided", "NODES, PACE, MIB = 1, 0, MIB // 40"),
+    "worker_cost": ("--tasks 100 --slots 1", ""),
+}
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_a_benchmark_runs_to_its_end(tmp_path, name):
+    assert name in TINY, "give it a tiny size in this file"
+    if name == "plot":
+        pytest.importorskip("matplotlib")
+    arguments, shrinking = TINY[name]
+    shutil.copytree(CHECKOUT / "benchmarks", tmp_path / "benchmarks")
+    (tmp_path / "docs").mkdir()
+    shutil.copy(CHECKOUT / "docs" / "benchmarks.md", tmp_path / "docs")
+    script = tmp_path / "benchmarks" / f"{name}.py"
+    script.write_text(script.read_text().replace(MAIN, f"{shrinking}\n{MAIN}"))
+    environment = os.environ | {"PYTHONPATH": str(CHECKOUT), "OMP_NUM_THREADS": "1"}
+    processes = [
+        subprocess.Popen(
+            [sys.executable, script, *each.split()], cwd=tmp_path, env=environment, process_group=0
+        )
+        for each in arguments.split(";")
+    ]
+    try:
+        assert [process.wait(100) for process in processes] == [0] * len(processes)
+    finally:
+        for process in processes:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
