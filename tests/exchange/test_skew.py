@@ -339,7 +339,22 @@ def test_keys_that_a_slice_would_treat_otherwise_give_what_dask_gives(
     assert plan.called
 
 
-@pytest.mark.xfail(strict=True, reason="a merge on a MultiIndex is not sliced, and must fit whole")
+@pytest.mark.parametrize("seed", range(16 * ROUNDS))
+def test_slices_of_a_merge_on_levels_give_what_dask_gives(monkeypatch, seed):
+    pick = random.Random(seed)
+    key = [*KEYS.values(), UNLIKE_KEYS["objects"][1]][seed % 5]
+    sides = [table(pick, key, "axu", 300, 0.7, [7, 9]), table(pick, key, "byv", 4, 0, [7, 9])]
+    levels, at = pick.choice([["k", "j"], ["j", "k"], ["k"]]), pick.choice([0, 0, 1])
+    sides[at] = sides[at].map_partitions(pd.DataFrame.set_index, levels).clear_divisions()
+    left, right = sides[:: pick.choice([1, -1])]
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    merged = left.merge(right, HOWS[seed % 4], on=pick.choice(["k", ["k", "j"]]), broadcast=False)
+    monkeypatch.setattr(sliced, "_Run", run := Mock(wraps=sliced._Run))
+    use = USES[pick.choice(["all", "all", "filtered", "sum"])]
+    check(lambda: use(merged), describe, all_hops=[1])
+    assert run.called
+
+
 def test_a_merge_on_a_level_is_sliced(monkeypatch):
     large = heavy(40_000, "u").assign(j=0).map_partitions(pd.DataFrame.set_index, ["k", "j"])
     merged = large.clear_divisions().merge(heavy(1, "v"), on="k", broadcast=False)

@@ -39,6 +39,8 @@ class Side:
         self._arguments = by, meta, index, output
         self._survey = survey
         self._counts = self._pieces.rows()
+        if index == frames.KEPT and meta.index.nlevels > 1:  # each piece is one pickle
+            self._counts = np.array(list(map(self._rows_in, range(len(self._counts)))), np.int64)
         self._whole: Any = None
         found = survey and survey.differences
         # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
@@ -46,6 +48,10 @@ class Side:
         self.is_uniform = bool(is_alike or not found)
         self.stored_size, self.rows = len(section), int(self._counts.sum())
         self.columns = len(meta.columns)
+
+    def _rows_in(self, piece: int) -> int:
+        runs = Pieces(self._pieces.data, self._pieces.starts[piece : piece + 1]).runs()
+        return len(frames.join(runs, *self._arguments))
 
     def __reduce__(self) -> tuple[Any, ...]:
         return frame_of, (self.whole(),)
@@ -86,7 +92,8 @@ def are_alike(one: Any, other: Any) -> bool:
     if type(one) is not type(other):
         return False
     if isinstance(one, pd.DataFrame | pd.Series) and not (
-        same_dtype(one.index.dtype, other.index.dtype) and one.index.names == other.index.names
+        one.index.names == other.index.names
+        and all(map(same_dtype, _level_types(one.index), _level_types(other.index)))
     ):
         return False
     if isinstance(one, pd.DataFrame):
@@ -98,7 +105,7 @@ def are_alike(one: Any, other: Any) -> bool:
 @dataclass
 class Slicing:
     how: str
-    on: tuple[list[Any], list[Any]]  # each side's key columns, its index's name, or INDEX
+    on: tuple[list[Any], list[Any]]  # each side's key columns and index levels, or INDEX
     large: int  # LEFT or RIGHT
     slices: Callable[[], Iterator[Any]]  # of the large side
     other: Any  # the other side, whole
@@ -259,11 +266,12 @@ class Slicing:
         return (large, other) if self.large == LEFT else (other, large)
 
     def _is_on_index(self, frame: Any, side: int) -> bool:
-        return self.on[side] == [INDEX] or self.on[side][0] not in frame.columns
+        return self.on[side] == [INDEX] or any(e not in frame.columns for e in self.on[side])
 
     def _keys(self, frame: Any, side: int) -> Any:
         if self._is_on_index(frame, side):
-            return pd.DataFrame({0: pd.Series(frame.index.array, dtype=frame.index.dtype)})
+            keys = (_key(frame, label) for label in self.on[side])
+            return pd.DataFrame(dict(enumerate(pd.Series(e.array, dtype=e.dtype) for e in keys)))
         return frame[self.on[side]].set_axis(range(len(self.on[side])), axis=1)
 
     def _matching(self, frame: Any) -> Any:
@@ -305,6 +313,17 @@ class Slicing:
                 yield from (self._pair(each, other) for each in parts if len(each))
             else:
                 yield self._pair(pd.concat(picked), other)
+
+
+def _key(frame: Any, label: Any) -> Any:
+    if label is INDEX:
+        return frame.index
+    return frame[label] if label in frame.columns else frame.index.get_level_values(label)
+
+
+def _level_types(index: Any) -> list[Any]:
+    """A missing label makes a level's integers floats."""
+    return [index.get_level_values(at).dtype for at in range(index.nlevels)]
 
 
 def _has_negative_zero(floats: Any) -> bool:

@@ -169,14 +169,14 @@ def _keys_of(merge: Any) -> tuple[list[Any], list[Any]] | None:
         (merge.left, merge.left_on, merge.left_index),
         (merge.right, merge.right_on, merge.right_index),
     ):
-        is_flat, name = side._meta.index.nlevels == 1, side._meta.index.name
+        is_flat, names = side._meta.index.nlevels == 1, [*side._meta.index.names, *side.columns]
         listed = list(labels) if isinstance(labels, list | tuple) else [labels]
         if by_index and is_flat:
             keys.append([INDEX])
         elif not by_index and are_columns(labels, side):
             keys.append(listed)
             has_columns = True
-        elif not by_index and [type(each) for each in listed] == [str] and listed == [name]:
+        elif not by_index and all(type(each) is str and names.count(each) == 1 for each in listed):
             keys.append(listed)
     is_usual = len(keys) == 2 and has_columns
     return (keys[0], keys[1]) if is_usual or keys == [[INDEX], [INDEX]] else None
