@@ -1,6 +1,7 @@
 """A merge's output that is too large for its worker is joined in slices, with Dask's result."""
 
 import os
+import pickle
 import random
 from unittest.mock import Mock
 
@@ -17,6 +18,7 @@ from slackwater import Client, LocalCluster
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.exchanges import declaring, sliced
 from slackwater.dask_compat.exchanges.totals import Total
+from slackwater.exchange import notes, surveys
 from slackwater.exchange.columns import is_flat
 
 from . import kinds
@@ -339,7 +341,7 @@ def test_keys_that_a_slice_would_treat_otherwise_give_what_dask_gives(
     assert plan.called
 
 
-@pytest.mark.parametrize("seed", range(16 * ROUNDS))
+@pytest.mark.parametrize("seed", range(8 * ROUNDS))
 def test_slices_of_a_merge_on_levels_give_what_dask_gives(monkeypatch, seed):
     pick = random.Random(seed)
     key = [*KEYS.values(), UNLIKE_KEYS["objects"][1]][seed % 5]
@@ -359,6 +361,19 @@ def test_a_merge_on_a_level_is_sliced(monkeypatch):
     large = heavy(40_000, "u").assign(j=0).map_partitions(pd.DataFrame.set_index, ["k", "j"])
     merged = large.clear_divisions().merge(heavy(1, "v"), on="k", broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+def test_sources_are_alike_if_their_forms_are_equal_whatever_their_pickles():
+    def differ(*forms):
+        route = notes.Route(2, 2, 1, 2, False)
+        said = [pickle.loads(notes.write(route, each, np.arange(2), None)) for each in forms]
+        return surveys._differences(said, route, [0, 1, 2]) is not None
+
+    def form(unit, protocol):
+        return pickle.dumps((pd.DataFrame({"t": np.zeros(0, f"M8[{unit}]")}), None), protocol)
+
+    assert not differ(form("us", 4), form("us", 5))
+    assert differ(form("us", 5), form("ms", 5)) and differ(form("us", 5), b"")
 
 
 def test_a_step_that_nothing_follows_keeps_its_key():

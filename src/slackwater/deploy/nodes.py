@@ -16,7 +16,6 @@ from slackwater.deploy import machine
 from slackwater.deploy.dask_settings import with_dask_settings
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
-from slackwater.runtime.merging import merge
 
 log = logging.getLogger(__name__)
 
@@ -90,6 +89,8 @@ def to_resume(supervisor: Supervisor, settings: WorkerSettings, most: int) -> li
     for index, heir in zip(others, cycle(heirs)):
         for file in left[index]:
             try:
+                from slackwater.runtime.merging import merge  # would slow every client's import
+
                 merge(file, _temporary_folder(supervisor, heir), _name(settings, heir))
             except OSError as error:
                 log.error("%s waits for a further worker, as it can't be moved: %s", file, error)

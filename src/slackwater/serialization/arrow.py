@@ -46,7 +46,10 @@ def _parts(array: Any, name: str) -> Iterator[tuple[str, Any]]:
         return
     if types.is_string_view(kind) or types.is_binary_view(kind):
         array = array.cast(kind := pa.large_binary())
-    yield name + "?", array.is_valid().to_numpy(zero_copy_only=False)
+    if array.null_count or types.is_nested(kind) or types.is_run_end_encoded(kind):
+        yield name + "?", array.is_valid().to_numpy(zero_copy_only=False)
+    else:
+        yield name + "?", b"\1" * len(array)
     if not len(array := array.drop_null() if array.null_count else array):
         return
     start, stop = array.offset, array.offset + len(array)
@@ -58,7 +61,7 @@ def _parts(array: Any, name: str) -> Iterator[tuple[str, Any]]:
         _, offsets, data = array.buffers()
         width = "i4" if kind in (pa.string(), pa.binary()) else "i8"
         edges = np.frombuffer(offsets, width, stop + 1)[start:]
-        yield name + "#", np.diff(edges)
+        yield name + "#", edges[1:] - edges[:-1]
         yield name, memoryview(data or b"")[edges[0] : edges[-1]]
     elif types.is_struct(kind):
         for at, field in enumerate(array.flatten()):

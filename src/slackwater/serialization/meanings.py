@@ -160,6 +160,8 @@ def _array(array: Any) -> Any:
     dtype, items, places = layout_of(array)
     if array.dtype.hasobject:
         return array.shape, dtype, places, items.flat if dtype.kind == "O" else items.tolist()
+    if type(dtype) is str and items.nbytes <= _PIECE_BYTES // 16:
+        return array.shape, dtype, places, items.tobytes()
     digest = xxh3_64()
     for data in data_of(items):
         digest.update(data)
