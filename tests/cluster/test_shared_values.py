@@ -5,11 +5,13 @@ import mmap
 import os
 import sqlite3
 import sys
+import time
 
 import numpy as np
 import pandas as pd
 import pytest
 
+from slackwater import get_worker
 from tests.cluster.rig import MIB, Rig
 
 
@@ -119,3 +121,19 @@ def test_a_persisted_text_index_is_not_built_for_each_look_up(client):
     for number, part in enumerate(parts):
         was_built, found = zip(*one_by_one(client, look_up, part, 9), strict=True)
         assert set(found) == {number} and any(was_built)
+
+
+@pytest.mark.parametrize("can_fork", [True, False])
+def test_a_model_cached_on_the_worker_is_not_loaded_again_and_again(can_fork):
+    def score(i):
+        if not hasattr(worker := get_worker(), "model"):
+            worker.model, worker.load = b"m" * (270 * MIB), os.urandom(8)
+            worker.file = can_fork or os.open(sys.executable, os.O_RDONLY)
+        time.sleep(0.03)
+        return worker.load, os.getpid()
+
+    with Rig(1, slots=4, cap=800 * MIB) as rig:
+        seen = set(rig.client.gather(rig.client.map(score, range(120))))
+    loads = {load for load, _ in seen}
+    assert len(loads) <= 6
+    assert (len(seen) > len(loads)) == can_fork

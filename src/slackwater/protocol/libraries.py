@@ -18,6 +18,9 @@ LIBRARIES = {
     "pyarrow.parquet": MIB,
     "dask.array": 35 * MIB,  # it also loads `sparse` and numba, if they are there
     "dask.dataframe": 20 * MIB,
+    "boto3": 15 * MIB,
+    "requests": 10 * MIB,
+    "s3fs": 25 * MIB,
     "scipy.sparse": 10 * MIB,
     "scipy.stats": 30 * MIB,
     "sklearn": 10 * MIB,

@@ -9,6 +9,7 @@ COSTLY_BYTES = 16 * KIB  # to parse or copy: about 0.2 ms
 # As stored. From this size the worker learns what a value takes when loaded, which may be 20 times
 # as much, and processes may share one copy.
 LARGE_VALUE = 512 * KIB
+CACHE_KEY = -1  # of a pretended input, which stands for all that tasks have left in the process
 MOST_UNDONE = 64 * MIB  # as stored: looking through a larger value costs more than a new fork
 
 

@@ -142,7 +142,8 @@ class Slots(Pool):
         else:
             if task.stored:
                 self.sharing.mark(task, placed or [])
-                self.sharing.place(slot, task, placed or [])
+            if task.reused:
+                self.sharing.place(slot, task, [] if placed is None else placed)
             if not (slot.kept or slot.is_spent):
                 slot.suit = order.suit = self._suit_of(slot)
         self.tell(slot, order)
@@ -285,6 +286,8 @@ class Slots(Pool):
         if slot.is_used and slot.held != slot.base:
             if task and slot.held - slot.base > self._ledger.usable // 4:
                 self._caching.append(session_of(task.run.key))
+            if task:
+                self.sharing.caches.note_gain(slot, task, self.queue)
             slot.note_gain()
         is_new = task is not None and not (task.run.user in slot.users or task.run.sets_up)
         if task and is_new and self.setup.has_own(slot, task.run.user):

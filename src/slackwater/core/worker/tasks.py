@@ -157,6 +157,7 @@ class Tasks:
         self.assigned[run.key] = task
         if stored:
             self._slots.sharing.partitions.add_to(task)
+        self._slots.sharing.caches.add_to(task)
         if not is_current:
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():

@@ -11,7 +11,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from slackwater import program
-from slackwater.protocol.live import LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Stale
+from slackwater.protocol.live import CACHE_KEY, LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Stale
 from slackwater.protocol.slots import Placed
 from slackwater.system.collector import collector_paused
 from slackwater.task import descriptors, forking, staying
@@ -121,8 +121,9 @@ class Kept:
                     import_quietly(name for each in reused for name in each.imports)
                     for kept in own.values():
                         kept.watch.prime()
-                forkable = bool(own) and forking.can_fork_after_tasks() and not self._must_stay()
-                if isinstance(ask(Loaded([key for key, _, _ in own], fresh, forkable)), Hold):
+                keys = [key for key, _, _ in own] + [e.key for e in reused if e.key == CACHE_KEY]
+                forkable = bool(keys) and forking.can_fork_after_tasks() and not self._must_stay()
+                if isinstance(ask(Loaded(keys, fresh, forkable)), Hold):
                     self._bequeath(own)
                     return None
         return time.perf_counter() - started

@@ -12,6 +12,7 @@ from collections import OrderedDict
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.files import Code, Files
+from slackwater.core.worker.processes.caches import Caches
 from slackwater.core.worker.processes.holders import Holders
 from slackwater.core.worker.processes.partitions import Partitions
 from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
@@ -20,7 +21,14 @@ from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, MOST_UNDONE, Loaded, Stale
+from slackwater.protocol.live import (
+    CACHE_KEY,
+    COSTLY_BYTES,
+    LARGE_VALUE,
+    MOST_UNDONE,
+    Loaded,
+    Stale,
+)
 from slackwater.protocol.slots import Placed
 
 TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
@@ -35,6 +43,7 @@ LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose 
 class Sharing:
     def __init__(self, tree: Tree, setup: SetUp, files: Files, store: Store, slots: int) -> None:
         self.holders = Holders(tree, store)
+        self.caches = Caches(self.holders, store, slots)
         self.partitions = Partitions(tree, store)
         self._tree = tree
         self._setup = setup
@@ -74,7 +83,7 @@ class Sharing:
         holders = [each for each in self.holders.sound() if setup.has_own(each.process, user)]
         if useful := [each for each in holders if not each.values.isdisjoint(values)]:
             return max(useful, key=lambda each: (total_size(each.values & set(values)), -each.size))
-        if not any(map(self._may_share, values)):
+        if not any(self._may_share(each) and each.key != CACHE_KEY for each in values):
             return None
         room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         for each in holders:
@@ -141,7 +150,10 @@ class Sharing:
         self.holders.note_use(process.holder, task.run.user)
         new = [each for each in values if not (process.holder and each in process.holder.values)]
         new = [each for each in new if each.key not in task.loaded]
+        new = [each for each in new if each.key != CACHE_KEY or each in process.values]
         process.offered = [] if process.card else list(filter(self._may_share, new))
+        if any(each.key == CACHE_KEY for each in process.offered):
+            inputs.append(Placed(CACHE_KEY, 0, 0, 0, is_absent=True, keep=True))
         by_key = {value.key: value for value in values}
         for placed in inputs:
             if (kept := by_key.get(placed.key)) is not None:
@@ -157,8 +169,10 @@ class Sharing:
         for value in set(process.offered).difference(values):
             value.is_cheap = True
         process.offered = []
-        if said.fresh and values:
-            for value in (new := [e for e in values if e not in process.values] or values):
+        for value in values:
+            value.is_apart |= value.key == CACHE_KEY and not said.forkable
+        if said.fresh and (loaded := [each for each in values if each.key != CACHE_KEY]):
+            for value in (new := [e for e in loaded if e not in process.values] or loaded):
                 value.size = max(value.size, (process.held - process.base) // len(new))
                 value.loads += 1
             process.values.update(values)
@@ -202,7 +216,7 @@ class Sharing:
     def _find(self, task: Task) -> list[Value]:
         """Also strikes the cheap ones from the task's `reused`."""
         code, found = self._files.code(task.run.files, session_of(task.run.key), task.run.user), {}
-        for each in task.reused:
+        for each in (inputs := [each for each in task.reused if each.key != CACHE_KEY]):
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
                 value = self._known[name] = Value(each.key, each.size)
@@ -216,8 +230,8 @@ class Sharing:
             found[each.key] = value
         while len(self._known) > max(MOST_REMEMBERED, len(found)):
             self._known.popitem(last=False)
-        task.reused = [each for each in task.reused if not found[each.key].is_cheap]
-        return [found[each.key] for each in task.reused]
+        task.reused = [e for e in task.reused if e.key == CACHE_KEY or not found[e.key].is_cheap]
+        return [found[e.key] for e in inputs if not found[e.key].is_cheap] + self.caches.of(task)
 
 
 def _growth(process: Process, values: list[Value]) -> int:
