@@ -35,6 +35,7 @@ from slackwater.protocol.clients import Unpublish
 MEDDLING_SECONDS = 30.0
 FIRST_THIN_SEED = 1_000_000  # from here on, small graphs take many of the scheduler's slices
 FIRST_MARKED_SEED = 2_000_000  # and from here on, some tasks are marked as writers or the like
+FIRST_PACKED_SEED = 7_000_000  # and from here on, results shrink
 FAULT_KINDS = 15
 RECOMPUTING_KINDS = [0, 2, 5, 6, 7, 9, 14]  # those after which two generations may meet
 
@@ -97,6 +98,8 @@ def build(seed: int) -> World:
         world.garbled = 0.1 * (seed % 2)
     if seed >= FIRST_MARKED_SEED:
         world.marks = random.choice([0.1, 0.5])
+    if seed >= FIRST_PACKED_SEED:
+        world.shrinking = random.choice([0.5, 1.0])
     if seed % 3 == 1:
         _sicken(world, Random(f"sickness {seed}"), span)
     return world

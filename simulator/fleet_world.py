@@ -12,7 +12,7 @@ from itertools import islice
 from typing import Any
 
 from simulator.clock import Action, Violation
-from simulator.space import Content
+from simulator.space import Content, Space
 from simulator.worker import Worker
 from simulator.world import Host, Pace, World
 from slackwater.config.settings import SchedulerSettings, WorkerSettings
@@ -108,9 +108,9 @@ class MeasuredWorker(Worker):
         self._costs.spilled += copy.size
         super()._written(copy, offset, disk, content)
 
-    def _loaded(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
+    def _loaded(self, copy: Copy, offset: int, at: tuple[Space, int], content: Content) -> None:
         self._costs.read_back += copy.size
-        super()._loaded(copy, offset, disk, content)
+        super()._loaded(copy, offset, at, content)
 
     def _fetched(
         self, copy: Copy, offset: int, address: str, content: Content, intact: bool

@@ -10,6 +10,7 @@ from simulator.transfers import Transfer
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy, Gather
 from slackwater.protocol.exchanges import Blocks, Holders, MeasureSections, SectionSizes
+from slackwater.runtime.spill import LEAST_TIMED_RANGE
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -42,6 +43,8 @@ class Pieces(Transfer):
             size = self.size * len(on_disk) // len(copies)
             seconds = max(seconds, reading := holder.host.disk.carry(size))
             holder.count_reading(reading)
+            if size >= LEAST_TIMED_RANGE * len(on_disk):
+                holder.after(reading, holder._measured_disk)
             holder.report(events.ReadBack(size))
         damaged = [copy for copy in on_disk if not holder.is_intact_on_disk(copy)]
         for copy in damaged:

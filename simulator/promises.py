@@ -47,7 +47,8 @@ class WorkerWatch:
             return checksum_of(copy.data) == checksum
         if copy.ready:
             return worker.arena.holds(copy.offset, key, checksum)
-        return worker.spill_file.holds(copy.disk, key, checksum)
+        space, offset = worker.spilled_at(copy)
+        return space.holds(offset, key, checksum)
 
     def has_original(self, key: int, checksum: int) -> bool:
         """Whether a scheduler has reason to expect this copy, and would find it whole."""
@@ -55,7 +56,8 @@ class WorkerWatch:
         if self._announced.get(key) != (number, checksum) or not self.has(key, number):
             return False
         copy = worker.machine.store.copies[key]
-        return copy.disk < 0 or not worker.spill_file.contents[copy.disk].rotten
+        space, offset = worker.spilled_at(copy)
+        return offset < 0 or not space.contents[offset].rotten
 
     def hears(self, message: link.ToWorker) -> None:
         machine = self._worker.machine

@@ -25,12 +25,14 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.disk import NO_LIMIT
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
 from slackwater.runtime.senders import Senders
+from slackwater.system.packing import PIECE_BYTES
 
 if TYPE_CHECKING:
     from simulator.world import Host, World
@@ -130,7 +132,15 @@ class Worker(Peer):
             self.report(events.Requested(transfer, transfer.key, transfer.checksum, follows))
 
     def is_intact_on_disk(self, copy: Copy) -> bool:
-        return self._read(self.spill_file, copy.disk, copy)
+        return self._read(*self.spilled_at(copy), copy)
+
+    def _packed_size(self, copy: Copy) -> int:
+        """0 for one that does not shrink."""
+        shrinks = copy.size >= PIECE_BYTES and copy.checksum % 100 < 100 * self.world.shrinking
+        return whole_pages(copy.size * (1 + copy.checksum % 7) // 10) if shrinks else 0
+
+    def spilled_at(self, copy: Copy) -> tuple[Space, int]:
+        return (self.spill_file, copy.disk) if copy.packed < 0 else (self.arena, copy.packed)
 
     def complete(self, space: Space, offset: int, content: Content, checksum: int) -> None:
         if space.contents.get(offset) is not content:
@@ -173,7 +183,7 @@ class Worker(Peer):
             seconds = max(seconds, self.host.disk.carry(copy.size))
         if transfer.host is not self.host:
             self._count_as_it_leaves(copy.size, seconds)
-        place = (self.arena, copy.offset) if copy.ready else (self.spill_file, copy.disk)
+        place = (self.arena, copy.offset) if copy.ready else self.spilled_at(copy)
         self.after(seconds, self._served, transfer, copy, copy.data, *place)
 
     def _gather(self, order: effects.Gather) -> None:
@@ -189,9 +199,9 @@ class Worker(Peer):
 
         gathering.start(order, done)
 
-    def _checked(self, copy: Copy, offset: int, disk: int) -> None:
+    def _checked(self, copy: Copy, offset: int, spilled: tuple[Space, int] | None) -> None:
         in_memory = offset < 0 or self._read(self.arena, offset, copy)
-        on_disk = disk < 0 or self._read(self.spill_file, disk, copy)
+        on_disk = spilled is None or self._read(*spilled, copy)
         self.report(events.Checked(copy, in_memory, on_disk))
 
     def count_sent(self, size: int) -> None:
@@ -253,14 +263,24 @@ class Worker(Peer):
                 )
             case effects.Uncatalogue(disk):
                 self.catalogue.pop(disk, None)
-            case effects.Write(copy):
+            case effects.Write(copy) if size := self._packed_size(copy):
+                # One estimate in four is too low.
+                estimate = size if copy.key % 4 else size // 2
+                self.after(0.0, self.report, events.Shrinks(copy, estimate))
+            case effects.Pack(copy, offset, room) if (size := self._packed_size(copy)) <= room:
+                content = self.arena.write(offset, Content(copy.key, 0, size))
+                self.after(copy.size / HASH_RATE, self._packed, copy, copy.offset, offset, content)
+            case effects.Write(copy) | effects.Pack(copy) | effects.Flush(copy):
                 content = self.spill_file.write(copy.disk, Content(copy.key, 0, copy.size))
-                seconds = self.host.disk.carry(copy.size)
-                self.after(seconds, self._written, copy, copy.offset, copy.disk, content)
+                seconds = self.host.disk.carry(self._packed_size(copy) or copy.size)
+                source = copy.offset if copy.packed < 0 else copy.packed
+                self.after(seconds, self._written, copy, source, copy.disk, content)
             case effects.Read(copy):
                 content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
-                seconds = self.host.disk.carry(copy.size)
-                self.after(seconds, self._loaded, copy, copy.offset, copy.disk, content)
+                seconds = copy.size / HASH_RATE
+                if copy.packed < 0:
+                    seconds = self.host.disk.carry(copy.packed_size or copy.size)
+                self.after(seconds, self._loaded, copy, copy.offset, self.spilled_at(copy), content)
             case effects.Fetch(copy, address):
                 content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
                 done = partial(self._fetched, copy, copy.offset, address or "", content)
@@ -271,7 +291,8 @@ class Worker(Peer):
                 self._send(transfer, lent)
             case effects.Check(copy, offset, disk):
                 seconds = self.host.disk.carry(copy.size) if disk >= 0 else copy.size / HASH_RATE
-                self.after(seconds, self._checked, copy, offset, disk)
+                spilled = self.spilled_at(copy) if disk >= 0 else None
+                self.after(seconds, self._checked, copy, offset, spilled)
             case effects.Gather():
                 self._gather(effect)
             case effects.StopGathering():
@@ -295,10 +316,19 @@ class Worker(Peer):
         self._read(self.arena, offset, copy)
         self.complete(self.spill_file, disk, content, 0 if self.disk_full else copy.checksum)
         self._measured_disk()
-        self.report(events.Written(copy, effects.DISK_FULL if self.disk_full else ""))
+        error = effects.DISK_FULL if self.disk_full else ""
+        if copy.packed < 0:
+            self.report(events.Written(copy, error, self._packed_size(copy)))
+        else:
+            self.report(events.Flushed(copy, error))
 
-    def _loaded(self, copy: Copy, offset: int, disk: int, content: Content) -> None:
-        intact = self._read(self.spill_file, disk, copy)
+    def _packed(self, copy: Copy, source: int, offset: int, content: Content) -> None:
+        self._read(self.arena, source, copy)
+        self.complete(self.arena, offset, content, copy.checksum)
+        self.report(events.Written(copy, "", content.size, is_kept=True))
+
+    def _loaded(self, copy: Copy, offset: int, at: tuple[Space, int], content: Content) -> None:
+        intact = self._read(*at, copy)
         self.complete(self.arena, offset, content, copy.checksum if intact else 0)
         self._measured_disk()
         self.report(events.Loaded(copy, intact))

@@ -110,6 +110,7 @@ class World:
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
         self.marks = 0.0  # the share of random layers that are marked once, writes or repeatable
         self.garbled = 0.0  # the chance that a stream of a broadcast has a bad byte
+        self.shrinking = 0.0  # the share of large results that are packed as they are spilled
         self.behind = 0.0  # the share of its turns in which the scheduler has reports waiting
         self._rates = disk_rate, link_rate
         self.scheduler = Scheduler(self)

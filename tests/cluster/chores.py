@@ -1,6 +1,8 @@
 """Tasks for the tests. Each imports what it needs, so that a task process starts small."""
 
+import math
 import os
+import random
 import time
 import zlib
 
@@ -9,12 +11,19 @@ from slackwater.system.linux import memfd_create
 MIB = 1 << 20
 
 
+def _pattern(seed, size):
+    """Noise, so that a large block is never packed, and reaches the disk when it is spilled."""
+    return (seed.to_bytes(8) + random.Random(seed).randbytes(8184))[: math.gcd(size, 8192)]
+
+
 def block(seed, size):
-    return seed.to_bytes(8) * (size // 8)
+    pattern = _pattern(seed, size := size & -8)
+    return pattern * (size // len(pattern))
 
 
 def is_block(value, seed):
-    return len(value) > 0 and value.count(seed.to_bytes(8)) == len(value) // 8
+    pattern = _pattern(seed, len(value) & -8)
+    return len(value) > 0 and value.count(pattern) == len(value) // len(pattern)
 
 
 def make(kind, mib):

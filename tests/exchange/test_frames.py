@@ -11,6 +11,13 @@ from slackwater.exchange import blocks, frames, steps
 OUTPUTS = 7
 
 
+def are_intact(sections):
+    arriving = blocks.Arriving(memoryview(sections))
+    arriving.seen(len(sections) // 2)
+    arriving.seen(len(sections))
+    return arriving.is_intact
+
+
 def every_kind(rows, seed):
     random = np.random.default_rng(seed)
     numbers = random.integers(0, 50, rows)
@@ -56,7 +63,7 @@ def exchanged(sources, meta, ignore_index, teams):
             sections = [steps.section(made[at : at + 2], team) for at in range(0, len(made), 2)]
             met = [steps.regroup(each, -(-OUTPUTS // teams)).tobytes() for each in sections]
         section = steps.section(met[::-1], number)
-        assert blocks.are_intact(memoryview(section))
+        assert are_intact(section)
         yield steps.join(frames.join, section, "to", meta, index, output)
 
 
@@ -104,4 +111,4 @@ def test_a_changed_byte_is_noticed():
     for at in range(len(section)):
         damaged = bytearray(section)
         damaged[at] ^= 1
-        assert not blocks.are_intact(memoryview(damaged))
+        assert not are_intact(damaged)

@@ -6,6 +6,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.events import Requested
 from slackwater.net.blobs import is_coming
+from slackwater.net.bulk import Threads
 from slackwater.protocol.transfers import Get
 from slackwater.runtime.peers import Peers
 
@@ -19,9 +20,9 @@ async def test_bytes_for_other_machines_are_counted_while_a_large_copy_is_under_
             event.ticket.set_result(copy)
 
     arena = SimpleNamespace(view=lambda offset, size: data)
-    peers = Peers(arena, None, None, None, net.token, lend, lambda: None, None)
+    peers = Peers(arena, None, None, None, net.token, lend, lambda: None, None, Threads(1))
     channel = await net.connect(await net.listen(peers.serve), force_tls=tls)
-    channel.send(Get([(copy.key, copy.checksum)], False))
+    channel.send(Get([(copy.key, copy.checksum)]))
     assert await is_coming(channel, len(data))
     await channel.receive_into(memoryview(bytearray(4 * MIB)))
     assert (4 * MIB <= peers.sent < len(data)) if tls else peers.sent == 0

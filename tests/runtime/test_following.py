@@ -9,6 +9,7 @@ from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Busy, Copy
+from slackwater.net.bulk import Threads
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import Follow, Piece
@@ -26,10 +27,11 @@ class Node:
         self.arrival = Arrival(self.copy, memoryview(self.bytes))
 
     async def serve(self, channel, start):
-        await pass_on(channel, self.arrival, memoryview(self.bytes), start, packed=True)
+        await pass_on(channel, self.arrival, memoryview(self.bytes), start, worth=1.0)
 
     async def follow(self, serve):
         ours, theirs = [await wrap(each) for each in socket.socketpair()]
+        ours.threads = theirs.threads = Threads(1)
 
         async def answer():
             await serve(theirs, (await theirs.receive(Decoder(Follow))).start)

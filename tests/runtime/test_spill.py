@@ -37,7 +37,7 @@ def write_some(arena, spill, count):
         copy = Copy(key, size, checksum, offset=memory.pack(size), disk=disk.pack(size))
         arena.view(copy.offset, size)[:] = contents[copy] = data
     for work in [spill.write(batch) for batch in batches(list(contents), writing=True)]:
-        assert not any(work.result())
+        assert not any(each.error for each in work.result())
     return contents
 
 
@@ -57,7 +57,7 @@ def test_a_disk_that_slows_after_its_last_write_is_measured_by_its_reads(
     spill, size = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena), 4 * MIB
     arena.view(0, size)[:] = data = random.Random(0).randbytes(size)
     copy = Copy(1, size, as_checksum(xxh3_64_intdigest(data)), offset=0, disk=0)
-    assert spill.write([copy]).result() == [""]
+    assert not spill.write([copy]).result()[0].error
     written, preadv = spill.rate.value, os.preadv
 
     def slowly(*arguments):

@@ -8,7 +8,9 @@ from simulator import chaos
 from simulator.__main__ import main
 
 
-@pytest.mark.parametrize("first", [*range(0, 100, 20), chaos.FIRST_THIN_SEED])
+@pytest.mark.parametrize(
+    "first", [*range(0, 100, 20), chaos.FIRST_THIN_SEED, chaos.FIRST_PACKED_SEED]
+)
 def test_random_clusters_keep_their_promises(first):
     finished = faults = 0
     for seed in range(first, first + 20):

@@ -3,8 +3,10 @@
 import errno
 import itertools
 import os
+import struct
 from random import Random
 
+import lz4.block
 import pytest
 
 from slackwater.config.limits import MIB, PAGE
@@ -14,7 +16,6 @@ from slackwater.former.tiles import stand_in
 from slackwater.runtime import StartError, spill
 from slackwater.runtime.catalogue import FORMER_MARK, Catalogue, is_former
 from slackwater.serialization import Bundle, Packed, serialize
-from slackwater.system import compression
 
 KEY, RECORDER = 100, 9
 SIZES = {0: 9, 1: 3 * MIB, 3: 70_000, 4: 500}
@@ -24,22 +25,26 @@ BUNDLE = serialize(Bundle(PACKED.get(KEY + at, Packed([], 0)) for at in range(5)
 MEMBERS = {(key, RECORDER): value.tobytes() for key, value in VALUES.items()}
 
 
+def compressed(value):
+    """As releases with `compress=spill` wrote it."""
+    data, step, body = value.tobytes(), 256 * 1024, b""
+    for start in range(0, len(data), step):
+        plain = data[start : start + step]
+        piece = min(plain, lz4.block.compress(plain, store_size=False), key=len)
+        body += struct.pack("<I", len(piece)) + piece
+    head = struct.pack("<16sqq", b"slackwater lz4 1", value.checksum(), len(body))
+    assert len(body) < 0.8 * len(data)
+    return head.ljust(whole_pages(1), b"\0") + body
+
+
 def old_file(folder, is_compressed=False, others=()):
     folder.mkdir(exist_ok=True)
     path, values, disk = folder / "spill-0", [(KEY, BUNDLE), *others], 0
     spill.catalogue_of(path).write_bytes(FORMER_MARK)
     (catalogue := Catalogue(spill.catalogue_of(path))).load()
     with path.open("wb", buffering=0) as file:
-
-        def write(pages, start):
-            os.pwrite(file.fileno(), pages, disk + start)
-
         for key, value in values:
-            data = memoryview(value.tobytes())
-            if is_compressed:
-                assert compression.write_packed(data, value.checksum(), spill.new_buffer(), write)
-            else:
-                write(data, 0)
+            os.pwrite(file.fileno(), compressed(value) if is_compressed else value.tobytes(), disk)
             catalogue.add(Copy(key, value.size, value.checksum()), disk, RECORDER)
             disk += whole_pages(value.size)
     catalogue.close(keep=True)

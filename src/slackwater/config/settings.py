@@ -88,10 +88,7 @@ class WorkerSettings:
     spill_limit: int = _setting(0, "most bytes to spill; 0 allows the whole disk", size=True)
     spill_at: float = _setting(0.88, "share of usable memory past which results are spilled")
     pause_at: float = _setting(0.95, "share of usable memory past which a worker pauses")
-    # LZ4 moves columns of integers up to twice as fast through a link or disk of 100 MiB/s. It is
-    # off since a core packs only 400 to 900 MiB/s, which slows one of 250 MiB/s or more. Turn it on
-    # for slow ones, if the data repeats itself and cores are to spare. See journal/compression.md.
-    compress: str = _setting("", "what to compress: links, spill, or both with a comma between")
+    compress: str = _setting("", "has no effect: results are packed whenever that pays")
     drain_timeout: float = _setting(60.0, "most seconds to spend draining after SIGTERM")
     # With a timeout, a worker whose scheduler has gone frees its machine. It is off since a worker
     # that waits keeps its results through any outage. Turn it on under a batch system, where an
@@ -116,12 +113,6 @@ class WorkerSettings:
         _require(self, "spill_at", ordered, f"below pause_at ({self.pause_at:g})")
         valid = all(0 <= amount < math.inf for amount in self.resource_amounts.values())
         _require(self, "resources", valid, "names with amounts, as in 'GPU=2 MEM=1e9'")
-        known = self.compressed <= {"links", "spill"}
-        _require(self, "compress", known, "links, spill, both with a comma between, or none")
-
-    @property
-    def compressed(self) -> set[str]:
-        return set(self.compress.lower().replace(",", " ").split()) - {"none"}
 
     @property
     def resource_amounts(self) -> dict[str, float]:

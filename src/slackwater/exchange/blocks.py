@@ -77,8 +77,22 @@ def contents(sections: memoryview) -> Iterator[tuple[memoryview, int]]:
         yield sections[at - size : at], checksum
 
 
-def are_intact(sections: memoryview) -> bool:
-    try:
-        return all(xxh3_64_intdigest(view) == checksum for view, checksum in contents(sections))
-    except struct.error:
-        return False
+class Arriving:
+    """Checks sections that lie end to end, each as soon as all of it has come."""
+
+    def __init__(self, sections: memoryview) -> None:
+        self._sections = sections
+        self._checked = 0
+        self._is_damaged = False
+
+    @property
+    def is_intact(self) -> bool:
+        return self._checked == len(self._sections) and not self._is_damaged
+
+    def seen(self, arrived: int) -> None:
+        while (start := self._checked + FRAME.size) <= arrived and not self._is_damaged:
+            size, checksum = FRAME.unpack_from(self._sections, self._checked)
+            if (end := start + size) > arrived:
+                return
+            self._is_damaged = xxh3_64_intdigest(self._sections[start:end]) != checksum
+            self._checked = end

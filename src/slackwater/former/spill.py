@@ -19,7 +19,7 @@ from slackwater.core.worker.extents import MOST_PACKED, packed_size, whole_pages
 from slackwater.former.tiles import stand_in
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import buffer_spans
-from slackwater.system import compression
+from slackwater.system import packing
 
 LARGEST_STUB = KIB
 _STUB = re.compile(rb"(?s).{14}\x80\x05\x95.{8}\x8c\x17slackwater\.task\.staying\x94\x8c\x05_find")
@@ -55,7 +55,7 @@ def upgrade(file: int, catalogue: Catalogue) -> None:
     for bundle in bundles:
         try:
             stored, end = _take_apart(file, bundle, listed, end)
-        except (_Damaged, compression.Garbled):
+        except (_Damaged, packing.Garbled):
             continue  # its results are made again
         listed.update(each.key for each in stored)
         members += stored
@@ -86,7 +86,7 @@ def _find(file: int, copies: list[Copy]) -> tuple[list[Copy], list[Copy]]:
     for count, copy in enumerate(sorted(copies, key=lambda each: each.disk), 1):
         try:
             head = next(_pieces(file, copy, LARGEST_STUB))
-        except (_Damaged, compression.Garbled, StopIteration):
+        except (_Damaged, packing.Garbled, StopIteration):
             continue
         if copy.size <= LARGEST_STUB and _STUB.match(head):
             stubs.append(copy)
@@ -104,10 +104,10 @@ def _pieces(file: int, copy: Copy, most: int = MIB) -> Iterator[memoryview]:
             raise _Damaged
         return memoryview(data)
 
-    is_large = copy.size >= compression.PIECE_BYTES
+    is_large = copy.size >= packing.PIECE_BYTES
     head = memoryview(os.pread(file, PAGE, copy.disk).ljust(PAGE) if is_large else bytes(PAGE))
-    if length := compression.packed_length(head, copy.checksum):
-        return compression.read_packed(copy.size, length, read)
+    if length := packing.packed_length(head, copy.checksum):
+        return packing.read_packed(copy.size, length, read)
     return (read(at, copy.size - at) for at in range(0, copy.size, most))
 
 

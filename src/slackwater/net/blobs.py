@@ -9,13 +9,12 @@ from collections.abc import AsyncIterator, Callable
 import xxhash
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import KIB, MIB, STALL_SECONDS
+from slackwater.config.limits import KIB, STALL_SECONDS
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, BUSY, Blob
 
 REQUEST_BYTES = 64 * KIB
-_PIECE_BYTES = 2 * MIB
 _HELD_BACK = 256  # bytes of each piece, trickled out one a second while the next is awaited
 _BLOB = Decoder(Blob)
 
@@ -53,11 +52,13 @@ async def receive_result(
     began, answer = time.monotonic(), await _answer(channel, len(view))
     if answer.size == ABSENT:
         return False
-    digest = xxhash.xxh3_64()
-    for start in range(0, len(view), _PIECE_BYTES):
-        with view[start : start + _PIECE_BYTES] as piece:
-            await channel.receive_into(piece)
-            digest.update(piece)
+    digest, hashed = xxhash.xxh3_64(), 0
+
+    def seen(end: int) -> None:
+        nonlocal hashed
+        digest.update(view[hashed : (hashed := end)])
+
+    await channel.receive_into(view, seen)
     intact = as_checksum(digest.intdigest()) == checksum
     if intact and timed and not answer.waits:
         timed(len(view), time.monotonic() - began)
@@ -65,7 +66,9 @@ async def receive_result(
 
 
 async def send_slowly(
-    channel: Channel, size: int | Callable[[], int], pieces: AsyncIterator[memoryview]
+    channel: Channel,
+    size: int | Callable[[], int],
+    pieces: AsyncIterator[memoryview | list[memoryview]],
 ) -> None:
     """Sends a result from a source that may be slow, without ever looking dead.
 
@@ -92,9 +95,10 @@ async def send_slowly(
                     channel.send(Blob(left := size() if callable(size) else size, waits=True))
                 elif held:
                     channel.write(bytes(held))
-                left -= len(piece)
-                held[:] = piece[-_HELD_BACK:] if left else b""
-                await channel.send_bytes(piece[: len(piece) - len(held)])
+                *others, last = parts = piece if isinstance(piece, list) else [piece]
+                left -= sum(map(len, parts))
+                held[:] = last[-_HELD_BACK:] if left else b""
+                await channel.send_bytes(*others, last[: len(last) - len(held)])
             timer = loop.call_later(1, show_life)
     finally:
         timer.cancel()

@@ -6,16 +6,18 @@ import asyncio
 import contextlib
 import fcntl
 import logging
-import os
 import socket
 import struct
 import termios
+import traceback
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol, TypeVar, cast
 
 import msgspec
 
-from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB, STALL_SECONDS
+from slackwater.config.limits import KIB, MAX_FRAME_BYTES, STALL_SECONDS
+from slackwater.net.bulk import THREADED_BYTES, Seen, Threads, Turn
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
@@ -24,8 +26,7 @@ log = logging.getLogger(__name__)
 
 BUFFER_BYTES = 4 * KIB  # a larger frame gets a buffer of its own, freed once it is decoded
 _WAITING_BYTES = 64 * KIB  # of frames that a watcher has yet to take, before reading pauses
-_DIRECT_BYTES = MIB  # most raw bytes written in one turn of the loop
-_COPIED_BYTES = 64 * KIB  # most raw bytes that wait in the transport
+_WAKING_BYTES = 16 * KIB  # that the loop takes of a large transfer, before a thread goes on
 _STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not blamed on the peer
 
 _INTERACTIVE = 6  # the highest priority that takes no privilege
@@ -39,6 +40,10 @@ _LENGTH = struct.Struct("<I")
 _HEADER = _LENGTH.size
 _INCOMPLETE: Any = object()
 _encode = msgspec.msgpack.Encoder().encode
+
+
+def _ignore(_: int) -> None:
+    pass
 
 
 class Decoder(Protocol[T_co]):
@@ -64,7 +69,8 @@ class Channel(asyncio.BufferedProtocol):
         self.reused = False  # taken from a pool, so the peer may be closing it as idle right now
         self.has_received = False  # whether `receive` has ever returned a frame
         self.last_heard = self._loop.time()
-        self.count_sent: Callable[[int], None] | None = None  # told as `send_bytes` gets on
+        self.count_sent: Callable[[int], None] = _ignore  # as `send_bytes` gets on, on any thread
+        self.threads: Threads | None = None  # for large raw transfers
         self._tls: TlsLayer | None = None
         self._failure: OSError | None = None
         self._buffer = self._small_buffer = memoryview(bytearray(BUFFER_BYTES))
@@ -141,20 +147,28 @@ class Channel(asyncio.BufferedProtocol):
         if self._failure is None and not self._transport.is_closing():
             (self._tls or self._transport).write(data)
 
-    async def send_bytes(self, view: memoryview) -> None:
-        """Sends raw bytes. However this ends, nothing refers to `view` afterwards."""
+    async def send_bytes(self, *views: memoryview) -> None:
+        """Sends raw bytes. However this ends, nothing refers to the views afterwards."""
+        parts = deque(view.cast("B") for view in views if view.nbytes)
         try:
-            with view.cast("B") as data:
-                sent = 0
-                while sent < len(data):
-                    await self.drain()
-                    sent += (size := self._send_piece(data, sent))
-                    if self.count_sent is not None:
-                        self.count_sent(size)
-                    if sent < len(data):
-                        await asyncio.sleep(0)
+            while parts:
+                await self.drain()
+                if self.threads is not None and sum(map(len, parts)) >= THREADED_BYTES:
+                    left = await self.threads.sending.take_turn(
+                        self.descriptor, self._tls, Turn.send, parts, self.count_sent
+                    )
+                else:
+                    left = Turn(self.descriptor, self._tls).send(parts, self.count_sent)
+                if left and not self.closed:
+                    self._transport.write(left)
+                if parts:
+                    await asyncio.sleep(0)
+                elif not left:
+                    return  # the peer may have had it all, and closed, by now
             await self.drain()
-        except BaseException:
+        except BaseException as error:
+            traceback.clear_frames(error.__traceback__)
+            parts.clear()
             self.abort()
             raise
 
@@ -169,21 +183,6 @@ class Channel(asyncio.BufferedProtocol):
         finally:
             if not self.closed:
                 link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
-
-    def _send_piece(self, data: memoryview, start: int) -> int:
-        if self._tls is not None:  # it keeps no view, and stops once the kernel takes no more
-            end, last = start, min(start + _DIRECT_BYTES, len(data))
-            while end < last and not (self.closed or self.unsent):
-                with data[end : min(end + _COPIED_BYTES, last)] as piece:
-                    self._tls.write(piece)
-                    end += len(piece)
-            return end - start
-        try:
-            return os.write(self.descriptor, data[start : start + _DIRECT_BYTES])
-        except BlockingIOError:
-            # uvloop holds a view until a turn of the loop after an abort, so it only gets copies.
-            self.write(copied := bytes(data[start : start + _COPIED_BYTES]))
-            return len(copied)
 
     async def drain(self) -> None:
         """Waits until the kernel has taken all that was sent, under the stall rule."""
@@ -253,11 +252,11 @@ class Channel(asyncio.BufferedProtocol):
         if self._paused:
             self._resume_reading()
 
-    async def receive_into(self, view: memoryview) -> None:
+    async def receive_into(self, view: memoryview, seen: Seen = _ignore) -> None:
         """Fills `view` with raw bytes. However this ends, nothing refers to it afterwards."""
         watch = _StallWatch(lambda: self._filled, self._stall)
         try:
-            await self._fill(view)
+            await self._fill(view, seen)
         finally:
             watch.cancel()
 
@@ -267,21 +266,45 @@ class Channel(asyncio.BufferedProtocol):
         await self._fill(memoryview(data))
         return bytes(data)
 
-    async def _fill(self, view: memoryview) -> None:
+    async def _fill(self, view: memoryview, seen: Seen = _ignore) -> None:
         try:
             with view.cast("B") as target:
-                self._filled = min(len(target), self._end - self._start)
-                target[: self._filled] = self._buffer[self._start : self._start + self._filled]
-                self._start += self._filled
-                self._make_room(_HEADER)
-                while self._filled < len(target):
-                    self._target = target
-                    await self._wait_for_bytes()
+                self._filled = 0
+                self._take_unread(target)
+                while self.threads is not None and len(target) - self._filled >= THREADED_BYTES:
+                    await self._take_turn(self.threads, target, seen)
+                    with target[: self._filled + _WAKING_BYTES] as start:
+                        await self._wait_to_fill(start)
+                    self._take_unread(target)
+                await self._wait_to_fill(target)
+                seen(len(target))
             self._resume_reading()
         except BaseException:
             self._target = None
             self.abort()
             raise
+
+    def _take_unread(self, target: memoryview) -> None:
+        size = min(len(target) - self._filled, self._end - self._start)
+        target[self._filled : self._filled + size] = self._buffer[self._start : self._start + size]
+        self._start, self._filled = self._start + size, self._filled + size
+        self._make_room(_HEADER)
+
+    async def _wait_to_fill(self, target: memoryview) -> None:
+        while self._filled < len(target):
+            self._target = target
+            await self._wait_for_bytes()
+
+    async def _take_turn(self, threads: Threads, target: memoryview, seen: Seen) -> None:
+        self._raise_if_closed()
+        if not self._paused:
+            self._paused = True
+            (self._tls or self._transport).pause_reading()
+        filled = await threads.receiving.take_turn(
+            self.descriptor, self._tls, Turn.receive, target, self._filled, seen
+        )
+        if filled > self._filled:
+            self._filled, self.last_heard = filled, self._loop.time()
 
     def _take_frame(self, decoder: Decoder[T], limit: int) -> T:
         """Returns the next frame or, with room made for the rest of it, `_INCOMPLETE`."""

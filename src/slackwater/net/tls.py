@@ -9,7 +9,9 @@ from __future__ import annotations
 import asyncio
 import functools
 import hashlib
+import os
 import ssl
+import threading
 from typing import cast
 
 from slackwater.config.limits import KIB
@@ -17,6 +19,7 @@ from slackwater.system.linux import memfd_create
 
 _RECORD_BYTES = 16 * KIB  # a MemoryBIO never shrinks, so it is given no more than this at once
 _LONGEST_RECORD = _RECORD_BYTES + 22  # with its header, type and tag
+_READ_BYTES = 128 * KIB  # from the socket, by a thread
 _HANDSHAKE_BYTES = 8 * KIB  # several times what an honest peer sends
 
 
@@ -76,7 +79,8 @@ class TlsLayer(asyncio.Protocol):
         self._incoming = session.incoming
         self._outgoing = session.outgoing
         self._backlog = memoryview(b"")  # received, and not yet given to the cipher
-        self._paused = False
+        self._lock = threading.RLock()  # on the cipher, since threads use it too: see `bulk`
+        self._is_lost = self._paused = False
         self._handshake_budget = _HANDSHAKE_BYTES
         self._shaking = True
         self._settled = asyncio.Event()
@@ -90,17 +94,42 @@ class TlsLayer(asyncio.Protocol):
 
     def write(self, data: bytes | memoryview) -> None:
         try:
-            if len(data) <= _RECORD_BYTES:
-                self._cipher.write(data)
-                return self._transport.write(self._outgoing.read())
-            view, records = memoryview(data), []
-            for start in range(0, len(view), _RECORD_BYTES):
-                self._cipher.write(view[start : start + _RECORD_BYTES])
-                records.append(self._outgoing.read())
-        except ssl.SSLError as error:
+            self._transport.write(self.seal(data))
+        except ConnectionError as error:
             self._abort(error)
-        else:
-            self._transport.writelines(records)
+
+    def seal(self, data: bytes | memoryview) -> bytes:
+        """The records to send next. For any thread."""
+        with self._lock:
+            try:
+                if self._is_lost:
+                    raise ConnectionError("the link was lost")
+                if len(data) <= _RECORD_BYTES:
+                    self._cipher.write(data)
+                    return self._outgoing.read()
+                view, records = memoryview(data), []
+                for start in range(0, len(view), _RECORD_BYTES):
+                    self._cipher.write(view[start : start + _RECORD_BYTES])
+                    records.append(self._outgoing.read())
+                return b"".join(records)
+            except ssl.SSLError as error:
+                raise ConnectionError(str(error)) from None
+
+    def readv(self, descriptor: int, rooms: list[memoryview]) -> int:
+        """As `os.readv` on a plain link. For any thread, while reading is paused."""
+        with self._lock:
+            while not self._is_lost:
+                if self._backlog or self._incoming.pending or self._cipher.pending():
+                    try:
+                        filled, ended = self._fill(rooms[0])
+                    except ssl.SSLError as error:
+                        raise ConnectionError(str(error)) from None
+                    if filled or ended:
+                        return filled
+                self._backlog = memoryview(os.read(descriptor, _READ_BYTES))
+                if not self._backlog:
+                    break
+        return 0
 
     def pause_reading(self) -> None:
         self._paused = True
@@ -144,7 +173,7 @@ class TlsLayer(asyncio.Protocol):
                 self._backlog = memoryview(b"")  # an empty slice still holds its bytes
                 return
             try:
-                with cast(memoryview, self._inner.get_buffer(-1)) as room:
+                with self._lock, cast(memoryview, self._inner.get_buffer(-1)) as room:
                     filled, ended = self._fill(room)
             except ssl.SSLError as error:
                 self._abort(error)
@@ -190,4 +219,6 @@ class TlsLayer(asyncio.Protocol):
         self._inner.connection_lost(self._error or exc)
         self._settled.set()
         # The channel refers back to this layer: don't leave the buffers to the cycle collector.
+        with self._lock:
+            self._is_lost = True
         del self._cipher, self._incoming, self._outgoing, self._backlog, self._inner

@@ -43,3 +43,4 @@ class GetSections(Message):
     section: int
     blocks: Blocks
     holder: str = ""  # the address that the scheduler should pass this on to
+    checked: bool = False  # by the holder too, as the asker has had bytes that were wrong

@@ -16,7 +16,7 @@ class Get(Message):
     """Answered, for each (key, checksum) in turn, by a Blob and then its bytes."""
 
     wanted: list[tuple[int, int]]
-    packed: bool = False  # a worker then answers each with Pieces, as it would a Follow
+    worth: float = 0.0  # as in a Follow; with any, a worker answers each with Pieces
 
 
 class Blob(Message):
@@ -30,7 +30,7 @@ class Follow(Message):
     key: int
     checksum: int
     start: int  # the bytes that the asker has already
-    packed: bool = False  # pieces may be compressed
+    worth: float = 0.0  # the seconds that a byte less is worth: pieces are packed if that pays
 
 
 class Piece(Message):
@@ -39,7 +39,7 @@ class Piece(Message):
     start: int  # 0 again if the sender found its bytes bad, and ABSENT if it has given up
     size: int
     arrived: int  # the bytes that the sender has
-    length: int = 0  # of the bytes that follow, if they are compressed
+    tag: int = 0  # of the bytes that follow, if they are packed: see `system.packing`
     waits: bool = False  # as a Blob's
 
 

@@ -96,6 +96,7 @@ class Health(Message):
     sent: int = 0  # to other machines
     reading: float = 0.0  # seconds in which an exchange's readers waited for its disk
     disk_size: int = 0  # bytes that its disk would take if nothing else were on it
+    packed: int = 0  # plain bytes that are packed in memory, and have a place kept on disk
 
 
 class Locate(Message):

@@ -17,9 +17,12 @@ from slackwater.net.blobs import is_coming
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, PIECE_BYTES, Follow, Get, Piece
-from slackwater.system.compression import pack, unpack
+from slackwater.system.packing import WORTHWHILE, Packer, length_of, unpack
 
 NEAR_PIECE_BYTES = 2 * MIB  # within a machine, where a piece takes no time but costs a wake-up
+LEAST_PIECES = 512  # between machines, a larger copy has larger pieces, up to that size
+UNPACKED_BYTES = 4 * MIB  # that follow a piece which did not shrink
+_PACKER = Packer()
 _PIECE = Decoder(Piece)
 
 
@@ -36,13 +39,13 @@ class Arrival:
         self.round = 0  # rises when it is begun afresh
         self.lag = Lag(copy.size)
         self.theirs: int | None = None  # what the sender said that it has, since the last look
-        self.waited = False  # for the sender's disk or source, so the time says nothing of the link
+        self.waited = False  # for a disk, a source or packing, so the time is not the link's
         self._view = view
         self._digest = xxhash.xxh3_64()
         self._waiters: dict[asyncio.Future[None], int] = {}
 
-    async def follow(self, channel: Channel, packed: bool = False) -> bool:
-        channel.send(Follow(self.copy.true_key, self.copy.checksum, self.arrived, packed))
+    async def follow(self, channel: Channel, worth: float = 0.0) -> bool:
+        channel.send(Follow(self.copy.true_key, self.copy.checksum, self.arrived, worth))
         return await self.receive(channel)
 
     async def receive(self, channel: Channel) -> bool:
@@ -55,15 +58,16 @@ class Arrival:
                 return False
             if piece.start == 0 < self.arrived:
                 self._begin_afresh()
-            fits = 0 <= piece.length <= piece.size <= min(copy.size - piece.start, NEAR_PIECE_BYTES)
+            most = min(copy.size - piece.start, NEAR_PIECE_BYTES)
+            fits = length_of(piece.tag) <= piece.size <= most
             if piece.start != self.arrived or not fits:
                 raise ConnectionError(f"{channel.peer_host} sent a piece that was not asked for")
             self.theirs = piece.arrived
             self.lag.heard(piece.arrived)
-            self.waited |= piece.waits or piece.arrived < copy.size
+            self.waited |= piece.waits or piece.arrived < copy.size or piece.tag > 0
             if (
                 piece.size
-                and (intact := await self._take(channel, piece.size, piece.length)) is not None
+                and (intact := await self._take(channel, piece.size, piece.tag)) is not None
             ):
                 return intact
 
@@ -92,14 +96,22 @@ class Arrival:
                 timer.cancel()
                 del self._waiters[waiter]
 
-    async def _take(self, channel: Channel, size: int, length: int = 0) -> bool | None:
+    async def _take(self, channel: Channel, size: int, tag: int = 0) -> bool | None:
         """After the last piece, returns whether the whole is intact."""
-        end = self.arrived + size
-        with self._view[self.arrived : end] as piece:
-            await channel.receive_into(piece[: length or size])
-            if length:
-                piece[:] = unpack(piece[:length], size)
-            self._digest.update(piece)
+        end, digest = self.arrived + size, self._digest.copy()  # the link may break meanwhile
+        piece, awaited = self._view[self.arrived : end], length_of(tag) or size
+
+        def seen(count: int) -> None:
+            nonlocal awaited
+            if count == awaited:
+                if tag:
+                    unpack(tag, memoryview(bytes(piece[:count])), piece)
+                digest.update(piece)
+                awaited = -1
+
+        with piece:
+            await channel.receive_into(piece[:awaited], seen)
+        self._digest = digest
         is_last = end == self.copy.size
         if is_last and as_checksum(self._digest.intdigest()) != self.copy.checksum:
             self._begin_afresh()
@@ -117,12 +129,13 @@ class Arrival:
 
 
 async def pass_on(
-    channel: Channel, arrival: Arrival, view: memoryview, start: int, packed: bool = False
+    channel: Channel, arrival: Arrival, view: memoryview, start: int, worth: float = 0.0
 ) -> None:
     """Sends a copy that is in memory, or on its way there."""
     copy, known_round = arrival.copy, arrival.round
-    most = PIECE_BYTES if channel.encrypted else NEAR_PIECE_BYTES
+    sending = _Sending(channel, copy.size, worth)
     while start < copy.size:
+        most = sending.size_at(start)
         if not copy.ready:
             await arrival.wait_for(min(start + most, copy.size))
         if not (copy.ready or copy.busy >= Busy.LOCATING):
@@ -132,32 +145,48 @@ async def pass_on(
             start, known_round = 0, arrival.round
         arrived = copy.size if copy.ready else arrival.arrived
         size = max(min(arrived - start, most), 0)
-        await _send(channel, start, view[start : start + size], arrived, packed)
+        await sending.send(start, view[start : start + size], arrived)
         start += size
         if start < arrived:
             await asyncio.sleep(0)  # a fast follower must not keep the loop to itself
 
 
 async def pass_on_from_disk(
-    channel: Channel, size: int, pieces: AsyncIterator[memoryview], start: int, packed: bool = False
+    channel: Channel, size: int, pieces: AsyncIterator[memoryview], start: int, worth: float = 0.0
 ) -> None:
     """`pieces` are the whole copy's, since only that has a checksum."""
-    read = 0
+    read, sending = 0, _Sending(channel, size, worth)
     while read < size:
         piece = await _showing_life(channel, Piece(max(start, read), 0, size), anext(pieces))
         for at in range(max(start - read, 0), len(piece), PIECE_BYTES):
-            await _send(channel, read + at, piece[at : at + PIECE_BYTES], size, packed, waits=True)
+            await sending.send(read + at, piece[at : at + PIECE_BYTES], size, waits=True)
         read += len(piece)
         if read <= start:
             channel.send(Piece(start, 0, size))
 
 
-async def _send(
-    channel: Channel, start: int, plain: memoryview, arrived: int, packed: bool, waits: bool = False
-) -> None:
-    sent = pack(plain) if packed and plain else plain
-    channel.send(Piece(start, len(plain), arrived, 0 if sent is plain else len(sent), waits))
-    await channel.send_bytes(sent)
+class _Sending:
+    """One copy's pieces, which are packed while that pays."""
+
+    def __init__(self, channel: Channel, size: int, worth: float) -> None:
+        self._channel = channel
+        self._worth = worth
+        self._plain_until = 0 if _PACKER.could_pay(worth) else size
+        far = min(max(size // LEAST_PIECES & -PIECE_BYTES, PIECE_BYTES), NEAR_PIECE_BYTES)
+        self._most = far if channel.encrypted else NEAR_PIECE_BYTES
+
+    def size_at(self, start: int) -> int:
+        """A packed piece is small, since it is on the heap for as long as the peer takes."""
+        return self._most if start < self._plain_until else PIECE_BYTES
+
+    async def send(self, start: int, plain: memoryview, arrived: int, waits: bool = False) -> None:
+        channel, tag, sent = self._channel, 0, plain
+        if plain and start >= self._plain_until and channel.threads is not None:
+            tag, sent = await channel.threads.sending.run(_PACKER.pack, plain, self._worth)
+            if len(sent) > WORTHWHILE * len(plain):
+                tag, sent, self._plain_until = 0, plain, start + UNPACKED_BYTES
+        channel.send(Piece(start, len(plain), arrived, tag, waits))
+        await channel.send_bytes(sent)
 
 
 async def _showing_life(channel: Channel, sign: Piece, work: Awaitable[memoryview]) -> memoryview:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import random
 import resource
 import time
@@ -16,6 +15,7 @@ from slackwater.core.worker.effects import Copy, Gather
 from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
 from slackwater.net.blobs import announced_size
+from slackwater.net.bulk import Threads
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
@@ -66,6 +66,7 @@ class Gathering:
         slots: int,
         arena: Arena,
         sections: Sections,
+        threads: Threads,
         schedulers: Schedulers,
         token: str,
         ended: Callable[[Received | Awaited], None],
@@ -73,6 +74,7 @@ class Gathering:
         self.address = ""  # this worker's own
         self._arena = arena
         self._sections = sections
+        self._threads = threads
         self._schedulers = schedulers
         self.senders = Senders(ended)
         self._ended = ended
@@ -140,12 +142,8 @@ class Gathering:
     async def _copy_own(self, progress: _Progress, section: int, wanted: Blocks) -> bool:
         try:
             pieces, size = await self._sections.locate(section, wanted)
-            start = at = progress.claim(size)
-            async with contextlib.aclosing(self._sections.read(pieces)) as parts:
-                async for part in parts:
-                    self._view(progress, at, len(part))[:] = part
-                    at += len(part)
-                    await asyncio.sleep(0)
+            start = progress.claim(size)
+            await self._sections.copy(pieces, self._view(progress, start, size))
         except OSError:
             return False
         progress.regions.append((start, size))
@@ -157,9 +155,12 @@ class Gathering:
         holder, region = request.holder, None
         direct = self._detours.get(holder, 0.0) < time.monotonic()
         routes = [(holder, False), (holder, True)] if direct else []
-        for target, fresh in [*routes, (self._schedulers.leader, True)]:
+        routes.append((self._schedulers.leader, True))
+        while routes:
+            target, fresh = routes.pop(0)
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
+                    channel.threads = self._threads
                     if channel.encrypted and target == holder:
                         self.senders.begin(channel, holder)
                     try:
@@ -168,18 +169,22 @@ class Gathering:
                             return False
                         if region is None or region[1] != size:
                             region = progress.claim(size), size
-                        await channel.receive_into(self._view(progress, *region))
+                        arriving = blocks.Arriving(view := self._view(progress, *region))
+                        await channel.receive_into(view, arriving.seen)
                         self.senders.end(channel, arrived=True)
                     finally:
                         self.senders.end(channel, arrived=False)
             except OSError:
                 continue
-            if blocks.are_intact(self._view(progress, *region)):
+            if arriving.is_intact:
                 if direct and target != holder:
                     self._detours[holder] = time.monotonic() + DETOUR_SECONDS
                 progress.regions.append(region)
                 progress.done.update(key for key, _ in request.blocks)
                 return True
+            if not request.checked:  # the holder must find out whether its block is damaged
+                request.checked = True
+                routes.insert(0, (target, fresh))
         self._detours.pop(holder, None)
         return False
 

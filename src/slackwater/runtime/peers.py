@@ -4,21 +4,19 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import os
-import socket
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import cast
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import MIB, PAGE
+from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Busy, Copy, Send
 from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
+from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
@@ -36,21 +34,9 @@ IDLE_LINKS = 24
 BATCH_RESULTS = 64
 BATCH_BYTES = 8 * MIB
 EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
-THREADED_BYTES = 32 * MIB
-SENDERS = 4
-TURN_SECONDS = 0.05
+LEAST_PACKED = MIB  # of the largest result in a batch
 _Request = Get | Follow | GetSections | Plea | Fence
 _REQUEST: Decoder[_Request] = Decoder(_Request)
-
-
-def _send_briefly(link: socket.socket, view: memoryview) -> int:
-    """Sends what it can in one turn, so that a slow peer never keeps a thread from the others."""
-    sent, deadline = 0, time.monotonic() + TURN_SECONDS
-    with link, contextlib.suppress(TimeoutError):
-        while sent < len(view) and (left := deadline - time.monotonic()) > 0:
-            link.settimeout(left)
-            sent += link.send(view[sent:])
-    return sent
 
 
 class Peers:
@@ -64,13 +50,10 @@ class Peers:
         report: Callable[[Event], None],
         step: Callable[[], None],
         answer: Callable[[Plea | Fence], Truce | Fenced],
-        packs: bool = False,
+        threads: Threads,
     ) -> None:
-        """`report` tells the machine of an event, and `step` has it act on those so far.
-
-        If it `packs`, it asks other machines to compress what they send it.
-        """
-        self._packs = packs
+        """`report` tells the machine of an event, and `step` has it act on those so far."""
+        self._threads = threads
         self.sent = 0  # bytes, to other machines, as they leave: a busy link must not look idle
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
@@ -81,7 +64,6 @@ class Peers:
         self._step = step
         self._answer = answer
         self._pool = Pool(token, IDLE_LINKS)
-        self._senders = ThreadPoolExecutor(SENDERS, "sender")
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
         self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
         self._arrivals: dict[Copy, Arrival] = {}
@@ -107,6 +89,7 @@ class Peers:
         self._queues[address][0].append(copy)
 
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
+        channel.threads = self._threads
         if channel.encrypted:
             channel.count_sent = self._count_sent
         if purpose is Purpose.SCHEDULERS:
@@ -118,15 +101,15 @@ class Peers:
             elif isinstance(request, Plea | Fence):
                 channel.send(self._answer(request))
             elif isinstance(request, Follow):
-                send = partial(self._pass_on, channel, request.start, request.packed)
+                send = partial(self._pass_on, channel, request.start, request.worth)
                 if not await self._lend(request.key, request.checksum, send, True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
-                in_pieces = partial(self._pass_on, channel, 0, True)
-                send = in_pieces if request.packed else partial(self._send, channel)
+                in_pieces = partial(self._pass_on, channel, 0, request.worth)
+                send = in_pieces if request.worth else partial(self._send, channel)
                 for key, checksum in request.wanted:
                     if not await self._lend(key, checksum, send):
-                        channel.send(Piece(ABSENT, 0, 0) if request.packed else Blob(ABSENT))
+                        channel.send(Piece(ABSENT, 0, 0) if request.worth else Blob(ABSENT))
 
     def lent(self, send: Send) -> None:
         cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)
@@ -161,16 +144,16 @@ class Peers:
             self._step()
         return True
 
-    async def _pass_on(self, channel: Channel, start: int, packed: bool, copy: Copy) -> None:
+    async def _pass_on(self, channel: Channel, start: int, worth: float, copy: Copy) -> None:
         if not 0 <= start < copy.size:
             raise ConnectionError(f"{channel.peer_host} asked for a piece that does not exist")
         if copy.ready or copy.disk < 0:
             view = memoryview(copy.data or self._arena.view(copy.offset, copy.size))
             arrival = Arrival(copy, view) if copy.ready else self._arrival_of(copy)
-            await pass_on(channel, arrival, view, start, packed)
+            await pass_on(channel, arrival, view, start, worth)
         else:
             async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
-                await pass_on_from_disk(channel, copy.size, pieces, start, packed)
+                await pass_on_from_disk(channel, copy.size, pieces, start, worth)
 
     def _arrival_of(self, copy: Copy) -> Arrival:
         self._arrivals = {c: each for c, each in self._arrivals.items() if c.busy >= Busy.LOCATING}
@@ -202,9 +185,8 @@ class Peers:
         reused, began, had = False, time.monotonic(), arrival.arrived
         try:
             async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
-                reused = link.reused
-                packed = self._packs and link.encrypted
-                intact = await (arrival.follow(link, packed) if address else arrival.get(link))
+                reused, link.threads, worth = link.reused, self._threads, self._worth(link)
+                intact = await (arrival.follow(link, worth) if address else arrival.get(link))
         except ConnectionError:
             if not reused:
                 raise
@@ -212,6 +194,10 @@ class Peers:
         if intact and not arrival.waited:
             self._rates[link.encrypted].add(arrival.arrived - had, time.monotonic() - began)
         return intact
+
+    def _worth(self, channel: Channel) -> float:
+        """Of a byte less from another machine, once that link has been measured."""
+        return 1 / rate if channel.encrypted and (rate := self._rates[True].value) else 0.0
 
     def _complain(self, copy: Copy, silent: bool) -> None:
         self._report(Lagging(copy, silent))
@@ -224,18 +210,9 @@ class Peers:
             return
         channel.send(Blob(copy.size))
         if copy.data is None:
-            await self._send_bytes(channel, self._arena.view(copy.offset, copy.size))
+            await channel.send_bytes(self._arena.view(copy.offset, copy.size))
         else:
             await channel.send_bytes(memoryview(copy.data))
-
-    async def _send_bytes(self, channel: Channel, view: memoryview) -> None:
-        """Within a machine the sender's core is the limit, so each large transfer gets its own."""
-        while len(view) > THREADED_BYTES and not channel.encrypted:
-            await channel.send_bytes(view[:PAGE])  # the channel still finds stalls and closes
-            link = socket.socket(fileno=os.dup(channel.descriptor))
-            sent = await asyncio.wrap_future(self._senders.submit(_send_briefly, link, view[PAGE:]))
-            view = view[PAGE + sent :]
-        await channel.send_bytes(view)
 
     async def _fetch_all(self, address: str) -> None:
         queue, fresh = self._queues[address][0], False
@@ -244,7 +221,7 @@ class Peers:
             try:
                 target = address or self._schedulers.leader
                 async with self._turns, self._pool.channel(target, fresh=fresh) as channel:
-                    reused, fresh = channel.reused, False
+                    reused, fresh, channel.threads = channel.reused, False, self._threads
                     await self._fetch_some(channel, address, queue)
             except OSError as error:
                 # The peer may have closed a pooled link as idle just as it was used.
@@ -262,11 +239,12 @@ class Peers:
                 break
             batch.append(copy)
             size += copy.size
-        packed = self._packs and channel.encrypted and bool(address)
-        channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], packed))
+        is_large = max(copy.size for copy in batch) >= LEAST_PACKED
+        worth = self._worth(channel) if address and is_large else 0.0
+        channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], worth))
         for copy in batch:
             view, rate = self._arena.view(copy.offset, copy.size), self._rates[channel.encrypted]
-            if packed:
+            if worth:
                 began, arrival = time.monotonic(), Arrival(copy, view)
                 if (intact := await arrival.receive(channel)) and not arrival.waited:
                     rate.add(copy.size, time.monotonic() - began)

@@ -1,7 +1,8 @@
 """Reads sections of a worker's blocks, from memory or disk, without bringing a block back.
 
-Nothing is pinned, or the blocks that every output needs could never be evicted. Bytes in memory
-are copied at once, and whatever is read is checked against the block's index.
+Nothing is pinned, or the blocks that every output needs could never be evicted. What has moved
+while it was read is read again. Each section is sent with the checksum from its block's index, and
+whoever gathers it checks it.
 """
 
 from __future__ import annotations
@@ -9,9 +10,12 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import mmap
+import threading
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
 from itertools import cycle
 
 from xxhash import xxh3_64, xxh3_64_intdigest
@@ -23,6 +27,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
+from slackwater.net.bulk import THREADED_BYTES
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
@@ -31,25 +36,58 @@ from slackwater.runtime.rates import Stopwatch
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
 from slackwater.system.pages import address_of
-from slackwater.system.ranges import read_ranges
+from slackwater.system.ranges import move_ranges, read_ranges
 
 # Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
 CAP_SHARE = 256
 BUFFERS = range(4, 17)  # so many reads of the disk can be under way
 BUFFER_BYTES = range(256 * KIB, MIB + 1)
+USUAL_BUFFERS = 8  # there are more only once they are as large as can be
+LEAST_UNMOVED = 64 * KIB  # a span of this size is sent from where the disk put it
 ADMITTED_ONE_IN = 16  # of the indexes that come to a full cache
 
-Section = tuple[Copy, int, int, int]  # a block, where the contents start and end, their checksum
+Section = tuple[Copy, int, int, int]  # a block, its start and end there, and its checksum
 Visit = Callable[[Copy, Bytes], None]  # takes a block and its index
-Span = tuple[Section, int, int, int]  # a part of a piece: its start and end, and its buffer offset
+Span = tuple[Section, int, int, int]  # a part of a piece: its start and end, and where it is put
 
 
 class Gone(OSError):
     """A block is not here, or no longer."""
 
 
+@dataclass(slots=True)
+class _Batch:
+    """What a thread does in one go, in this order. The ranges are as `system.ranges` takes them."""
+
+    from_disk: list[int] = field(default_factory=list)
+    moves: list[int] = field(default_factory=list)
+    from_arena: list[int] = field(default_factory=list)
+    spans: list[Span] = field(default_factory=list)
+    places: list[tuple[Copy, int, int]] = field(default_factory=list)  # an offset, or -1 and a disk
+    edges: list[int] = field(default_factory=list)  # the start and end of each run of spans
+
+    def has_moved(self) -> bool:
+        return any(c.offset != at if at >= 0 else c.disk != disk for c, at, disk in self.places)
+
+
 def _within(bounds: range, value: int) -> int:
     return min(max(value, bounds[0]), bounds[-1])
+
+
+def _finish(into: memoryview, spans: list[Span], digest: xxh3_64 | None) -> Copy | None:
+    """Frames each piece as its index does. With a digest, gives a block that is damaged."""
+    for (copy, start, end, checksum), first, last, at in spans:
+        stop = at + last - first
+        if first == start:
+            FRAME.pack_into(into, at, end - start - FRAME.size, checksum)
+            at += FRAME.size
+        if digest is not None:
+            digest.update(into[at:stop])
+            if last == end:
+                if digest.intdigest() != checksum:
+                    return copy
+                digest.reset()
+    return None
 
 
 class Sections:
@@ -73,7 +111,7 @@ class Sections:
         self._measuring = Errands()
         self.reading = Stopwatch()
         self._budget = cap // CAP_SHARE
-        self._buffer_bytes = _within(BUFFER_BYTES, self._budget // BUFFERS[-1]) & -PAGE
+        self._buffer_bytes = _within(BUFFER_BYTES, self._budget // USUAL_BUFFERS) & -PAGE
         count = _within(BUFFERS, self._budget // self._buffer_bytes)
         self._readers = ThreadPoolExecutor(count, "section-reader")
         self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
@@ -81,7 +119,7 @@ class Sections:
             self._buffers.put_nowait(
                 memoryview(mmap.mmap(-1, self._buffer_bytes, mmap.MAP_PRIVATE))
             )
-        self._filling: dict[int, Future[None]] = {}  # the latest read into each buffer, by its id
+        self._filling: dict[int, Future[Copy | None]] = {}  # the latest read, by a buffer's id
         self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
         self._index_bytes = self._latest_index_bytes = 0
         self._admissions = cycle([True] + [False] * (ADMITTED_ONE_IN - 1))
@@ -107,15 +145,15 @@ class Sections:
     async def serve(self, channel: Channel, request: GetSections) -> None:
         size = 0
 
-        async def parts() -> AsyncGenerator[memoryview, None]:
+        async def parts() -> AsyncGenerator[list[memoryview], None]:
             nonlocal size
             try:
                 pieces, size = await self.locate(request.section, request.blocks)
             except OSError:
                 return
             if not pieces:
-                yield memoryview(b"")
-            async with contextlib.aclosing(self.read(pieces)) as read:
+                yield [memoryview(b"")]
+            async with contextlib.aclosing(self._read(pieces, request.checked)) as read:
                 async for part in read:
                     yield part
 
@@ -123,27 +161,41 @@ class Sections:
             await send_slowly(channel, lambda: size, source)
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
-        """The pieces that are not empty, and how long `read` will make them. Raises OSError."""
+        """The pieces that are not empty, and their length. Raises OSError."""
         pieces: list[Section] = []
 
         def add(copy: Copy, index: Bytes) -> None:
             start, end, checksum = blocks.find(index, section)
             if end > start:
-                pieces.append((copy, start + FRAME.size, end, checksum))
+                pieces.append((copy, start, end, checksum))
 
         await self._visit_indexes(wanted, add)
-        return pieces, sum([FRAME.size + end - start for _, start, end, _ in pieces])
+        return pieces, sum([end - start for _, start, end, _ in pieces])
 
-    async def read(self, pieces: list[Section]) -> AsyncGenerator[memoryview, None]:
-        """Yields the pieces end to end, a buffer at a time. Raises OSError."""
-        digest, left = xxh3_64(), pieces[::-1]
-        position = left[-1][1] if left else 0
-        while left:
+    async def copy(self, pieces: list[Section], target: memoryview) -> None:
+        """Lays the pieces end to end, and checks them. Raises OSError."""
+        async with contextlib.aclosing(self._read(pieces, True, target)) as batches:
+            async for _ in batches:
+                pass
+
+    async def _read(
+        self, pieces: list[Section], checked: bool, target: memoryview | None = None
+    ) -> AsyncGenerator[list[memoryview], None]:
+        """Yields the pieces' bytes, a buffer's worth at a time. Raises OSError."""
+        digest, reached = xxh3_64(), (0, 0)
+        while reached[0] < len(pieces):
             async with self._buffer() as buffer:
-                spans, reads, position = self._fill(buffer, left, position)
-                if reads:
-                    await self._read_disk(buffer, reads)
-                yield buffer[: self._pack(buffer, spans, digest)]
+                into, hashed = buffer if target is None else target, digest.copy()
+                batch, then = self._plan(buffer, into, pieces, *reached)
+                finish = partial(_finish, into, batch.spans, hashed if checked else None)
+                damaged = await self._carry_out(buffer, batch, finish)
+                if batch.has_moved():
+                    continue
+                if damaged is not None:
+                    self._fail(damaged)
+                digest, reached, edges = hashed, then, iter(batch.edges)
+                target = target and target[batch.edges[-1] :]
+                yield [into[start:end] for start, end in zip(edges, edges, strict=True)]
 
     @contextlib.asynccontextmanager
     async def _buffer(self) -> AsyncIterator[memoryview]:
@@ -154,63 +206,70 @@ class Sections:
         finally:
             give_back(self._buffers, buffer, self._filling.pop(id(buffer), None))
 
-    def _fill(
-        self, buffer: memoryview, left: list[Section], position: int
-    ) -> tuple[list[Span], list[int], int]:
-        """Takes as much off `left` as a buffer holds: copies it, or lists the reads for it."""
-        spans, at, address = [], 0, address_of(buffer)
-        reads: list[int] = []
-        while left and at + 4 * PAGE <= len(buffer):
-            copy, start, end, _ = piece = left[-1]
-            at += FRAME.size * (position == start)
-            stop = min(end, position + len(buffer) - at - 3 * PAGE)
+    def _plan(
+        self, buffer: memoryview, into: memoryview, pieces: list[Section], count: int, done: int
+    ) -> tuple[_Batch, tuple[int, int]]:
+        """Goes on from `done` bytes after `count` pieces, and says how far it has come."""
+        batch, address, base = _Batch(edges=[0]), address_of(buffer), address_of(into)
+        used = at = 0  # of `buffer` and of `into`; if they are one, nothing unread is overwritten
+        while count < len(pieces) and used + 4 * PAGE <= len(buffer):
+            copy, start, end, _ = piece = pieces[count]
+            first = start + done
+            size = min(end - first, len(buffer) - used - 3 * PAGE)
             if copy.ready:
-                buffer[at : at + stop - position] = self._arena.view(
-                    copy.offset + position, stop - position
-                )
-                spans.append((piece, position, stop, at))
-                at += stop - position
+                batch.from_arena += base + at, size, copy.offset + first
+                batch.places.append((copy, copy.offset, -1))
+                used += size
             elif copy.disk >= 0:
-                lead, at = (copy.disk + position) % PAGE, whole_pages(at)
-                size = whole_pages(lead + stop - position)
-                reads += address + at, size, copy.disk + position - lead
-                spans.append((piece, position, stop, at + lead))
-                at += size
+                lead, used = (copy.disk + first) % PAGE, whole_pages(used)
+                pages = whole_pages(lead + size)
+                batch.from_disk += address + used, pages, copy.disk + first - lead
+                batch.places.append((copy, -1, copy.disk))
+                if into is buffer and size >= LEAST_UNMOVED:
+                    batch.edges += at, (at := used + lead)
+                else:
+                    batch.moves += base + at, size, address + used + lead
+                used += pages
             else:
                 raise Gone("a block was let go while it was being read")
-            position = stop
-            if stop == end:
-                left.pop()
-                position = left[-1][1] if left else 0
-        return spans, reads, position
+            batch.spans.append((piece, first, first + size, at))
+            at += size
+            count, done = (count + 1, 0) if first + size == end else (count, done + size)
+        batch.edges.append(at)
+        return batch, (count, done)
 
-    def _pack(self, buffer: memoryview, spans: list[Span], digest: xxh3_64) -> int:
-        """Closes the gaps between spans, frames each piece and checks it. Returns the length."""
-        at = 0
-        for (copy, start, end, checksum), first, last, offset in spans:
-            if first == start:
-                FRAME.pack_into(buffer, at, end - start, checksum)
-                at += FRAME.size
-                digest.reset()
-            if at != offset:
-                buffer[at : at + last - first] = buffer[offset : offset + last - first]
-            digest.update(buffer[at : (at := at + last - first)])
-            if last == end and digest.intdigest() != checksum:
-                self._fail(copy)
-        return at
+    async def _carry_out(
+        self, buffer: memoryview, batch: _Batch, finish: Callable[[], Copy | None]
+    ) -> Copy | None:
+        """A read of the disk may hang. Once this has ended, it only ever fills the buffer."""
+        leave = threading.Lock()  # to write anywhere else
 
-    async def _read_disk(self, buffer: memoryview, reads: list[int]) -> None:
-        """If a read fails, the checksum will tell."""
+        def work() -> Copy | None:
+            if batch.from_disk:  # if a read fails, the checksum will tell
+                self._spill.read_ranges(batch.from_disk)
+            if not leave.acquire(blocking=False):
+                return None
+            try:
+                move_ranges(batch.moves)
+                # Through the map, reading what was freed meanwhile would bring its pages back.
+                read_ranges(self._arena.descriptor, batch.from_arena)
+                return finish()
+            finally:
+                leave.release()
 
-        def read() -> None:
-            with self._spill.hangs.watching():
-                read_ranges(self._spill.descriptor, reads)
-
-        work = self._filling[id(buffer)] = self._readers.submit(read)
-        with self.reading:
-            async with self._spill.hangs.waiting():
-                await asyncio.wrap_future(work)
-        self._report(ReadBack(sum(reads[1::3])))
+        if not batch.from_disk and sum(batch.from_arena[1::3]) < THREADED_BYTES:
+            return work()
+        working = self._filling[id(buffer)] = self._readers.submit(work)
+        try:
+            with self.reading if batch.from_disk else contextlib.nullcontext():
+                async with self._spill.hangs.waiting():
+                    damaged = await asyncio.wrap_future(working)
+        finally:
+            leave.acquire()
+        if size := sum(batch.from_disk[1::3]):
+            self._spill.thrift.note(size)
+            self._report(ReadBack(size))
+        return damaged
 
     async def _visit_indexes(self, wanted: Blocks, visit: Visit) -> None:
         """In any order. `visit` must not keep an index, which may be a view. Raises OSError."""
@@ -241,7 +300,7 @@ class Sections:
             for at, copy in zip(range(0, len(buffer), step), copies, strict=False):
                 starts.append(at + (lead := copy.disk % PAGE))
                 reads += address + at, whole_pages(lead + size), copy.disk - lead
-            await self._read_disk(buffer, reads)
+            await self._carry_out(buffer, _Batch(reads), lambda: None)
             for start, copy in zip(starts, copies, strict=True):
                 index = buffer[start : start + size]
                 if (

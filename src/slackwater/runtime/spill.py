@@ -1,6 +1,6 @@
 """A worker's spill file. Direct I/O keeps spilled results out of the page cache.
 
-The file is raw bytes, unless a result is packed (see `system.compression`), when it still has all
+The file is raw bytes, unless a result is packed (see `system.packing`), when it still has all
 its space. A catalogue beside it says which results they are.
 """
 
@@ -16,18 +16,19 @@ import os
 import sys
 import threading
 import time
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain, count
 from pathlib import Path
+from typing import TypeVar
 
 import xxhash
 
 from slackwater.config.limits import KIB, LEAST_TIMED_BYTES, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import DISK_FULL, Check, Copy
-from slackwater.core.worker.events import Found
+from slackwater.core.worker.effects import DISK_FULL, Check, Copy, Pack
+from slackwater.core.worker.events import Flushed, Found, Shrinks, Written
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
 from slackwater.former import spill as former_spill
 from slackwater.protocol.base import as_checksum
@@ -37,10 +38,12 @@ from slackwater.runtime.catalogue import Catalogue, is_former, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
 from slackwater.runtime.owners import note_owner, note_successor, owner_of, take_successors_note
 from slackwater.runtime.rates import Rate
-from slackwater.system import compression
+from slackwater.runtime.thrift import Thrift
+from slackwater.system import packing
 from slackwater.system.folders import is_in_memory
-from slackwater.system.ranges import punch_hole
+from slackwater.system.ranges import punch_hole, read_ranges
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
@@ -50,6 +53,7 @@ PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, whil
 BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
 TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this or fill a piece
+LEAST_TIMED_RANGE = 64 * KIB  # on average, of those that are read together
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
 SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
 MOST_THREADS = 8
@@ -182,8 +186,9 @@ class SpillFile:
         self.hangs, self.write_hangs = Hangs(), Hangs()
         self._patience = settings.drain_timeout
         self._arena = arena
-        self._packs = self._has_packed = "spill" in settings.compressed
+        self._inherited = 0  # the length of the file that an earlier worker left
         threads = min(1 + settings.slots // SLOTS_A_THREAD, MOST_THREADS)
+        self.thrift = Thrift(self.rate, min(threads + 1, settings.slots))
         self._writers = ThreadPoolExecutor(threads, "spill-writer")
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
@@ -218,16 +223,35 @@ class SpillFile:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
-        self._has_packed |= bool(copies)
+        self._inherited = size
         return Found(copies, size, self.catalogue.unlisted, self.catalogue.recorders)
 
-    def write(self, copies: list[Copy]) -> Future[list[str]]:
-        """Takes one of `batches`. Gives each copy's error, or ""."""
-        return self._writers.submit(self._write_all, copies, self._punching)
+    def write(self, copies: list[Copy]) -> Future[list[Written | Shrinks]]:
+        """Takes one of `batches`."""
+        self.thrift.note(sum([copy.size for copy in copies]))
+        return self._after_punching(partial(self._write_all, copies))
+
+    def pack(self, order: Pack) -> Future[list[Written]]:
+        return self._after_punching(lambda: [self._pack(order)])
+
+    def flush(self, copy: Copy) -> Future[list[Flushed]]:
+        pages = self._arena.view(copy.packed, copy.packed_size)
+        return self._after_punching(lambda: [Flushed(copy, self._write(pages, copy.disk))])
 
     def read(self, copies: list[Copy]) -> Future[list[bool | None]]:
         """Takes one of `batches`. Gives whether each copy is intact: None if it can't be read."""
+        self.thrift.note(sum([copy.size for copy in copies]))
         return self._readers.submit(self._read_all, copies)
+
+    def read_ranges(self, ranges: list[int]) -> None:
+        """On the caller's thread. Large ones are timed, as an exchange may end without a write."""
+        size, began = sum(ranges[1::3]), time.monotonic()
+        timed = size if size >= LEAST_TIMED_RANGE * len(ranges) // 3 else 0
+        self._reading += 1
+        with self.hangs.watching(), self.rate.awaiting(timed, began):
+            read_ranges(self.descriptor, ranges)
+        self._time_read(timed, (time.monotonic() - began) / (self._reading + self._writing))
+        self._reading -= 1
 
     def check(self, check: Check) -> Future[tuple[bool, bool | None]]:
         """Gives whether the bytes in memory, and those on disk, are intact."""
@@ -287,9 +311,15 @@ class SpillFile:
         buffer: memoryview = self._local.buffer
         return buffer
 
-    def _write_all(self, copies: list[Copy], punching: Future[None] | None) -> list[str]:
-        if punching is not None:
-            punching.result()
+    def _after_punching(self, write: Callable[[], T]) -> Future[T]:
+        def in_turn(punching: Future[None] | None) -> T:
+            if punching is not None:
+                punching.result()
+            return write()
+
+        return self._writers.submit(in_turn, self._punching)
+
+    def _write_all(self, copies: list[Copy]) -> list[Written | Shrinks]:
         view = self._arena.view
         if copies[0].size > MOST_PACKED:
             return list(map(self._write_large, copies))
@@ -297,23 +327,43 @@ class SpillFile:
         for copy in copies:
             buffer[copy.disk - start :][: copy.size] = view(copy.offset, copy.size)
         size = whole_pages(copies[-1].disk + copies[-1].size - start)
-        return [self._write(buffer[:size], start)] * len(copies)
+        error = self._write(buffer[:size], start)
+        return [Written(copy, error) for copy in copies]
 
-    def _write_large(self, copy: Copy) -> str:
+    def _write_large(self, copy: Copy) -> Written | Shrinks:
         """A block is never packed, since its sections are read where they lie."""
-
-        def write(pages: memoryview, start: int) -> None:
-            if error := self._write(pages, copy.disk + start):
-                raise OSError(error)
-
         data = self._arena.view(copy.offset, copy.size)
-        packs = self._packs and copy.size >= compression.PIECE_BYTES and not copy.index_digest
-        try:
-            if packs and compression.write_packed(data, copy.checksum, self._buffer(), write):
-                return ""
-        except OSError as error:
-            return str(error)
-        return self._write(self._arena.view(copy.offset, whole_pages(copy.size)), copy.disk)
+        if not copy.index_digest and (estimate := self.thrift.estimate(data)):
+            return Shrinks(copy, estimate)
+        return self._write_plain(copy)
+
+    def _write_plain(self, copy: Copy) -> Written:
+        pages = self._arena.view(copy.offset, whole_pages(copy.size))
+        return Written(copy, self._write(pages, copy.disk))
+
+    def _pack(self, order: Pack) -> Written:
+        """The room in the arena is one large buffer: nothing is written unless that overflows."""
+        copy, room = order.copy, self._arena.view(order.offset, order.room)
+        self._arena.make_pages(order.offset, order.room)
+        buffer, written, filled = room[PAGE:] or self._buffer(), PAGE, 0
+        data = self._arena.view(copy.offset, copy.size)
+        for part in self.thrift.packer.parts(data, self.thrift.worth):
+            if written + filled + len(part) > copy.size:  # its samples misled
+                return self._write_plain(copy)
+            while (space := len(buffer) - filled) < len(part):
+                buffer[filled:], part = part[:space], part[space:]
+                if error := self._write(buffer, copy.disk + written):
+                    return Written(copy, error)
+                written, filled = written + len(buffer), 0
+            buffer[filled : (filled := filled + len(part))] = part
+        head = packing.first_page(copy.checksum, written + filled - PAGE)
+        size = whole_pages(written + filled)
+        if size <= len(room):
+            room[:PAGE] = head
+            return Written(copy, "", size, is_kept=True)
+        error = self._write(buffer[: whole_pages(filled)], copy.disk + written)
+        buffer[:PAGE] = head
+        return Written(copy, error or self._write(buffer[:PAGE], copy.disk), size)
 
     def _write(self, data: memoryview, position: int) -> str:
         began, done = time.monotonic(), 0
@@ -351,22 +401,14 @@ class SpillFile:
         return intact
 
     def _read(self, copy: Copy) -> bool | None:
-        digest = xxhash.xxh3_64()
         self._arena.make_pages(copy.offset, copy.size)
         try:
-            if self._packed_length(copy, copy.disk, self._buffer()):
-                at = copy.offset
-                for piece in self._pieces(copy, copy.disk, self._buffer()):
-                    self._arena.view(at, len(piece))[:] = piece
-                    at += len(piece)
-                return True
-            for start in range(0, copy.size, PIECE_BYTES):
-                size = min(PIECE_BYTES, copy.size - start)
-                target = self._arena.view(copy.offset + start, whole_pages(size))
-                digest.update(self._read_piece(target, copy.disk + start, size))
+            whole = self._arena.view(copy.offset, whole_pages(copy.size))
+            for _ in self._pieces(copy, copy.disk, self._buffer(), whole):
+                pass
         except OSError as error:
             return _verdict(error)
-        return as_checksum(digest.intdigest()) == copy.checksum
+        return True
 
     def _check(self, check: Check) -> tuple[bool, bool | None]:
         copy = check.copy
@@ -378,16 +420,31 @@ class SpillFile:
             return in_memory, _verdict(error)
         return in_memory, True
 
-    def _pieces(self, copy: Copy, position: int, buffer: memoryview) -> Iterator[memoryview]:
-        """Yields its plain bytes. Raises Damaged, at the latest before the last piece."""
+    def _pieces(
+        self, copy: Copy, position: int, buffer: memoryview, whole: memoryview | None = None
+    ) -> Iterator[memoryview]:
+        """Yields its plain bytes, in `whole` if given. Raises Damaged before the last piece."""
+        packed = copy.packed  # it may be flushed meanwhile
 
         def read(start: int, most: int) -> memoryview:
-            return self._read_piece(buffer, position + start, min(most, BUFFER_BYTES))
+            if packed < 0:
+                return self._read_piece(buffer, position + start, min(most, BUFFER_BYTES))
+            if start + most > copy.packed_size:
+                raise Damaged("a packed result is longer than its space")
+            return self._arena.view(packed + start, most)
 
-        if length := self._packed_length(copy, position, buffer):
-            pieces = compression.read_packed(copy.size, length, read)
-        else:
+        may_be_packed = copy.packed_size or (
+            position < self._inherited and copy.size >= packing.PIECE_BYTES
+        )
+        if may_be_packed and (length := packing.packed_length(read(0, PAGE), copy.checksum)):
+            pieces = packing.read_packed(copy.size, length, read, whole)
+        elif whole is None:
             pieces = (read(at, copy.size - at) for at in range(0, copy.size, BUFFER_BYTES))
+        else:
+            pieces = (
+                self._read_piece(whole[at:], position + at, min(PIECE_BYTES, copy.size - at))
+                for at in range(0, copy.size, PIECE_BYTES)
+            )
         digest, left = xxhash.xxh3_64(), copy.size
         try:
             for piece in pieces:
@@ -396,13 +453,8 @@ class SpillFile:
                 if not left and as_checksum(digest.intdigest()) != copy.checksum:
                     raise Damaged("a spilled result failed its checksum")
                 yield piece
-        except compression.Garbled as error:
+        except packing.Garbled as error:
             raise Damaged(str(error)) from None
-
-    def _packed_length(self, copy: Copy, position: int, buffer: memoryview) -> int:
-        if not self._has_packed or copy.size < compression.PIECE_BYTES:
-            return 0
-        return compression.packed_length(self._read_piece(buffer, position, PAGE), copy.checksum)
 
     def _read_piece(self, target: memoryview, position: int, size: int) -> memoryview:
         """Reads the whole pages around a range, and gives the range."""

@@ -30,6 +30,7 @@ from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
 from slackwater.net import links
 from slackwater.net.addresses import contact_of
+from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
 from slackwater.net.interfaces import outward_host
 from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
@@ -65,6 +66,7 @@ LAST_WORDS_SECONDS = 2.0
 LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
 COPY_LINKS = 64  # that are accepted, beyond those of exchanges
+MOST_LINK_THREADS = 4  # each way
 MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
@@ -118,11 +120,18 @@ class Worker:
         self._sections = sections = Sections(
             settings.memory_limit, arena, spill, machine.store.find, self._report, self._step
         )
+        threads = Threads(min(1 + settings.slots // 2, MOST_LINK_THREADS))
         self._gathering = Gathering(
-            settings.memory_limit, settings.slots, arena, sections, schedulers, token, self._act_on
+            settings.memory_limit,
+            settings.slots,
+            arena,
+            sections,
+            threads,
+            schedulers,
+            token,
+            self._act_on,
         )
         self._pleas = Pleas(machine, token, self._step)
-        packs = "links" in settings.compressed
         self._peers = Peers(
             arena,
             spill,
@@ -132,7 +141,7 @@ class Worker:
             self._report,
             self._step,
             self._pleas.answer,
-            packs,
+            threads,
         )
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
@@ -366,6 +375,11 @@ class Worker:
                 case effects.Write():
                     self._sections.before_write(effect.copy)
                     writes.append(effect.copy)
+                case effects.Pack():
+                    arena.claim(effect.offset, effect.room)
+                    self._when_done(spill.pack(effect), iter)
+                case effects.Flush():
+                    self._when_done(spill.flush(effect.copy), iter)
                 case effects.Read():
                     if effect.copy.size > MOST_PACKED:
                         arena.claim(effect.copy.offset, effect.copy.size)
@@ -413,7 +427,7 @@ class Worker:
                 case _:
                     self._slots.perform(effect)
         for batch in batches(writes, writing=True) if writes else ():
-            self._when_done(spill.write(batch), partial(map, events.Written, batch))
+            self._when_done(spill.write(batch), iter)
         for batch in batches(reads, writing=False) if reads else ():
             self._when_done(spill.read(batch), partial(map, events.Loaded, batch))
 

@@ -5,7 +5,6 @@ from __future__ import annotations
 import ctypes
 import functools
 from array import array
-from collections.abc import Callable
 
 from slackwater.system.build import library
 
@@ -25,10 +24,11 @@ def set_room_aside(descriptor: int, size: int) -> None:
 
 
 @functools.cache
-def _function() -> Callable[[int, int, int], None]:
-    function = ctypes.CDLL(str(library("disk"))).read_ranges
-    function.argtypes, function.restype = [ctypes.c_int, ctypes.c_void_p, ctypes.c_long], None
-    return function
+def _native() -> ctypes.CDLL:
+    native = ctypes.CDLL(str(library("disk")))
+    native.move_ranges.argtypes = [ctypes.c_void_p, ctypes.c_long]
+    native.read_ranges.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_long]
+    return native
 
 
 def read_ranges(descriptor: int, ranges: list[int]) -> None:
@@ -36,5 +36,11 @@ def read_ranges(descriptor: int, ranges: list[int]) -> None:
 
     One that can't be read is left as it was.
     """
-    packed = array("q", ranges)
-    _function()(descriptor, packed.buffer_info()[0], len(packed) // 3)
+    if packed := array("q", ranges):
+        _native().read_ranges(descriptor, packed.buffer_info()[0], len(packed) // 3)
+
+
+def move_ranges(ranges: list[int]) -> None:
+    """In order, without the GIL. Each is an address, a size, and the address to copy from."""
+    if packed := array("q", ranges):
+        _native().move_ranges(packed.buffer_info()[0], len(packed) // 3)

@@ -15,7 +15,7 @@ from slackwater.config.limits import KIB, MIB, PAGE
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import DISK_FAILED_EXIT, Placed
 from slackwater.serialization import Serialized, deserialize
-from slackwater.system import compression
+from slackwater.system import packing
 from slackwater.system.gate_page import Page
 
 _MAX_PARTS = 1024  # IOV_MAX
@@ -107,12 +107,12 @@ class SpillFile:
             return self._read(placed.offset + start, most, least=min(most, _BOUNCE_BYTES))
 
         try:
-            if not (length := compression.packed_length(read(0, PAGE), placed.checksum)):
+            if not (length := packing.packed_length(read(0, PAGE), placed.checksum)):
                 return open(self.path, "rb", buffering=0)
             folder = os.path.dirname(os.path.realpath(self.path))
             plain = open(os.open(folder, os.O_TMPFILE | os.O_RDWR | os.O_DIRECT, 0o600), "rb", 0)  # noqa: SIM115
-            pieces = compression.read_packed(placed.size, length, read)
-            with mmap.mmap(-1, compression.PIECE_BYTES, mmap.MAP_PRIVATE) as aligned:
+            pieces = packing.read_packed(placed.size, length, read)
+            with mmap.mmap(-1, packing.PIECE_BYTES, mmap.MAP_PRIVATE) as aligned:
                 for index, piece in enumerate(pieces):
                     aligned[: len(piece)] = piece
                     with self._calling():

@@ -99,6 +99,9 @@ class Admission:
             if task.from_disk:
                 return first_in_line is not None and self._start_from_disk(task, first_in_line)
             if task.losses_when_staged != store.losses and not task.stepwise:
+                if store.is_swamped and task.lacks_input(store):
+                    may_reclaim = False
+                    continue
                 gives_way = contended and task.losses_when_staged >= 0
                 share = 1.0 if gives_way else self._reserve_share
                 keep_free = 0 if first_in_line else int(self._ledger.usable * share)
@@ -188,7 +191,7 @@ class Admission:
             if not store.put_on_disk(copy):
                 self._tasks.refuse(task)
                 return True
-            waiting |= bool(copy.busy)
+            waiting |= bool(copy.busy) or copy.packed >= 0
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
 

@@ -16,6 +16,8 @@ class Assembling:
         self._measuring: set[tuple[int, int]] = set()  # exchanges and rounds
 
     def handle(self, event: object) -> None:
+        if isinstance(event, exchanges.MeasureSections | exchanges.Assemble):
+            self._store.is_exchanging = True
         match event:
             case exchanges.Assemble():
                 if (copy := self._store.assemble(event.key)) is None:

@@ -66,8 +66,8 @@ class Departure:
 
     def _is_disk_hung(self) -> bool:
         store = self._store
-        if store.spilled != self._written or not self._was_writing:
-            self._written, self._writing_since = store.spilled, store.now
+        if store.progress != self._written or not self._was_writing:
+            self._written, self._writing_since = store.progress, store.now
         self._was_writing = bool(store.leaving)
         patience = HUNG_SECONDS + min(store.leaving, LARGEST_WRITE) / LEAST_RATE
         return bool(store.leaving) and store.now > self._writing_since + patience
@@ -77,9 +77,9 @@ class Departure:
         store = self._store
         self._write_listed()
         # Tasks may have ended since the list was made, and writes may have made room to pack in.
-        has_more = self._released and self._listed_for != (store.last_number, store.spilled)
+        has_more = self._released and self._listed_for != (store.last_number, store.progress)
         if not (self._unsaved or store.leaving) and (has_more or store.now > self._listed_at + 1):
-            self._listed_at, self._listed_for = store.now, (store.last_number, store.spilled)
+            self._listed_at, self._listed_for = store.now, (store.last_number, store.progress)
             self._unsaved = [copy for copy in store.copies.values() if self._is_unsaved(copy)]
             self._was_refused, self._listed_any = False, bool(self._unsaved)
             self._write_listed()
@@ -93,7 +93,9 @@ class Departure:
             for copy in self._unsaved[-WRITES_AT_ONCE:]:
                 if copy.busy or not self._is_unsaved(copy):
                     continue
-                if copy.data is None or store.pack(copy):
+                if copy.packed >= 0:
+                    store.flush(copy)
+                elif copy.data is None or store.pack(copy):
                     copy.elsewhere = False  # the other holders may be leaving too
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
@@ -109,4 +111,5 @@ class Departure:
         return bool(copy.number) or copy in self._store.unclaimed
 
     def _is_unsaved(self, copy: Copy) -> bool:
-        return self._is_wanted(copy) and (copy.disk < 0 or copy.busy is Busy.WRITING)
+        is_written = copy.packed < 0 <= copy.disk and copy.busy is not Busy.WRITING
+        return self._is_wanted(copy) and not is_written

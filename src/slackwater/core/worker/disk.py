@@ -44,6 +44,9 @@ class Disk(Extents):
             start = take(size)
         return start
 
+    def refuses(self, now: float) -> bool:
+        return bool(self.error) and now < self.retry_at
+
     def failed(self, error: str, now: float) -> None:
         self.error, self.retry_at = error, now + RETRY_SECONDS
 

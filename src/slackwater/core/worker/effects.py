@@ -52,6 +52,8 @@ class Copy(Struct, gc=False, eq=False):
     recorded_by: int = 0  # an earlier scheduler, if the present one may not know of its work
     meaning: int = 0  # as in Done, if it was made here
     displaced_from: int = 0  # its result's key, while `key` is a negative alias
+    packed: int = -1  # in the arena, of the bytes that its place on disk is still waiting for
+    packed_size: int = 0  # in whole pages, if this worker packed it
 
     @property
     def true_key(self) -> int:
@@ -82,10 +84,24 @@ class Fill(Struct, gc=False):
 
 
 class Write(Struct, gc=False):
-    """Arena to spill file. Report with Written.
+    """Arena to spill file. Report with Written, or with Shrinks to be given a Pack instead.
 
     Small copies that share a page on disk are all in one Ready, and must be written together.
     """
+
+    copy: Copy
+
+
+class Pack(Struct, gc=False):
+    """Pack a copy into this much of the arena or, failing that, on disk. Report with Written."""
+
+    copy: Copy
+    offset: int = 0
+    room: int = 0
+
+
+class Flush(Struct, gc=False):
+    """A copy's packed bytes, from the arena to its place on disk. Report with Flushed."""
 
     copy: Copy
 
@@ -225,6 +241,6 @@ class Uninstall(Struct, gc=False):
 
 
 SlotEffect = Tell | Offer | Start | End | Cull | Leased | Install | Uninstall
-CopyEffect = Punch | Detach | Fill | Write | Read | Check | Fetch | Gather | Send
+CopyEffect = Punch | Detach | Fill | Write | Pack | Flush | Read | Check | Fetch | Gather | Send
 NodeEffect = Catalogue | Uncatalogue | Call | Stranded | Exit
 Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect

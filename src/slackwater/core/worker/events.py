@@ -63,6 +63,20 @@ class Measured(Struct, gc=False):
 class Written(Struct, gc=False):
     copy: Copy
     error: str
+    packed_size: int = 0  # in whole pages, if it was packed
+    is_kept: bool = False  # in the room that its Pack gave, and not on disk
+
+
+class Shrinks(Struct, gc=False):
+    """Packing this copy would pay, so it has not been written."""
+
+    copy: Copy
+    estimate: int
+
+
+class Flushed(Struct, gc=False):
+    copy: Copy
+    error: str
 
 
 class Loaded(Struct, gc=False):
@@ -158,7 +172,7 @@ class Ended(Struct, gc=False):
 
 NodeEvent = Found | Connected | Signal | Rates | Measured
 PeerEvent = Received | Requested | Lagging | Sent | Awaited | Truce
-CopyEvent = Written | Loaded | Checked | PeerEvent | Doubted | ReadBack
+CopyEvent = Written | Shrinks | Flushed | Loaded | Checked | PeerEvent | Doubted | ReadBack
 Event = (
     ToWorker
     | NodeEvent

@@ -110,6 +110,10 @@ class Eviction:
             share.horizon = max(share.horizon, copy.touched)
             share.gap = max(0.9 * share.gap, self._now - copy.touched)
 
+    def kept_with(self, copy: Copy) -> int:
+        """The bytes of its session's unused results, of which it is one."""
+        return self._shares[copy.key >> COUNTER_BITS].size
+
     def worth_writing(self) -> Copy | None:
         share = self._largest_share()
         return share.farthest_unwritten() if share else None

@@ -108,7 +108,9 @@ class WorkerMachine:
             events.SlotDied: tasks.died,
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
             events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
-            events.Written: lambda written: store.written(written.copy, written.error),
+            events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
+            events.Shrinks: lambda it: store.shrinks(it.copy, it.estimate),
+            events.Flushed: lambda it: store.flushed(it.copy, it.error),
             events.Loaded: self._rereading.loaded,
             events.Checked: self._rereading.checked,
             events.Lagging: lambda lagging: store.lagging(lagging.copy, lagging.silent),
@@ -336,9 +338,9 @@ class WorkerMachine:
         health.in_memory = ledger.arena.used + ledger.heap
         health.room = max(health.in_memory - self._pausing.excess_to_spill, MIB)
         health.overhead, health.task_memory = ledger.overhead, ledger.allowances
-        health.on_disk, health.unclaimed = store.disk.used, store.unclaimed.size
+        health.on_disk, health.unclaimed = store.disk.used - store.unflushed, store.unclaimed.size
         health.spilled, health.read_back = store.spilled, store.read_back
-        health.disk_room = store.disk.room
+        health.disk_room, health.packed = store.disk.room, store.unflushed
         return replace(health)
 
     def _report_health(self) -> None:

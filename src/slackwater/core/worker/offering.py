@@ -56,6 +56,8 @@ class Offering:
                     if task.reused:
                         slots.sharing.note_holders(task)
                         is_staged = task.losses_when_staged == store.losses
+                    if not is_staged and store.is_swamped and task.lacks_input(store):
+                        break
                     if not is_staged and task.stage(store, task.resident_inputs, keep_free) != 0:
                         break
                     if not task.has_inputs(store):

@@ -9,6 +9,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint, whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.restarts import Reason
+from slackwater.core.worker.spilling import LEAST_COMING
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Execute, Placed
@@ -149,6 +150,11 @@ class Task(Struct, gc=False, eq=False):
                 store.bring(each.key, each.size, each.checksum, each.hot)
         self.awaited, self.losses_when_staged = awaited, store.losses
         return 0
+
+    def lacks_input(self, store: Store) -> bool:
+        """Whether a large one is neither in memory nor on its way."""
+        copies = (store.copies.get(e.key) for e in self.resident_inputs if e.size >= LEAST_COMING)
+        return any(copy is None or copy.offset < 0 for copy in copies)
 
     def has_inputs(self, store: Store) -> bool:
         """Whether those that were last staged are all in memory."""

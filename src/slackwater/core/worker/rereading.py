@@ -109,8 +109,7 @@ class Rereading:
     def _unread(self, copy: Copy) -> None:
         """Gives up a Read that has ended."""
         store = self._store
-        store.reading -= 1
-        copy.busy = Busy.NO
+        store.stop_reading(copy)
         store.unload(copy)
         store.rest(copy, used=False)
 

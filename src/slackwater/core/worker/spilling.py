@@ -1,4 +1,4 @@
-"""Makes room in memory: by letting go of what is on disk, by offering, or by writing."""
+"""Makes room in memory: by letting go of what is on disk, by offering, packing or writing."""
 
 from __future__ import annotations
 
@@ -6,12 +6,12 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
-from slackwater.config.limits import KIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.worker.disk import AT_LIMIT
 from slackwater.core.worker.effects import Busy, Catalogue, Copy, Write
 from slackwater.core.worker.extents import MOST_PACKED, footprint
-from slackwater.core.worker.holdings import Holdings
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.tier import Tier
 from slackwater.protocol import workers as link
 
 OFFER_SECONDS = 0.5  # for the scheduler's answer; most copies could have been written by then
@@ -22,16 +22,28 @@ LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would ta
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
 
+# On a worker that spills, inputs that are being gathered take up to this fraction of the cap.
+COMING_SHARE, LEAST_COMING = 20, MIB
+COMING_SECONDS = 2.0  # one that takes longer may be stuck, and holds no others back
 
-class Spilling(Holdings):
+
+class Spilling(Tier):
     """Never removes the bytes of a copy that is on record: they are in memory, on disk or both."""
 
     def __init__(self, ledger: Ledger, disk_limit: int) -> None:
         super().__init__(ledger, disk_limit)
-        self.spilled = 0  # bytes written
+        self.spilled = 0  # plain bytes that have been written or packed
+        self.progress = 0  # rises with that, and as packed copies reach the disk
         self.reading = 0  # copies that tasks are waiting for, which writes would hold up
         self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
         self._owed = 0.0  # bytes to write ahead of need
+        self._growth = 0  # bytes of new results, lately, beyond what has been spilled
+        self._coming: dict[Copy, float] = {}  # large inputs, and since when; entries go stale
+
+    @property
+    def is_swamped(self) -> bool:
+        """Whether a further input would only slow the others, and push a result out meanwhile."""
+        return bool(self._coming) and self._coming_bytes() >= self.ledger.cap // COMING_SHARE
 
     def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
         """Starts freeing this much, counting what is already leaving. False if it can't.
@@ -53,7 +65,12 @@ class Spilling(Holdings):
                 if ledger.available + self.leaving >= target:
                     self.ahead.clear()  # counted on, so they may not stay after all
                     break
-                if idly and victim and not (self._is_spare(victim) or self._disk_has_time()):
+                if packed := self._flushed_before(victim):
+                    if idly and not self._disk_has_time():
+                        return False
+                    if self.flush(packed):
+                        continue
+                if idly and victim and not (self._is_spare(victim) or self._may_spill_idly()):
                     return False
             if (victim := victim or self._queued_input(wanted)) is None:
                 if is_stuck and not self.disk.error:
@@ -64,7 +81,7 @@ class Spilling(Holdings):
                     self._write_more_small()
             elif spare := next(filter(self._is_spare, self.eviction), None):
                 self.push_out(spare)
-            else:
+            elif not ((packed := self._flushed_before(None)) and self.flush(packed)):
                 return False
         return True
 
@@ -98,27 +115,45 @@ class Spilling(Holdings):
             self._begin(copy, Busy.WRITING)
             self.effects.append(Write(copy))
             self._owed = max(self._owed - copy.size, 0.0)
+            self._growth = max(self._growth - copy.size, 0)
         return True
 
-    def written(self, copy: Copy, error: str) -> None:
+    def written(self, copy: Copy, error: str, packed_size: int = 0, is_kept: bool = False) -> None:
         self.leaving -= footprint(copy.size)
         copy.busy = Busy.NO
-        stays = copy.pins or copy.key in self.uses or copy.key in self.ahead
+        stays = copy.pins or copy.key in self.uses or (copy.key in self.ahead and not is_kept)
         self.ahead.discard(copy.key)
+        self._end_pack(copy, packed_size, is_kept)
         if error:
             self.free_disk(copy)
             self.disk.failed(error, self.now)
         else:
-            self.disk.error = ""
+            self.disk.error = self.disk.error if is_kept else ""
             self.is_on_disk(copy)
             if not stays:
                 self.unload(copy)
         self.rest(copy, used=False)
         self._keep_writing()
 
+    def flushed(self, copy: Copy, error: str) -> None:
+        self._end_flush(copy, is_written=not error)
+        if error:
+            self.disk.failed(error, self.now)
+        else:
+            self.disk.error = ""
+            self.progress += 1
+            self._catalogue(copy)
+        self.rest(copy, used=False)
+        self._keep_writing()
+
     def is_on_disk(self, copy: Copy) -> None:
-        """Records a write that has succeeded."""
+        """Records a write that has succeeded, if only as far as the packed tier."""
         self.spilled += copy.size
+        self.progress += 1
+        if copy.packed < 0:
+            self._catalogue(copy)
+
+    def _catalogue(self, copy: Copy) -> None:
         self.newly_written.append(copy.true_key)
         if not copy.stays:  # a later worker would have the stub, but not its value
             listed = replace(copy, key=copy.true_key) if copy.key < 0 else copy
@@ -127,7 +162,7 @@ class Spilling(Holdings):
     def reserve_disk(self, size: int, packed: bool = False, needed: bool = True) -> int | None:
         """A lack of space counts as the disk's failure only if the copy is `needed`."""
         disk = self.disk
-        if disk.error and self.now < disk.retry_at:
+        if disk.refuses(self.now):
             return None
         if (start := disk.reserve(size, packed)) is None and needed:
             disk.failed(AT_LIMIT, self.now)
@@ -149,11 +184,31 @@ class Spilling(Holdings):
         self.eviction.discard(copy)
         self.leaving += footprint(copy.size)
 
+    def _coming_bytes(self) -> int:
+        self._coming = {
+            copy: since
+            for copy, since in self._coming.items()
+            if copy.busy is Busy.LOCATING or (copy.busy and copy.assembled)
+            if self.now - since < COMING_SECONDS
+        }
+        return sum([copy.size for copy in self._coming])
+
+    def _only_consumes(self) -> bool:
+        """Inputs pass through, so while they come no room is cleared but for new results."""
+        return not self._growth and self._coming_bytes() > 0
+
+    def _may_spill_idly(self) -> bool:
+        if self._only_consumes():
+            return False
+        if self._is_shrinking:  # so most likely the disk is not needed
+            return self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
+        return self._disk_has_time()
+
     def _disk_has_time(self) -> bool:
         return not self.reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
 
     def _keep_writing(self) -> None:
-        if self._owed < LEAST_WRITTEN:
+        if self._owed < LEAST_WRITTEN or self._only_consumes():
             return
         while self._owed > 0 and self._disk_has_time() and not self.disk.error:
             if (copy := self.eviction.worth_writing()) is None:

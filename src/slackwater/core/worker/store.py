@@ -6,11 +6,12 @@ from collections.abc import Iterator
 
 from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read
 from slackwater.core.worker.extents import MOST_PACKED
-from slackwater.core.worker.spilling import Spilling
+from slackwater.core.worker.spilling import LEAST_COMING, Spilling
 from slackwater.protocol import workers as link
 from slackwater.protocol.tasks import Input
 
 HEAP_SHARE = 16  # the heap can't be spilled, so past this fraction of the cap it takes no results
+GROWTH_SHARE = 16  # of the cap: new results count as recent up to this fraction
 LEAST_MOVED = 128  # a smaller result would need more bookkeeping in the arena than it frees
 
 
@@ -18,12 +19,12 @@ class Store(Spilling):
     """Brings copies into memory and lends them out."""
 
     read_back = 0  # bytes
-    _lent = 0
+    is_exchanging = False  # so a large input that has no source yet will most likely be gathered
 
     @property
     def in_flight(self) -> int:
         """Reads, fetches and loans, whose end may free memory."""
-        return self.reading + self.fetching + self._lent
+        return self.reading + self.fetching + len(self.loans)
 
     # For tasks.
 
@@ -39,6 +40,8 @@ class Store(Spilling):
             self._moved[copy.key] = None
         elif copy.size <= MOST_PACKED:
             self.pack(copy)
+        else:
+            self._growth = min(self._growth + copy.size, ledger.cap // GROWTH_SHARE)
         self.number(copy)
         self.rest(copy)
 
@@ -99,6 +102,8 @@ class Store(Spilling):
             copy.busy = Busy.LOCATING
             self.fetching += 1
             self.outbox.append(link.Locate(key, checksum))
+            if size >= LEAST_COMING and self.is_exchanging and self.disk.used and key in self.uses:
+                self._coming[copy] = self.now
         else:
             copy.offset, copy.busy = offset, Busy.READING
             self.effects.append(Read(copy))
@@ -110,6 +115,8 @@ class Store(Spilling):
         """Starts moving a task's input out of memory. False if the disk won't take it."""
         if copy.assembled:
             return False
+        if copy.packed >= 0:
+            return self.flush(copy)
         if copy.offset < 0 or copy.busy or (copy.pins and copy.disk >= 0):
             return True
         return self.push_out(copy)
@@ -128,6 +135,7 @@ class Store(Spilling):
             self.delete(copy)
         else:
             copy.busy, copy.assembled = Busy.FETCHING, False
+            self.is_exchanging &= copy.size < LEAST_COMING
             copy.source = source if source.turn or copy.source else None
             self.effects.append(Fetch(copy, source.address))
 
@@ -169,9 +177,14 @@ class Store(Spilling):
             if copy.key not in self.uses or not self.connected:
                 self.delete(copy)
 
-    def loaded(self, copy: Copy, intact: bool) -> None:
+    def stop_reading(self, copy: Copy) -> None:
         self.reading -= 1
-        copy.busy, copy.ready = Busy.NO, intact
+        copy.busy = Busy.NO
+        self._end_read(copy)
+
+    def loaded(self, copy: Copy, intact: bool) -> None:
+        self.stop_reading(copy)
+        copy.ready = intact
         if intact:
             self.read_back += copy.size
             self._moved[copy.key] = None
@@ -222,11 +235,13 @@ class Store(Spilling):
         """Keeps a copy's bytes where they are until it is `returned`."""
         if copy.offset >= 0:
             self.eviction.discard(copy)
-        self._lent += 1
+        self.loans[copy] = self.loans.get(copy, 0) + 1
         copy.pins += 1
 
     def returned(self, copy: Copy, used: bool = True) -> None:
-        self._lent -= 1
+        if others := self.loans.pop(copy) - 1:
+            self.loans[copy] = others
+        self._end_read(copy)
         self.unpin(copy, used)
 
     # For the scheduler.

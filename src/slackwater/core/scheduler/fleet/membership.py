@@ -160,7 +160,8 @@ class Membership:
             action = "busy" if stall == FULL_OF_TASKS else "pause" if stall else "resume"
             cluster.note(action, None, worker, health.paused or "it has room again")
         worker.health = health
-        capacity = health.room + health.on_disk + health.disk_room - health.unclaimed
+        on_disk = health.on_disk + health.packed - health.unclaimed
+        capacity = health.room + on_disk + health.disk_room
         self._set_capacity(worker, max(capacity, 1))
         if health.draining and not worker.retiring:
             self.retire(worker, "it was told to stop")

@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <linux/aio_abi.h>
 #include <stdint.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -47,4 +48,9 @@ __attribute__((visibility("default"))) void read_ranges(
         if (!(done = read_together(file, next, count - at)))
             while (pread(file, (void *)next->target, next->size, next->position) < 0 && errno == EINTR) {}
     }
+}
+
+// Here a range's position is an address. They are moved in order, and may overlap.
+__attribute__((visibility("default"))) void move_ranges(const struct range *ranges, long count) {
+    for (; count--; ranges++) memmove((void *)ranges->target, (void *)ranges->position, ranges->size);
 }

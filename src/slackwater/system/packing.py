@@ -1,0 +1,177 @@
+"""Makes bytes shorter, one piece at a time: numbers are narrowed, and the rest may get LZ4.
+
+A *packed* result is a page with MARK, its checksum and the length of the rest, and then each piece
+after its tag. A tag is the piece's length, plus NARROWED if it is that. Any other piece is LZ4,
+unless it is as long as its plain bytes. Checksums stay those of the plain bytes.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import functools
+import struct
+import time
+from collections.abc import Callable, Iterator
+
+import lz4.block
+
+from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.system.build import library
+from slackwater.system.pages import address_of
+
+PIECE_BYTES = 256 * KIB  # of plain bytes, in a packed result
+SAMPLE_BYTES = 4 * KIB  # a frame of native/packing
+SAMPLES = 32  # of a whole result, at most
+WORTHWHILE = 0.8  # of the plain size
+SHORT_ENOUGH = 0.5  # of the plain size, past which LZ4 is not tried
+TIMED_BYTES = 16 * MIB  # over which a method's speed is averaged
+UNDOING = 1.5  # packing and unpacking take this many times as long as packing
+MARK = b"slackwater lz4 1"
+NARROWED = 1 << 31
+_HEAD = struct.Struct("<16sqq")
+_TAG = struct.Struct("<I")
+
+Read = Callable[[int, int], memoryview]  # some of the bytes, by their offset and number
+
+
+class Garbled(ConnectionError):
+    """These bytes are not what a Packer made."""
+
+
+@functools.cache
+def _native() -> ctypes.CDLL:
+    native = ctypes.CDLL(str(library("packing")))
+    native.narrow.argtypes, native.widen.argtypes = [ctypes.c_int64] * 3, [ctypes.c_int64] * 4
+    return native
+
+
+def _narrow(plain: memoryview) -> memoryview:
+    room = memoryview(bytearray(len(plain) + len(plain) // SAMPLE_BYTES))
+    return room[: _native().narrow(address_of(plain), len(plain), address_of(room))]
+
+
+def _compress(plain: memoryview) -> memoryview:
+    return memoryview(lz4.block.compress(plain, store_size=False))
+
+
+class _Method:
+    """Knows how long it takes."""
+
+    def __init__(self, shorten: Callable[[memoryview], memoryview]) -> None:
+        self.untimed = shorten
+        self._bytes = self._seconds = 0.0
+
+    def __call__(self, plain: memoryview) -> memoryview:
+        began = time.thread_time()
+        short, memory = self.untimed(plain), max(1 - len(plain) / TIMED_BYTES, 0)
+        self._seconds = self._seconds * memory + time.thread_time() - began
+        self._bytes = self._bytes * memory + len(plain)
+        return short
+
+    def pays(self, saved: float, worth: float) -> bool:
+        """For a share of the bytes that is saved. Until it has been timed it seems quick."""
+        cost = UNDOING * self._seconds / max(self._bytes, TIMED_BYTES / 2)
+        return saved >= 1 - WORTHWHILE and saved * worth > cost
+
+
+class Packer:
+    """Packs as far as that pays, when a saved byte is `worth` so many seconds. For any thread."""
+
+    def __init__(self) -> None:
+        self._narrow, self._compress = _Method(_narrow), _Method(_compress)
+
+    def could_pay(self, worth: float) -> bool:
+        return self._narrow.pays(1, worth)
+
+    def estimate(self, data: memoryview, worth: float) -> int:
+        """About how long it would be when packed, or 0 if it is better left plain."""
+        if not self.could_pay(worth):
+            return 0
+        step = max(PIECE_BYTES // 4, len(data) // SAMPLES)
+        shares = []
+        for start in range(step // 2, len(data) - SAMPLE_BYTES, step):
+            sample = data[start & -SAMPLE_BYTES :][:SAMPLE_BYTES]
+            share = min(len(self._narrow.untimed(sample)) / SAMPLE_BYTES, 1)
+            shares.append(self._with_lz4(sample, share, worth))
+        share = sum(shares) / len(shares) if shares else 1
+        return PAGE + int(share * len(data)) if self._narrow.pays(1 - share, worth) else 0
+
+    def pack(self, plain: memoryview, worth: float) -> tuple[int, memoryview]:
+        """One piece's tag and bytes."""
+        narrowed = self._narrow(plain)
+        share = min(len(narrowed) / len(plain), 1)
+        if self._with_lz4(plain[len(plain) // 2 :][:SAMPLE_BYTES], share, worth) < share:
+            compressed = self._compress(plain)
+            if len(compressed) < min(len(narrowed), len(plain)):
+                return len(compressed), compressed
+        return (NARROWED + len(narrowed), narrowed) if share < 1 else (len(plain), plain)
+
+    def parts(self, data: memoryview, worth: float) -> Iterator[memoryview]:
+        """What follows a packed result's first page."""
+        for start in range(0, len(data), PIECE_BYTES):
+            tag, piece = self.pack(data[start : start + PIECE_BYTES], worth)
+            yield memoryview(_TAG.pack(tag))
+            yield piece
+
+    def _with_lz4(self, sample: memoryview, share: float, worth: float) -> float:
+        """The share that LZ4 leaves, if that is so much less than narrowing's that it pays."""
+        if share <= SHORT_ENOUGH or not self._compress.pays(share, worth):
+            return share
+        less = len(self._compress.untimed(sample)) / len(sample)
+        return less if self._compress.pays(share - less, worth) else share
+
+
+def length_of(tag: int) -> int:
+    return tag % NARROWED
+
+
+def unpack(tag: int, piece: memoryview, plain: memoryview) -> None:
+    """Fills `plain`, which must not overlap the piece. Raises Garbled."""
+    if tag >= NARROWED:
+        if not _native().widen(address_of(piece), len(piece), address_of(plain), len(plain)):
+            raise Garbled("a narrowed piece is damaged")
+        return
+    try:
+        plain[:] = piece if len(piece) == len(plain) else lz4.block.decompress(piece, len(plain))
+    except (lz4.block.LZ4BlockError, ValueError) as error:
+        raise Garbled(f"a compressed piece is damaged: {error}") from None
+
+
+def first_page(checksum: int, length: int) -> bytes:
+    return _HEAD.pack(MARK, checksum, length).ljust(PAGE, b"\0")
+
+
+def packed_length(head: memoryview, checksum: int) -> int:
+    """From a stored result's first page: the bytes that follow it, or 0 if it is not packed."""
+    mark, found, length = _HEAD.unpack_from(head)
+    return int(length) if (mark, found) == (MARK, checksum) else 0
+
+
+def read_packed(
+    size: int, length: int, read: Read, whole: memoryview | None = None
+) -> Iterator[memoryview]:
+    """Yields the plain pieces: parts of `whole`, or else each good until the next.
+
+    `length` is from `packed_length`. Raises Garbled.
+    """
+    unread, offset = memoryview(b""), 0
+
+    def take(count: int) -> memoryview:
+        nonlocal unread, offset
+        if count > PIECE_BYTES or count > len(unread) + length - offset:
+            raise Garbled("a packed result is cut short")
+        joined = bytearray()
+        while len(unread) < count:
+            joined += unread
+            count -= len(unread)
+            unread = read(PAGE + offset, length - offset)[: length - offset]
+            offset += len(unread)
+        last, unread = unread[:count], unread[count:]
+        return memoryview(joined + last) if joined else last
+
+    reused = memoryview(bytearray(PIECE_BYTES if whole is None else 0))
+    for start in range(0, size, PIECE_BYTES):
+        plain = (reused if whole is None else whole[start:])[: min(PIECE_BYTES, size - start)]
+        (tag,) = _TAG.unpack(take(_TAG.size))
+        unpack(tag, take(length_of(tag)), plain)
+        yield plain
