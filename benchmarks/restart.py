@@ -14,6 +14,9 @@ import multiprocessing
 import resource
 import tempfile
 import time
+from pathlib import Path
+
+from msgspec import msgpack
 
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS
 from slackwater.config.settings import SchedulerSettings
@@ -31,9 +34,11 @@ class Driver:
         self.journal, self.now, self.runs = journal, 0.0, []
         self.machine = SchedulerMachine(SchedulerSettings(), self.now, journal.load(), [])
 
-    def greet(self):
+    def greet(self, inventory):
         self.turn(DiskState(1000 * GIB, ""))
-        hello = workers.Register("w", "w:1", 1, 64, 1000 * GIB, {}, [], [], [], workers.Health())
+        hello = workers.Register(
+            "w", "w:1", 1, 64, 1000 * GIB, {}, [], inventory, [], workers.Health()
+        )
         self.turn(WorkerSpoke("w", [hello]))
         self.turn(ClientSpoke("client", [clients.ClientHello(1, "user")]))
 
@@ -60,7 +65,7 @@ def batch(seq, keys, total):
 
 
 async def fill(journal, options):
-    (driver := Driver(journal)).greet()
+    (driver := Driver(journal)).greet(copies := [])
     keys, cluster = range(FIRST_KEY, FIRST_KEY + options.tasks), driver.machine.cluster
     for seq, at in enumerate(range(0, len(keys), MAX_BATCH_TASKS), 1):
         submit = batch(seq, keys[at : at + MAX_BATCH_TASKS], options.graph * len(keys))
@@ -72,13 +77,16 @@ async def fill(journal, options):
             basis = basis_of(each.checksum for each in run.inputs)
             reports.append(workers.Done(run.key, 1, 18, run.key, basis, 1e-4, bytes(18)))
         driver.turn(WorkerSpoke("w", reports))
+    for key, result in cluster.workers["w"].held.items():
+        copies.append(workers.Held(key, 1, result.size, result.checksum, 0, False))
+    options.inventory.write_bytes(msgpack.encode(copies))
 
 
 async def restart(journal, options):
-    opened = time.process_time()
-    (driver := Driver(journal)).greet()
+    opened, driver = time.process_time(), Driver(journal)
+    driver.greet(msgpack.decode(options.inventory.read_bytes(), type=list[workers.Held]))
     read, longest = time.process_time(), 0.0
-    while not driver.runs and driver.now < 60:
+    while not driver.runs and driver.now < 600:
         began = time.process_time()
         driver.tick()
         longest = max(longest, time.process_time() - began)
@@ -102,6 +110,7 @@ if __name__ == "__main__":
     parser.add_argument("--graph", action="store_true")
     options, context = parser.parse_args(), multiprocessing.get_context("fork")
     with tempfile.TemporaryDirectory() as folder:
+        options.inventory = Path(folder, "inventory")
         for life in (fill, restart):
             (process := context.Process(target=live, args=(life, folder, options))).start()
             process.join()

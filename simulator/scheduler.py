@@ -146,7 +146,8 @@ class Scheduler(Process):
             self._write(ready.write)
         for key, checksum in ready.to_save:
             self._save(key, checksum)
-        self.watch.check_record(has_chores=bool(self.machine.engine.lifecycle.chores.pending))
+        if not self.machine.interlude.is_on:
+            self.watch.check_record(has_chores=bool(self.machine.engine.lifecycle.chores.pending))
         self._awake = ready.again_in == 0
         self._busy_turns = self._busy_turns + 1 if self._awake else 0
         if self._busy_turns > MOST_BUSY_TURNS:
@@ -219,7 +220,9 @@ class Scheduler(Process):
         socket = next(s for s, said in self._unheard.items() if any(m is hello for m in said))
         process = socket.peer.owner
         assert isinstance(process, Worker)
-        self._peers[socket] = self._records[socket] = record
+        self._records[socket] = record
+        if socket in self._peers:  # or else its close waits to be handled
+            self._peers[socket] = record
         self.watch.joined(record, process, hello)
         self.watch.hears(record, self._unheard.pop(socket))
         return record, joining
@@ -231,7 +234,6 @@ class Scheduler(Process):
     def _drop(self, socket: Socket) -> None:
         socket.close()
         self._peers.pop(socket, None)
-        self._unheard.pop(socket, None)
 
     def _tick(self) -> None:
         self.after(self.world.pace.scheduler_tick, self._tick)

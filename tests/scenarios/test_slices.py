@@ -9,12 +9,13 @@ from simulator import chaos
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.events import ClientSpoke, Closed, WorkerSpoke, Written
+from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import RECORD_SECONDS, SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
+from slackwater.protocol.tasks import Lease, Renew
 
 SLICE = 8
 TASKS = 3_000
@@ -35,7 +36,7 @@ class Driver:
         self.uncounted = uncounted
         self.machine = SchedulerMachine(SchedulerSettings(), 0.0, [], [])
         self.longest, self.runs, self.joined, self.now = 0, [], 0, 0.0
-        self.replies = []
+        self.replies, self.rows = [], []
         self.join()
         specs = [
             clients.TaskSpec(FIRST + key, str(key), 0, [FIRST + dep for dep in deps], b"")
@@ -82,6 +83,7 @@ class Driver:
             self.runs += [message for message in mail if isinstance(message, workers.Run)]
             self.replies += mail if link == "client" else []
         if ready.write:
+            self.rows += ready.write.rows
             self.do(self.machine.handle, Written(ready.write.number))
         return ready.write or ready.again_in == 0
 
@@ -193,6 +195,29 @@ def test_an_inventory_is_judged_and_a_workers_copies_are_lost_in_slices(small_sl
     assert holders == [{machine.cluster.workers[name]: 2}] * (TASKS - 1)
     driver.worker = "again"
     driver.finish_all()
+    driver.check_tidy()
+
+
+@SHAPES
+def test_recovery_ends_in_slices_between_which_only_leases_are_renewed(small_slices, shape):
+    driver = Driver(*shape)
+    driver.finish_all()
+    driver.do(driver.machine.handle, WorkerSpoke(driver.worker, [Renew(0.0)]))
+    driver.settle()
+    name, keys = driver.worker, [FIRST + key for key in shape[1]]
+    driver.machine = machine = SchedulerMachine(SchedulerSettings(), driver.now, driver.rows, [])
+    held = [workers.Held(key, 2, MIB, key, 0, False) for key in keys[1:]]
+    hello = workers.Register(name, name, 1, 1, GIB, {}, [], held, [], workers.Health())
+    machine.handle(WorkerSpoke(name, [hello]), driver.now)
+    driver.say(clients.ClientHello(1, "user"))
+    while not machine.interlude.is_on:
+        driver.now += RECORD_SECONDS
+        driver.do(machine.handle, Tick())
+    driver.do(machine.handle, WorkerSpoke(name, [workers.Damaged(keys[-1], 2), Renew(0.0)]))
+    assert [type(each) for each in dict(driver.do(machine.ready).mail)[name]] == [Lease]
+    driver.settle()
+    driver.finish_all()
+    assert machine.cluster.totals.tasks_finished == (3 if shape is STAR else TASKS + 1)
     driver.check_tidy()
 
 

@@ -251,7 +251,7 @@ class Engine:
 
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
-        if not (self.cluster.recovering or self.lifecycle.busy):
+        if not (self.cluster.recovering or self.recovery.is_ending or self.lifecycle.busy):
             states = self.states
             owners = states.waits, states.strays, states.reruns, self.second_runs.offspring
             invariants.validate(self.cluster, [wait for each in owners for wait in each.waits()])

@@ -18,6 +18,7 @@ from slackwater.core.scheduler.links import Links
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.fencing import is_beside
 from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.recovering.interlude import Interlude
 from slackwater.core.scheduler.running.intake import Intake
 from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.scheduler.serving.questions import Questions
@@ -87,6 +88,7 @@ class SchedulerMachine:
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
         }
+        self.interlude = Interlude(engine, links, lambda event: self._handlers[type(event)](event))
         self._cycled = self._swept = self._wrote = now
         self._write_at = self._first_write = inf
         self._catching_up = False
@@ -98,12 +100,18 @@ class SchedulerMachine:
 
     def handle(self, event: Event[T], now: float) -> T:
         self.cluster.now = now
+        if self.interlude.is_on:
+            return cast(T, self.interlude.take(event))
         return cast(T, self._handlers[type(event)](event))
 
     def ready(self, now: float, behind: bool = False) -> Ready:
         """Decides what it can in one short turn. `behind`: the driver has further reports."""
         cluster, engine, history = self.cluster, self.engine, self.cluster.history
         cluster.now = now
+        if self.interlude.is_on:
+            self.interlude.advance()
+            self.links.collect_mail(ready := Ready(again_in=0.0))
+            return ready
         engine.advance(behind)
         self.questions.advance()
         ready = Ready(listening=history.written >= self._first_write or bool(history.error))
@@ -245,6 +253,8 @@ class SchedulerMachine:
         self.links.excuse_silence(event.heard)
         self.engine.membership.is_deaf = event.is_deaf
         self.engine.tick()
+        if self.engine.recovery.is_ending:
+            return self.interlude.begin()
         self.questions.pursue()
         self.coordination.tick()
         if (elapsed := cluster.now - self._cycled) >= cluster.settings.policy_interval:

@@ -97,16 +97,15 @@ class Absences:
     def give_up_unreadable(self, worker: Worker) -> bool:
         return self._unreadable.pop(worker.name, None) is not None
 
-    def restarted(self) -> None:
+    def away(self) -> list[StoredWorker]:
+        return [each for each in self.stored.values() if each.name not in self._cluster.workers]
+
+    def restarted(self, copies: dict[int, int]) -> None:
         """At the end of recovery. A worker that is not back may have any result that is needed."""
-        cluster = self._cluster
-        if away := [each for each in self.stored.values() if each.name not in cluster.workers]:
-            results = (task.result for task in cluster.tasks.values())
-            copies = {each.key: each.checksum for each in results if each.checksum and each.refs}
-            for worker in away:
-                absence = self._absent[worker.name] = Absence(worker, copies, self._listened)
-                if worker.is_empty:
-                    absence.copies, absence.awaited_until = {}, self._listened + SILENT_SECONDS
+        for worker in self.away():
+            absence = self._absent[worker.name] = Absence(worker, copies, self._listened)
+            if worker.is_empty:
+                absence.copies, absence.awaited_until = {}, self._listened + SILENT_SECONDS
 
     def holder(self, result: Result, last: Absence | None = None) -> Absence | None:
         """A worker that may be back with this result, and is not overdue unless all such are.

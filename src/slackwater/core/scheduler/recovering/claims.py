@@ -2,17 +2,19 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from itertools import repeat
 from operator import attrgetter
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.accounts import charged_for_copy
 from slackwater.core.scheduler.again import unseen
 from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.again.precedence import Precedence
-from slackwater.core.scheduler.chores import Chore, consume
+from slackwater.core.scheduler.chores import Chore, consume, pieces
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -176,30 +178,42 @@ class Claims:
             unseen.ask(cluster, result)
             self._lifecycle.activate(result)
 
-    def postponed(self) -> list[link.Made]:
-        return [(h.key, h.checksum, h.basis, h.meaning) for w, h in self._postponed if w.alive]
+    def postponed(self) -> Iterator[list[link.Made]]:
+        for claims in pieces(self._postponed):
+            yield [(h.key, h.checksum, h.basis, h.meaning) for w, h in claims if w.alive]
 
     def running(self) -> set[int]:
         """While recovering: the keys that workers have come back with."""
         return {key for worker, keys in self._running.items() if worker.alive for key in keys}
 
-    def settle_copies(self) -> None:
+    def settle_copies(self) -> Chore:
         """At the end of recovery, before it is known which results are needed."""
         postponed, self._postponed = self._postponed, []
-        copies = {(held.key, worker.process) for worker, held in postponed if worker.alive}
         running = {
             result.key
             for worker, keys in self._running.items()
             for result in self._cluster.results(keys)
             if worker.alive and not self._strays.superseded(result.task, worker)
         }
-        with self._states.reruns.restoring(running, copies):
-            for worker, held in sorted(postponed, key=lambda claim: claim[1].key):
+        cluster, spend = self._cluster, self._states.chores.spend
+        near = defaultdict[int, list[tuple[Worker, link.Held]]](list)  # a sort that can be divided
+        remade, copies = running | cluster.remaking.keys(), set[tuple[int, int]]()
+        for claims in consume(postponed):
+            yield from spend(len(claims))
+            for claim in claims:
+                worker, key = claim[0], claim[1].key
                 if worker.alive:
+                    near[key // chores.TASKS_AT_ONCE].append(claim)
+                    if key in remade:
+                        copies.add((key, worker.process))
+        with self._states.reruns.restoring(running, copies):
+            for claims in map(near.pop, sorted(near)):
+                yield from spend(len(claims))
+                for worker, held in sorted(claims, key=lambda claim: claim[1].key):
                     self._judge(worker, held, needs_known=False)
-        # Any that a user holds may have lost a copy unseen.
-        found = self._cluster.results(key for key, _ in copies)
-        self._cluster.weakened.update((each.key, each) for each in found if each.holds)
+                # Any that a user holds may have lost a copy unseen.
+                found = cluster.results([held.key for _, held in claims])
+                cluster.weakened |= {each.key: each for each in found if each.holds}
 
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}

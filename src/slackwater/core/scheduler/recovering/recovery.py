@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import islice
 from operator import itemgetter
 
 from slackwater.config.limits import STALL_SECONDS
+from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.strays import Strays
+from slackwater.core.scheduler.chores import Chore, pieces
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.running.draws import Draws
 from slackwater.core.scheduler.running.failures import Failures
@@ -24,7 +27,7 @@ from slackwater.core.scheduler.tuning import (
     RESEND_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Task
+from slackwater.core.state.records import Result, Task
 from slackwater.protocol import workers as link
 from slackwater.protocol.clients import Submit
 
@@ -33,7 +36,7 @@ class Recovery:
     """While `cluster.recovering`, nothing is run, freed or forgotten.
 
     That lasts until the workers on record are back or given up, and clients have had time to
-    resend what never reached the disk. Then the tasks' states are worked out, all at once.
+    resend what never reached the disk. Then the tasks' states are worked out, undisturbed.
     """
 
     def __init__(
@@ -67,6 +70,8 @@ class Recovery:
         self._clients_due = 0.0  # when the wait for clients begins
         self._looked = self._woke = 0.0  # when it last looked, and last ended a stall of its own
         self._stalls = 0
+        self._ending: Chore | None = None
+        self._ended_at = 0.0
         self._noting = 0  # the write that says which workers did not come back
         self.hints: list[link.Made] = []  # results that the journal may have missed
         self.end_detached: Callable[[], None] = lambda: None  # set by the owner of holds
@@ -76,7 +81,7 @@ class Recovery:
         self._seconds_left = self._cluster.settings.recovery_wait
         self._strays.lead()
         if not self._cluster.tasks:  # so there may be no recovery to end
-            self._failures.absences.restarted()
+            self._failures.absences.restarted({})
 
     def joined(self, hello: link.Register) -> None:
         settings = self._cluster.settings
@@ -114,7 +119,22 @@ class Recovery:
         sessions = cluster.sessions.values()
         back = all(each.connected and max(each.joined, self._woke) < settled for each in sessions)
         if (back or now - self._clients_due >= CLIENT_WAIT_SECONDS) and self._has_noted_absent():
-            self._end()
+            self._ending, self._ended_at = self._end(), now
+            self.advance()
+
+    @property
+    def is_ending(self) -> bool:
+        """If so, nothing but `advance` may change the records: see `Interlude`."""
+        return self._ending is not None
+
+    def advance(self) -> None:
+        """All of the slices are of one moment."""
+        cluster, ending, self._ending = self._cluster, self._ending, None
+        now, cluster.now, self._lifecycle.chores.spent = cluster.now, self._ended_at, 0
+        for _ in ending or ():
+            self._ending = ending
+            break
+        cluster.now = now
 
     def _has_noted_absent(self) -> bool:
         history = self._cluster.history
@@ -123,27 +143,50 @@ class Recovery:
             self._noting = history.taken + 1
         return history.written >= self._noting or bool(history.error)
 
-    def _end(self) -> None:
-        refused = self._draws.settle()
-        cluster, marked = self._cluster, self._marked()
-        exchanges = [task for task in marked if task.exchange is not None]
-        self._learn_missed_checksums(exchanges, refused)
+    def _end(self) -> Chore:
+        cluster, lifecycle, spend = self._cluster, self._lifecycle, self._lifecycle.chores.spend
+        refused, marked, exchanges = self._draws.settle(), list[Task](), list[Task]()
+        for tasks in self._pages():
+            yield from spend(len(tasks))
+            marked += (some := _marked(tasks))
+            exchanges += [task for task in some if task.exchange is not None]
+        yield from self._learn_missed_checksums(exchanges, refused)
         self._once.recovered()
         self.end_detached()
         cluster.recovering = False
         self._failures.await_any_return()
-        self._lifecycle.restore(marked)
-        self._forgetting.restarted(marked)
-        self._claims.settle_copies()
+        for tasks in pieces(marked):
+            yield from spend(len(tasks))
+            lifecycle.restore(tasks)
+            self._forgetting.restarted(tasks)
+        yield from self._claims.settle_copies()
         self._keeping.catch_up()
-        self._keeping.resume(marked)
-        self._lifecycle.resume(marked)
-        self._failures.absences.restarted()
+        failed: list[Result] = []
+        for tasks in pieces(marked):
+            yield from spend(len(tasks))
+            self._keeping.resume([task for task in tasks if task.has_effect])
+            odd = (each for each in tasks if each.failure or each.result.cancelled or each.exchange)
+            failed += [result for task in odd for result in task.results if result.error]
+        yield from lifecycle.resume(failed, self._pages())
+        needed, is_inherited = dict[int, int](), self._strays.leases.are_any_inherited
+        inherited, is_any_away = set[int](), bool(self._failures.absences.away())
+        for tasks in self._pages() if is_inherited or is_any_away else ():
+            yield from spend(len(tasks))
+            if is_any_away:
+                results = (task.result for task in tasks)
+                needed |= {r.key: r.checksum for r in results if r.checksum and r.refs}
+            if is_inherited:
+                inherited.update([task.key for task in tasks])
+        self._failures.absences.restarted(needed)
         cluster.weaken_replicated()
         self._claims.settle_tasks()
         self._keeping.precedence.forget_reports()
-        if self._strays.leases.are_any_inherited:
-            cluster.inherited = set(cluster.tasks)
+        cluster.inherited = inherited
+
+    def _pages(self) -> Iterator[list[Task]]:
+        tasks = self._cluster.tasks.values()
+        while page := list(islice(tasks, chores.TASKS_AT_ONCE)):
+            yield page
 
     def resent(self, submit: Submit) -> None:
         """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
@@ -160,30 +203,20 @@ class Recovery:
         if self._cluster.inherited and not self._strays.leases.are_any_inherited:
             self._waits.end_inherited()
 
-    def _marked(self) -> list[Task]:
-        """The few that have an error or an effect, are held or watched, or are exchanges. Only they
-        have a state to restore, and one pass finds them for every step."""
-        return [
-            task
-            for task in self._cluster.tasks.values()
-            if (result := task.result).holds
-            or result.refs
-            or result.watched
-            or result.error is not None
-            or task.exchange is not None
-            or task.has_effect
-        ]
-
     def _missed(self, made: list[link.Made]) -> list[link.Made]:
         """Those whose checksums are not on record. A client may yet resend their tasks."""
         find = self._cluster.tasks.get
         return [each for each in made if not ((task := find(each[0])) and task.result.checksum)]
 
-    def _learn_missed_checksums(self, exchanges: list[Task], refused: set[int]) -> None:
+    def _learn_missed_checksums(self, exchanges: list[Task], refused: set[int]) -> Chore:
         """In the order of keys, so that each is checked against inputs that are already known."""
         running = self._claims.running()  # a later run may have taken an earlier one's file apart
         hints = [each for each in self.hints if each[0] not in running]
-        made, self.hints = self._missed(self._claims.postponed()) + hints, []
+        made, self.hints = list[link.Made](), []
+        for copies in self._claims.postponed():
+            yield from self._lifecycle.chores.spend(len(copies))
+            made += self._missed(copies)
+        made += hints
         for key, checksum, basis, meaning in sorted(
             made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
         ):
@@ -194,3 +227,19 @@ class Recovery:
                     self._generations.learn(task, checksum, basis, meaning)
             else:
                 self._generations.learn_exchange(task)
+
+
+def _marked(tasks: list[Task]) -> list[Task]:
+    """Those that have an error or an effect, are held or watched, or are exchanges. Only they have
+    a state to restore, and one pass finds them for every step."""
+    return [
+        task
+        for task in tasks
+        if (result := task.result).holds
+        or result.refs
+        or result.watched
+        or result.cancelled is not None
+        or task.failure is not None
+        or task.exchange is not None
+        or task.has_effect
+    ]

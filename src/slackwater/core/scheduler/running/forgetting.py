@@ -41,7 +41,7 @@ class Forgetting:
 
     def restarted(self, marked: list[Task]) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
-        self._may_have_run = {
+        self._may_have_run |= {
             task
             for task in marked
             if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)

@@ -237,11 +237,18 @@ class Lifecycle:
             for result in task.results:
                 result.refs = result.holds if result.cancelled is None else 0
 
-    def resume(self, marked: list[Task]) -> None:
-        """After a restart. All at once, so that tasks that are still running are found needed."""
+    def resume(self, failed: list[Result], pages: Iterable[list[Task]]) -> Chore:
+        """After a restart. By its end, the tasks that are still running have been found needed."""
+        self._inherit_failures_again(failed)
+        for tasks in pages:
+            yield from self.chores.spend(len(tasks))
+            self._ancestors_left = chores.INPUTS_AT_ONCE
+            self.added(tasks)
+            while self._states.wanted and self._ancestors_left <= 0:
+                yield
+                self._ancestors_left = chores.INPUTS_AT_ONCE
+                self._activate_all(self._states.wanted)
         self._ancestors_left = sys.maxsize
-        self._inherit_failures_again([r for each in marked for r in each.results if r.error])
-        self.added(list(self._cluster.tasks.values()))
         for container, contents in reversed(self._forgetting.contents.items()):
             self._hold_contents(container, contents)
 
