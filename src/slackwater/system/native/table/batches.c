@@ -21,7 +21,7 @@ static bool is_special(Any spec, Any options) {
 NATIVE(Batches__insert, 4) {
     Any job = args[0], groups = args[1], specs = args[2], batch = args[3];
     Any cluster = GET(self, _cluster), keys = GET(batch, keys), options = None;
-    Any tasks = new_list(), orphans = new_list(), shared = new_dict();
+    Any tasks = new_list(), orphans = new_list(), shared = new_dict(), patterns = new_dict();
     i64 many = MIN(WHOLE(PLACING, HOT_USES), WHOLE("core.state.notes", MUCH_READ)), steps = 0;
     for (ssize_t at = 0; at < length(specs); at++) {
         SCOPE;
@@ -30,7 +30,8 @@ NATIVE(Batches__insert, 4) {
         /* Options are larger than their task, so neighbours share them. */
         if (given != None && !checked(PyObject_RichCompareBool(given, options, PY_EQ))) options = given;
         Task *task = new_task(as_int(key), GET(spec, name), group, batch, deps ?: new_list(),
-                              GET(spec, payload), given == None ? None : options);
+                              GET(spec, payload), find(patterns, group), given == None ? None : options);
+        if (!task->pattern) put(patterns, group, GET(spec, payload));
         steps += task->steps = clamped(GET(spec, steps), INT32_MAX);
         task->result->uses = clamped(GET(spec, uses), INT32_MAX);
         task->result->literal = GET(spec, literal) != None;

@@ -19,6 +19,11 @@ Result *as_result(Any object) {
 
 static char *name_of(Task *task) { return (char *)(task->deps + task->first_degree); }
 
+static Text text_of(Any bytes) {
+    Text text;
+    return checked(PyBytes_AsStringAndSize(bytes, &text.bytes, &text.size)), text;
+}
+
 /* --- Making and freeing them */
 
 static Any allocate(Any type, size_t size) {
@@ -32,14 +37,19 @@ static Result *new_result(i64 key, Task *task) {
     return result;
 }
 
-Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any options) {
-    ssize_t degree = length(deps), name_bytes, payload_bytes;
+Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any pattern,
+               Any options) {
+    ssize_t degree = length(deps), name_bytes, abridged_bytes = -1;
     const char *text = PyUnicode_AsUTF8AndSize(name, &name_bytes);
-    char *code;
     if (!text) unwind();
-    checked(PyBytes_AsStringAndSize(payload, &code, &payload_bytes));
     if (MAX(degree, name_bytes) > INT32_MAX) throw(PyExc_OverflowError, "a task is too large");
-    ssize_t inline_bytes = payload_bytes > SHORT_PAYLOAD ? 0 : payload_bytes;
+    char abridged[SHORT_PAYLOAD];
+    Text whole = text_of(payload);
+    if (pattern && MAX(whole.size, length(pattern)) <= LONGEST_PATTERN)
+        abridged_bytes = abridge(whole, text_of(pattern), abridged, MIN(whole.size, SHORT_PAYLOAD));
+    bool is_long = abridged_bytes < 0 && whole.size > SHORT_PAYLOAD;
+    char *code = abridged_bytes < 0 ? whole.bytes : abridged;
+    ssize_t inline_bytes = is_long ? 0 : abridged_bytes < 0 ? whole.size : abridged_bytes;
     Task *task = allocate(task_type, sizeof(Task) + degree * sizeof(Any) + name_bytes + inline_bytes);
     task->key = key, task->steps = 1, task->first_degree = degree;
     task->name_bytes = name_bytes, task->payload_bytes = inline_bytes;
@@ -48,7 +58,8 @@ Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, A
     task->group = new_reference(group), task->batch = new_reference(batch);
     task->options = new_reference(options);
     task->worker = new_reference(None), task->sent_to = new_reference(None);
-    if (inline_bytes < payload_bytes) set_rare(&task->rare, LONG_PAYLOAD, payload);
+    if (abridged_bytes >= 0) task->pattern = new_reference(pattern);
+    if (is_long) set_rare(&task->rare, LONG_PAYLOAD, payload);
     for (; task->degree < degree; task->degree++)
         task->deps[task->degree] = new_reference(as_result(item(deps, task->degree)));
     task->result = new_reference(new_result(key, task));
@@ -56,7 +67,7 @@ Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, A
 }
 
 NATIVE(make_task, 7) {
-    return new_task(as_int(args[0]), args[1], args[2], args[3], args[4], args[5], args[6]);
+    return new_task(as_int(args[0]), args[1], args[2], args[3], args[4], args[5], NULL, args[6]);
 }
 
 NATIVE(further_result, 2) { return new_result(as_int(args[0]), as_task(args[1])); }
@@ -67,7 +78,7 @@ void clear_deps(Task *task) {
 }
 
 static void clear_payload(Task *task) {
-    task->payload_bytes = 0;
+    task->payload_bytes = 0, store(&task->pattern, NULL);
     if (task->rare) store(&task->rare[LONG_PAYLOAD], NULL);
 }
 
@@ -89,7 +100,7 @@ static void free_record(Any record, Any *rare, Any const *fields, size_t count) 
 }
 
 static void free_task(Task *it) {
-    clear_deps(it);
+    clear_deps(it), clear_payload(it);
     free_record(it, it->rare,
                 ARGUMENTS(it->result, it->group, it->batch, it->options, it->worker, it->sent_to));
 }
@@ -151,7 +162,10 @@ static Any get_name(Task *task, intptr_t unused) {
 
 static Any get_payload(Task *task, intptr_t unused) {
     if (RARE(task, LONG_PAYLOAD)) return new_reference(task->rare[LONG_PAYLOAD]);
-    return PyBytes_FromStringAndSize(name_of(task) + task->name_bytes, task->payload_bytes);
+    Text text = {name_of(task) + task->name_bytes, task->payload_bytes};
+    char whole[LONGEST_PATTERN];
+    if (task->pattern) text = (Text){whole, restore(text, text_of(task->pattern), whole)};
+    return PyBytes_FromStringAndSize(text.bytes, text.size);
 }
 
 /* A wide task keeps its tuple, so that looking at its first few inputs costs little. */
@@ -263,6 +277,6 @@ void define_records(Any types) {
     result_type =
         define_type(types, &(TypeSpec){"slackwater." RECORDS ".Result", sizeof(Result), 0, 0, result});
     no_bytes = new_reference(own(PyBytes_FromStringAndSize("", 0))), zero = new_reference(integer(0));
-    Task *nothing = new_task(0, interned(NAME(nothing)), None, None, new_list(), no_bytes, None);
+    Task *nothing = new_task(0, interned(NAME(nothing)), None, None, new_list(), no_bytes, NULL, None);
     nothing->state = FORGOTTEN, no_result = new_reference(nothing->result);
 }

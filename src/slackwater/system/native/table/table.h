@@ -33,6 +33,7 @@ typedef struct Task {
     i64 key;
     Result *result;
     Any group, batch, options, worker, sent_to, *rare;
+    Any pattern; /* that its payload is abridged against, or NULL */
     int32_t steps, unchecked;
     int32_t degree, first_degree; /* how many deps it has, and had at first */
     int32_t name_bytes;
@@ -69,7 +70,8 @@ void free_object(Any object);
 void define_records(Any types);
 Task *as_task(Any object);
 Result *as_result(Any object);
-Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any options);
+Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any pattern,
+               Any options);
 void set_rare(Any **rare, int field, Any value);
 void clear_deps(Task *task), empty_task(Task *task);
 ssize_t count_results(Task *task), count_tasks(Tasks tasks);
@@ -78,6 +80,12 @@ Task *task_at(Tasks tasks, ssize_t at);
 void add_task(Tasks *tasks, Task *task);
 Any take_crowd(Tasks *tasks); /* as a list, if they are too many for one turn; or else NULL */
 bool is_needed(Task *task);
+
+/* payloads.c */
+enum { LONGEST_PATTERN = 4095 }; /* and the longest payload that has one */
+typedef struct { char *bytes; ssize_t size; } Text;
+ssize_t abridge(Text payload, Text pattern, char *out, ssize_t room); /* -1 if it does not fit */
+ssize_t restore(Text abridged, Text pattern, char *out);
 
 /* keymap.c */
 void define_index(Any types);
