@@ -190,7 +190,7 @@ def test_a_result_is_not_made_again_on_top_of_its_only_copy():
     fail_to_read(rig, model, 300)
     assert rig.engine.reachability.give_up(rig.cluster.workers["a"])
     fail_to_read(rig, model, 8)
-    assert (model.ready, rig.cluster.workers["a"].assigned) == (True, {})
+    assert model.ready and not rig.cluster.workers["a"].assigned
     assert reader.error.cause is Cause.LOST  # in the end its reader gives up, but the copy stays
     assert not sent(rig.session, Collected)
 

@@ -16,6 +16,7 @@ import uvloop
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.state.native import use_huge_pages
 from slackwater.core.state.stored import Row
 from slackwater.net.listener import bind
 from slackwater.runtime.journal import RETRY_SECONDS, DiskFailing, Journal
@@ -34,6 +35,7 @@ def run_scheduler(
     """`ready` gets the two ports once it serves. `address` is for other schedulers."""
     # Tasks are untracked, but their lists are not, so only the young are collected routinely.
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
+    use_huge_pages()
     policies = load_policies(settings.policies)
 
     def build(rows: Iterable[Row]) -> SchedulerMachine:

@@ -99,7 +99,7 @@ class Transfers:
 
     def left(self, worker: Worker) -> None:
         """Some of its copies may be on record a little longer. Its address may be the asker's."""
-        for key in self._trees.keys() & worker.held.keys():
+        for key in [key for key in self._trees if key in worker.held]:
             self._trees[key].remove(worker)
         for key in list(worker.incoming):
             self.end(worker, key)

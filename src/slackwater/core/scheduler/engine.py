@@ -45,7 +45,7 @@ from slackwater.core.scheduler.serving.probes import Probes
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Worker
 from slackwater.protocol import workers
@@ -60,6 +60,7 @@ REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
 
+@laid_out()
 class Engine:
     """Takes workers' events and the passing of time. It knows nothing of links or the disk.
 
@@ -87,7 +88,7 @@ class Engine:
         checkpoints.unneeded = states.unneeded.append
         self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states)
-        forgetting = Forgetting(cluster, facts, states)
+        forgetting = Forgetting(cluster, states)
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)

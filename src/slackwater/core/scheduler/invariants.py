@@ -109,5 +109,5 @@ def _check_workers(cluster: Cluster) -> None:
         assert worker.in_memory == in_memory, worker.name
         for task in (*worker.assigned.values(), *worker.seceded.values()):
             assert task.state == RUNNING and task.worker is worker, f"{worker.name} has {task}"
-        assert worker.runs.keys() == {*worker.assigned, *worker.seceded}, worker.name
+        assert set(worker.runs) == {*worker.assigned, *worker.seceded}, worker.name
     assert cluster.stored == sum(worker.stored for worker in cluster.workers.values())

@@ -14,7 +14,7 @@ from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
@@ -39,6 +39,7 @@ class _Newcomer:
     closed: Closed | None = None  # meanwhile
 
 
+@laid_out()
 class Links:
     """Nothing that arrives on a link counts once that link has been closed from either end."""
 
@@ -67,13 +68,8 @@ class Links:
         self._joining: Worker | None = None
         self._queued: dict[Link, None] = {}  # behind that one
 
-    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
-        find, said = self.workers.get, self._engine.worker_said
-        for link, messages in spoke:
-            if (worker := find(link)) is not None:
-                said(worker, messages)
-            else:
-                self._newcomer_spoke(link, messages)
+    @native
+    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None: ...
 
     def _newcomer_spoke(self, link: Link, messages: list[workers.FromWorker]) -> None:
         if link in self._closing:

@@ -11,7 +11,7 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.attempts import ON_STOP
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.past_jobs import PastJobs
 from slackwater.core.state.plugins import PluginRecords
 from slackwater.core.state.records import (
@@ -37,6 +37,7 @@ ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
+@laid_out()
 class Cluster:
     """Indexes the records and carries mail. Only its methods change who holds what."""
 

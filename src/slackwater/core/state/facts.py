@@ -172,8 +172,6 @@ class Facts:
         self._journal.fact(result, fact, value)
         apply(self._cluster, result, fact, value)
 
+    @native
     def deliver(self, result: Result) -> None:
         """A user has this result, or something that was made from it."""
-        if not (result.delivered or result.task.is_incidental):
-            self.record(result, Fact.DELIVERED, 1)
-            result.delivered = self._journal.taken + 1

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
@@ -17,6 +17,7 @@ from slackwater.protocol.clients import Ack, Answer, ToClient
 from slackwater.protocol.workers import Made
 
 encode = msgspec.msgpack.Encoder().encode
+_LIST = b"\xdd"  # MessagePack's tag for one whose length follows in four bytes
 
 
 @dataclass(slots=True)
@@ -28,6 +29,7 @@ class _Waiting:
     replies: list[tuple[Session, ToClient]] = field(default_factory=list)
 
 
+@laid_out()
 class History:
     """Gathers changes into numbered writes. Each is stored whole or not at all, and in order."""
 
@@ -62,8 +64,11 @@ class History:
         self._next.size += size
         self.unwritten_bytes += size
 
+    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
+        self._note(result, fact, encode(value))
+
     @native
-    def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None: ...
+    def _note(self, result: Result, fact: int, packed: bytes) -> None: ...
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)
@@ -102,8 +107,10 @@ class History:
             (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
         ]
         for batch in self._changed:
-            rows.append((Shelf.FACTS, batch.key, encode(batch.facts)))
-            batch.facts = []
+            rows.append(
+                (Shelf.FACTS, batch.key, _LIST + batch.fact_count.to_bytes(4) + batch.facts)
+            )
+            batch.facts, batch.fact_count = bytearray(), 0
         for (shelf, name), value in self._values.items():
             rows.append((shelf, name, None))
             if value is not None:

@@ -1,14 +1,15 @@
-"""A map from keys that never stops to grow. One dict of millions does, for most of a second."""
+"""Two maps from keys, both in the native table."""
 
 from __future__ import annotations
 
-from collections.abc import Iterator, MutableMapping
+from collections.abc import Iterator, MutableMapping, Reversible, Sized
 from itertools import chain
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
 from slackwater.core.state.native import native_type
 
 V = TypeVar("V")
+Seen = TypeVar("Seen", covariant=True)
 
 PAGE_KEYS = 32  # neighbours, as in keymap.c
 KEYS_AT_ONCE = 4_096
@@ -27,7 +28,10 @@ class Index:
 
 
 class KeyMap(Index, MutableMapping[int, V]):
-    """Pages come in the order in which they were begun, and their keys in rising order."""
+    """It never stops to grow. One dict of millions does, for most of a second.
+
+    Pages come in the order in which they were begun, and their keys in rising order.
+    """
 
     __slots__ = ()
 
@@ -59,3 +63,22 @@ class KeyMap(Index, MutableMapping[int, V]):
         numbers, count = self._page_numbers(), -(-KEYS_AT_ONCE // PAGE_KEYS)
         for at in range(0, len(numbers), count):
             yield numbers[at : at + count]
+
+
+class View(Reversible[Seen], Sized, Protocol[Seen]): ...
+
+
+@native_type
+class ByKey(Generic[V]):
+    """As much of a dict as a worker's records need, with no object for each key."""
+
+    def __getitem__(self, key: int) -> V: ...
+    def __setitem__(self, key: int, value: V) -> None: ...
+    def __contains__(self, key: object) -> bool: ...
+    def __len__(self) -> int: ...
+    def __iter__(self) -> Iterator[int]: ...
+    def __reversed__(self) -> Iterator[int]: ...
+    def get(self, key: int) -> V | None: ...
+    def pop(self, key: int) -> V: ...
+    def values(self) -> View[V]: ...
+    def items(self) -> View[tuple[int, V]]: ...

@@ -9,6 +9,7 @@ methods for whatever is rare or a matter of choice: search it too before renamin
 from __future__ import annotations
 
 import ctypes
+import dis
 from collections.abc import Callable
 from types import FunctionType, MethodDescriptorType
 from typing import Any, TypeVar, cast
@@ -40,3 +41,34 @@ def native_type(declared: T) -> T:
         if is_code and name not in vars(made):
             setattr(made, name, value)
     return cast(T, made)
+
+
+def laid_out(*numbers: str) -> Callable[[T], T]:
+    """Gives each field of a class a fixed place, where the table finds it without a search.
+
+    The fields are its slots, or else whatever its `__init__` sets. `numbers` are kept in their
+    places unboxed, as the `int` of 64 bits or the `float` that each is declared to be.
+    """
+
+    def lay_out(declared: T) -> T:
+        space = dict(vars(declared))
+        if (fields := space.get("__slots__")) is None:
+            code = dis.get_instructions(space["__init__"])
+            stored = (each.argval for each in code if each.opname == "STORE_ATTR")
+            fields = "__dict__", *(name for name in dict.fromkeys(stored) if name not in space)
+        space = {key: value for key, value in space.items() if key not in (*fields, "__weakref__")}
+        space["__slots__"] = [name for name in fields if name not in numbers]
+        are_real = {name: declared.__annotations__[name] == "float" for name in numbers}
+        bases = (_class_of_numbers(are_real),) if numbers else declared.__bases__
+        return cast(T, type(declared.__name__, bases, space))
+
+    return lay_out
+
+
+@native
+def _class_of_numbers(are_real: dict[str, bool]) -> type: ...
+
+
+@native
+def use_huge_pages() -> None:
+    """For all small objects that this process makes from now on."""

@@ -16,8 +16,8 @@ from typing import Final, NamedTuple
 from msgspec import Struct
 
 from slackwater.core.state.attempts import STOPPED, STOPPING
-from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.native import native, native_type
+from slackwater.core.state.keymap import ByKey, KeyMap
+from slackwater.core.state.native import laid_out, native, native_type
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
@@ -246,6 +246,7 @@ class Meaning:
     checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
+@laid_out("live", "kept", "made_in", "fact_count")
 @dataclass(slots=True, eq=False)
 class Batch:
     """One Submit. Its rows leave the journal when its last task is forgotten."""
@@ -260,11 +261,11 @@ class Batch:
     made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
     is_new: bool = False  # no earlier scheduler can have had it
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
-    facts: list[tuple[int, int, int | Failure | bytes]] = field(
-        default_factory=list
-    )  # not yet written
+    facts: bytearray = field(default_factory=bytearray)  # packed, and not yet written
+    fact_count: int = 0
 
 
+@laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size")
 @dataclass(slots=True, eq=False, repr=False)
 class Group:
     """Similar tasks of one job, and what has been learnt of them."""
@@ -286,6 +287,7 @@ class Group:
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
 
 
+@laid_out("finished", "active", "runnable", "live", "in_memory", "peak")
 @dataclass(slots=True, eq=False, repr=False)
 class Job:
     id: str
@@ -324,6 +326,7 @@ class Job:
         return self.in_memory + self.spilled_bytes
 
 
+@laid_out("tasks")
 @dataclass(slots=True, eq=False, repr=False)
 class Session:
     """One client, for as long as its work is kept."""
@@ -397,6 +400,7 @@ class Wait(Enum):
     JOURNAL = "the end of a writer that it follows is not yet on disk"
 
 
+@laid_out("in_memory", "busy_since", "pace", "pace_lapses")
 @dataclass(slots=True, eq=False, repr=False)
 class Worker:
     """One incarnation of a worker: a reconnection makes a new record."""
@@ -422,12 +426,12 @@ class Worker:
     unreachable: bool = False  # the scheduler has lately failed to read from it
     outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
-    held: dict[int, Result] = field(default_factory=dict)  # its copies, oldest first
+    held: ByKey[Result] = field(default_factory=ByKey)  # its copies, oldest first
     on_disk: set[int] = field(default_factory=set)
     in_memory: int = 0
     spilled_bytes: int = 0  # of the results in `on_disk`
     capacity: int = 0  # for results in memory and on disk, short of pausing
-    assigned: dict[int, Task] = field(default_factory=dict)  # its window: running or queued there
+    assigned: ByKey[Task] = field(default_factory=ByKey)  # its window: running or queued there
     busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
     slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next three as well
     spared: Slowness | None = None  # that, or a lagging disk, for which it passes tasks on
@@ -437,7 +441,7 @@ class Worker:
     computing: float = 0.0  # the share of its running tasks that lately wanted a core
     fetched_far: bool = False  # from another machine, so its network rate is that of the link
     seceded: dict[int, Task] = field(default_factory=dict)  # running there, and taking none
-    runs: dict[int, Attempt] = field(default_factory=dict)  # of both kinds
+    runs: ByKey[Attempt] = field(default_factory=ByKey)  # of both kinds
     strays: dict[int, Attempt] = field(default_factory=dict)
     stray_slots: int = 0
     all_slots: int = field(init=False)

@@ -15,7 +15,7 @@ from math import inf
 from statistics import fmean, median, median_high, median_low
 from typing import Protocol
 
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import Health
@@ -182,6 +182,7 @@ def _counted_on(seconds: dict[str, float], hosts: Iterable[str]) -> dict[str, fl
     return fading | {host: seconds.get(host, 0.0) + DELIVERY_SECONDS for host in hosts}
 
 
+@laid_out()
 class Speeds:
     """Keeps `Worker.slow` and `Worker.spared`."""
 

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Remaking, process_mark
+from slackwater.core.state.native import laid_out
 from slackwater.core.state.records import FAILED, MISSING, Result, Task, Wait, Worker
 
 REST_SECONDS_A_TASK = 2e-5  # between looks at what follows from unfinished runs
@@ -17,6 +18,7 @@ def _sent_to(process: int) -> int:
     return Remaking.SENT - 1 + process_mark(process)
 
 
+@laid_out()
 class Reruns:
     """A task whose result was too large to keep may write its files again when that is lost. They
     are whole only when a run has got to its end, so until then the original is on record but not

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Task, Worker
 
 
@@ -29,6 +29,7 @@ class Backlog:
     def queued_and_sent(self) -> int: ...
 
 
+@laid_out()
 class Backlogs(dict[Worker, Backlog]):
     """Every worker's backlog, made when it is first asked for."""
 

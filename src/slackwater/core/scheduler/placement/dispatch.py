@@ -24,7 +24,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
 
@@ -33,6 +33,7 @@ TRIFLING = 100  # a copy that saves so many times its own time can't crowd a lin
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
 
+@laid_out()
 class Placement:
     """Owns where every queued or running task is: `Task.worker`, `Worker.assigned` and the queues.
 

@@ -29,7 +29,7 @@ from slackwater.core.scheduler.placement.tuning import (
     UNCHECKED,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Session, Task, Worker
 
 
@@ -51,6 +51,7 @@ class _Wait:
     since: float  # when the wait began, or work up to `awaited` was last seen to go on
 
 
+@laid_out()
 class Pacing:
     """Knows which workers are waiting for memory to be freed, and whether that is in vain."""
 

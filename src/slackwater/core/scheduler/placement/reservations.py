@@ -24,6 +24,7 @@ from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
 from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import laid_out
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
@@ -46,6 +47,7 @@ def _class_of(amount: float) -> int:
     return max(math.frexp(amount)[1], LEAST_CLASS)
 
 
+@laid_out()
 class Reservations:
     """Sends a worker only tasks that fit its resources together, so it need not count them.
 

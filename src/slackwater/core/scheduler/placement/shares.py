@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from slackwater.core.scheduler.placement.tuning import LEAST_BURST, MOST_BURST
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import laid_out
 from slackwater.core.state.records import Session, Task
 from slackwater.core.state.users import User
 
@@ -34,6 +35,7 @@ class Share:
         return self.user.sent / self.user.weight, -self.depth, self.sent
 
 
+@laid_out()
 class Shares:
     """Counts the tasks that each client and user has out at workers."""
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.tuning import RETURN_SECONDS, SILENT_SECONDS
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.keymap import ByKey
 from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
 from slackwater.protocol.coordination import Process
@@ -24,7 +25,7 @@ class Absence:
     has_ended: bool = False  # its process has, though another may be started in its place
     was_leaving: bool = False
     awaited_until: float = 0.0  # even with no copies, as a place for others' results
-    unstruck: dict[int, Result] | None = None  # further copies, which are still on record
+    unstruck: ByKey[Result] | None = None  # further copies, which are still on record
     is_overdue: bool = False  # so no task waits for it any more
 
     @property

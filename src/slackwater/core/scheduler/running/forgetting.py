@@ -8,11 +8,11 @@ from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Facts
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
 
 
+@laid_out()
 class Forgetting:
     """A task goes when its results have no holds and no dependents left, and no other result has
     a future for one of them in its value.
@@ -21,9 +21,8 @@ class Forgetting:
     was told that it finished, and may have kept what it wrote, its inputs count as delivered.
     """
 
-    def __init__(self, cluster: Cluster, facts: Facts, states: Transitions) -> None:
+    def __init__(self, cluster: Cluster, states: Transitions) -> None:
         self._cluster = cluster
-        self._facts = facts
         self._states = states
         self.candidates: deque[Task] = deque()  # that may have lost their last reference
         self.contents: dict[Result, dict[Result, None]] = {}  # the futures in each result
@@ -72,19 +71,6 @@ class Forgetting:
 
     @native
     def drop_waiters(self, result: Result) -> None: ...
-
-    def _deliver_inputs_if_seen(self, task: Task) -> None:
-        if task.exchange is None:
-            result = task.result
-            seen = (
-                task.has_effect
-                or result.delivered
-                or (result.watched and (result.checksum or task in self._may_have_run))
-            )
-        else:
-            seen = any(result.delivered for result in task.results)
-        for dep in task.deps if seen and not task.is_incidental else ():
-            self._facts.deliver(dep)
 
     @native
     def _remove(self, task: Task) -> None: ...

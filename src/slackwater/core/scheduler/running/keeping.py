@@ -14,11 +14,12 @@ from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.scheduler.tuning import LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
 
 
+@laid_out()
 class Keeping:
     """A result that came in its report is journalled with its checksum, in the same write. Only
     what takes a declared writer's result waits for that. A larger one of a marked task is copied by

@@ -17,7 +17,7 @@ from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.forgetting import Forgetting
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -52,6 +52,7 @@ def _wanted_users(failed: list[Result]) -> set[Task]:
     return wanted
 
 
+@laid_out()
 class Lifecycle:
     """Keeps this true, once it is no longer `busy`: a task is active or finished if and only if
     one of its results is needed, by a hold or by an active task.

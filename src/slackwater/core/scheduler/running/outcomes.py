@@ -28,12 +28,13 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.attempts import NOTING, ON_SENDING
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import RUNNING, WAITING, Result, Task, Worker
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Cause, Failure, Output
 
 
+@laid_out()
 class Outcomes:
     """Follows each task from its assignment to its worker's report, and decides what is next."""
 

@@ -30,7 +30,7 @@ from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.attempts import SENT
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -74,6 +74,7 @@ class Exchanges(Protocol):
         """It is no longer running or finished."""
 
 
+@laid_out()
 class Transitions:
     """One method for each arrow's end. Each moves one task and does all that the move entails.
 

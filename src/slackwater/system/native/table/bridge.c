@@ -15,6 +15,7 @@ typedef struct Frame {
 
 static _Thread_local Frame *current;
 Entry *entries;
+uint64_t calls; /* but for those that nest */
 
 static __attribute__((noinline)) Any attempt(Body *body, Any self, Any const *args) {
     if (_setjmp(current->on_error)) return NULL;
@@ -26,7 +27,7 @@ Any enter(Body *body, ssize_t expected, Any self, Any const *args, ssize_t count
         return PyErr_Format(PyExc_TypeError, "takes %zd arguments, not %zd", expected, count);
     Frame frame, *outer = current;
     frame.owned = frame.few, frame.count = 0, frame.room = FEW_OWNED;
-    current = &frame;
+    current = &frame, calls += !outer;
     Any answer = attempt(body, self, args);
     scope_ends(&(size_t){0});
     if (frame.owned != frame.few) PyMem_Free(frame.owned);
@@ -89,13 +90,14 @@ Any interned(Name *name) {
 
 /* Remembers where a name is in objects of this class, if it is one of their __slots__. */
 static void locate(Any type, Name *name) {
+    if (type == name->type || name->offset < 0) return;
     Any descriptor = PyObject_GetAttr(type, interned(name));
     if (!descriptor) PyErr_Clear();
     if (descriptor && type_of(own(descriptor)) == &PyMemberDescr_Type) {
         Any owner = own(PyObject_GetAttrString(descriptor, "__objclass__"));
         for (MemberDef *each = PyType_GetSlot(owner, TP_MEMBERS); each && each->name; each++)
-            if (each->kind == T_OBJECT_EX && !strcmp(each->name, name->text)) {
-                name->offset = each->offset;
+            if (!strcmp(each->name, name->text)) {
+                name->offset = each->offset, name->kind = each->kind;
                 return store(&name->type, type);
             }
     }
@@ -104,30 +106,52 @@ static void locate(Any type, Name *name) {
 }
 
 Any look_up(Any object, Name *name) {
-    if (name->offset >= 0) locate(type_of(object), name);
+    locate(type_of(object), name);
     return own(PyObject_GetAttr(object, name->name));
 }
 
 void assign(Any object, Name *name, Any value) {
-    if (type_of(object) == name->type) return store((Any *)((char *)object + name->offset), value);
-    if (name->offset >= 0) locate(type_of(object), name);
+    Any *place = field(object, name, T_OBJECT_EX);
+    if (place) return store(place, value);
+    locate(type_of(object), name);
     checked(PyObject_SetAttr(object, name->name, value));
 }
 
-i64 increase(Any object, Name *name, i64 change) {
-    i64 sum;
-    if (__builtin_add_overflow(as_int(attribute(object, name)), change, &sum))
-        throw(PyExc_OverflowError, name->text);
-    assign(object, name, integer(sum));
-    return sum;
+void read_global(const char *module, Global *global) {
+    if (!global->globals) store(&global->globals, PyModule_GetDict(own(PyImport_ImportModule(module))));
+    Any value = find(global->globals, interned(&global->name));
+    if (!value) throw(PyExc_KeyError, global->name.text);
+    if (value != global->value) {
+        if (type_of(value) == &PyLong_Type) global->number = global->whole = as_int(value);
+        if (type_of(value) == &PyFloat_Type) global->number = as_real(value);
+        store(&global->value, value);
+    }
+    global->call = calls;
 }
 
-/* It is read afresh each time, since the simulator and tests replace some. */
-Any global(const char *module, Name *name) {
-    if (!name->type) store(&name->type, PyModule_GetDict(own(PyImport_ImportModule(module))));
-    Any value = find(name->type, interned(name));
-    if (!value) throw(PyExc_KeyError, name->text);
-    return value;
+/* Whatever is no key counts as -1, which is in no map. */
+i64 key_of(Any object) {
+    int overflow;
+    i64 key = PyLong_AsLongLongAndOverflow(object, &overflow);
+    return key < 0 ? (PyErr_Clear(), -1) : key;
+}
+
+Any missing(Any key) { return PyErr_SetObject(PyExc_KeyError, key), NULL; }
+Any refuse_new(Any type, Any args, Any named) { return PyErr_Format(PyExc_TypeError, "only the table makes these"); }
+
+/* Its members' names are never freed, like any class's that lasts. */
+NATIVE(_class_of_numbers, 1) {
+    MemberDef members[64] = {0};
+    int count = 0;
+    EACH_ENTRY(name, is_real, args[0]) {
+        const char *text = PyUnicode_AsUTF8AndSize(new_reference(name), NULL);
+        if (!text || count == 63) throw(PyExc_ValueError, "these can't be members");
+        members[count] = (MemberDef){text, is_real == True ? T_DOUBLE : T_LONGLONG, sizeof(Object) + 8 * count, 0, NULL};
+        count++;
+    }
+    TypeSlot slots[] = {{TP_MEMBERS, members}, {0}};
+    return own(PyType_FromSpec(
+        &(TypeSpec){"slackwater.core.state.native.Numbers", sizeof(Object) + 8 * count, 0, BASE_TYPE, slots}));
 }
 
 Any item(Any items, ssize_t at) {
@@ -169,6 +193,7 @@ static Any define(Any unused, Any const *args) {
     Any types = args[0], functions = args[1], methods = args[2];
     define_records(types);
     define_index(types);
+    define_by_key(types);
     define_queue(types);
     for (Entry *each = entries; each; each = each->next) {
         MethodDef *it = &each->definition;

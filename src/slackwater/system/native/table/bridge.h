@@ -72,24 +72,70 @@ static inline bool truth(Any value) {
 
 /* --- Attributes, and calls to Python */
 
-typedef struct { const char *text; Any name, type; ssize_t offset; } Name;
-Any interned(Name *name), look_up(Any object, Name *name), global(const char *module, Name *name);
+typedef struct { Any type; int32_t offset, kind; Any name; const char *text; } Name;
+Any interned(Name *name), look_up(Any object, Name *name);
 void assign(Any object, Name *name, Any value);
-i64 increase(Any object, Name *name, i64 change);
 
-static inline Any attribute(Any object, Name *name) {
-    Any value = type_of(object) == name->type ? *(Any *)((char *)object + name->offset) : NULL;
-    return value ? value : look_up(object, name);
+/* Where an object has a field of this kind, or NULL if that is not known. */
+static inline void *field(Any object, Name *name, int kind) {
+    return type_of(object) == name->type && name->kind == kind ? (char *)object + name->offset : NULL;
 }
 
-#define NAME(name) ({ static Name name_ = {#name, NULL, NULL, 0}; &name_; })
+static inline Any attribute(Any object, Name *name) {
+    Any *place = field(object, name, T_OBJECT_EX);
+    return place && *place ? *place : look_up(object, name);
+}
+
+static inline i64 int_attribute(Any object, Name *name) {
+    i64 *place = field(object, name, T_LONGLONG);
+    return place ? *place : as_int(attribute(object, name));
+}
+
+static inline double real_attribute(Any object, Name *name) {
+    double *place = field(object, name, T_DOUBLE);
+    return place ? *place : as_real(attribute(object, name));
+}
+
+static inline void assign_int(Any object, Name *name, i64 value) {
+    i64 *place = field(object, name, T_LONGLONG);
+    place ? (void)(*place = value) : assign(object, name, integer(value));
+}
+
+static inline void assign_real(Any object, Name *name, double value) {
+    double *place = field(object, name, T_DOUBLE);
+    place ? (void)(*place = value) : assign(object, name, real(value));
+}
+
+static inline i64 increase(Any object, Name *name, i64 change) {
+    i64 sum;
+    if (__builtin_add_overflow(int_attribute(object, name), change, &sum)) throw(PyExc_OverflowError, name->text);
+    return assign_int(object, name, sum), sum;
+}
+
+#define NAME(name) ({ static Name name_ = {.text = #name}; &name_; })
 #define GET(object, name) attribute(object, NAME(name))
-#define SET(object, name, value) assign(object, NAME(name), value)
-#define ADD(object, name, change) increase(object, NAME(name), change) /* returns the sum */
 #define IS(object, name) truth(GET(object, name))
-#define INT(object, name) as_int(GET(object, name))
-#define REAL(object, name) as_real(GET(object, name))
-#define FROM(module, name) global("slackwater." module, NAME(name))
+#define INT(object, name) int_attribute(object, NAME(name))
+#define REAL(object, name) real_attribute(object, NAME(name))
+#define SET(object, name, value) assign(object, NAME(name), value)
+#define SET_INT(object, name, value) assign_int(object, NAME(name), value)
+#define SET_REAL(object, name, value) assign_real(object, NAME(name), value)
+#define ADD(object, name, change) increase(object, NAME(name), change) /* returns the sum */
+
+/* A module's global. It is read again in each call from Python, as the simulator replaces some. */
+typedef struct { uint64_t call; Any value; i64 whole; double number; Any globals; Name name; } Global;
+extern uint64_t calls;
+void read_global(const char *module, Global *global);
+
+#define GLOBAL(module, what)                                                    \
+    ({                                                                          \
+        static Global global_ = {.name.text = #what};                           \
+        if (global_.call != calls) read_global("slackwater." module, &global_); \
+        &global_;                                                               \
+    })
+#define FROM(module, name) (GLOBAL(module, name)->value)
+#define WHOLE(module, name) (GLOBAL(module, name)->whole)
+#define NUMBER(module, name) (GLOBAL(module, name)->number)
 
 #define ARGUMENTS(...) (Any[]){__VA_ARGS__}, sizeof((Any[]){__VA_ARGS__}) / sizeof(Any)
 #define APPLY(function, ...) own(PyObject_Vectorcall(function, ARGUMENTS(__VA_ARGS__), NULL))

@@ -32,8 +32,8 @@ static void count_in_memory(Any cluster, Result *result, Any worker, i64 change)
     Any group = result->task->group, job = GET(group, job), report = GET(group, report);
     ADD(cluster, in_memory, change), ADD(worker, in_memory, change);
     i64 of_group = ADD(group, in_memory, change), of_job = ADD(job, in_memory, change);
-    if (change > 0 && of_group > INT(report, peak_bytes)) SET(report, peak_bytes, GET(group, in_memory));
-    if (change > 0 && of_job > INT(job, peak)) SET(job, peak, GET(job, in_memory));
+    if (change > 0 && of_group > INT(report, peak_bytes)) SET_INT(report, peak_bytes, of_group);
+    if (change > 0 && of_job > INT(job, peak)) SET_INT(job, peak, of_job);
 }
 
 NATIVE(Cluster__count_in_memory, 3) {
@@ -51,7 +51,7 @@ void record_copy(Any cluster, Result *result, Any worker, Any copy) {
         put(result->holders, worker, copy);
     }
     if (is_known) return;
-    put(GET(worker, held), integer(result->key), result);
+    enlist(GET(worker, held), result->key, result);
     count_in_memory(cluster, result, worker, result->size);
 }
 
@@ -66,7 +66,7 @@ static void strike(Any cluster, Result *result, Any worker) {
     if (!copy) throw(PyExc_KeyError, "that worker has no copy on record");
     append(GET(worker, struck), TUPLE(key, copy));
     put(GET(cluster, struck), worker, None);
-    checked(PyDict_DelItem(GET(worker, held), key));
+    delist(GET(worker, held), result->key);
     if (length(on_disk) && checked(PySet_Discard(on_disk, key)))
         CALL(cluster, _count_on_disk, result, worker, integer(-result->size));
     else
@@ -75,7 +75,7 @@ static void strike(Any cluster, Result *result, Any worker) {
     store(&result->holders, NULL);
     Any largest = GET(cluster, largest);
     if (take(largest, key) && length(largest) < WHOLE(CLUSTER, TRACKED_LARGEST) / 4)
-        SET(cluster, _least_large, integer(0));
+        SET_INT(cluster, _least_large, 0);
 }
 
 NATIVE(Cluster_strike, 2) { return strike(self, as_result(args[0]), args[1]), None; }

@@ -48,16 +48,25 @@ static void remove_forgotten(Any self, Task *task) {
 
 NATIVE(Forgetting__remove, 1) { return remove_forgotten(self, as_task(args[0])), None; }
 
+/* Whether it is marked, or a user saw its result or was told that it finished. */
+static bool was_seen(Any self, Task *task) {
+    for (ssize_t at = 0; at < count_results(task); at++)
+        if (result_at(task, at)->delivered) return true;
+    if (RARE(task, EXCHANGE)) return false;
+    Result *result = task->result;
+    return task->has_effect || (result->watched && (result->checksum || has(GET(self, _may_have_run), task)));
+}
+
 static void forget(Any self, Task *task) {
     Any cluster = GET(self, _cluster);
     Result *result = task->result;
     bool is_exchange = RARE(task, EXCHANGE);
     if (!is_exchange) strike_all(cluster, result);
     if (is_active(task) || (is_exchange && result->ready)) CALL(GET(self, _states), idle, task);
-    if (task->degree && (is_exchange || task->has_effect || result->watched || RARE(result, DELIVERED)))
-        CALL(self, _deliver_inputs_if_seen, task);
+    if (task->degree && was_seen(self, task) && !(task->options != None && IS(task->options, incidental)))
+        EACH_DEP(dep, task) deliver(cluster, dep);
     cut(self, task), remove_forgotten(self, task);
-    if (!IS(task->batch, live)) CALL(GET(cluster, history), emptied, task->batch);
+    if (!INT(task->batch, live)) CALL(GET(cluster, history), emptied, task->batch);
 }
 
 NATIVE(Forgetting_advance, 0) {

@@ -106,14 +106,6 @@ void index_remove(Any index, i64 key) {
 
 /* --- For Python */
 
-/* Whatever is no key counts as -1, which is never in a map. */
-static i64 key_of(Any object) {
-    int overflow;
-    i64 key = PyLong_AsLongLongAndOverflow(object, &overflow);
-    return key < 0 ? (PyErr_Clear(), -1) : key;
-}
-
-static Any missing(Any key) { return PyErr_SetObject(PyExc_KeyError, key), NULL; }
 static ssize_t count_keys(Index *index) { return index->count; }
 static int contains(Index *index, Any key) { return value_at(index, key_of(key)) != NULL; }
 static Any get(Index *index, Any key) { return new_reference(value_at(index, key_of(key)) ?: None); }
@@ -139,7 +131,7 @@ static Any page_numbers(Index *index, Any unused) {
     return numbers;
 }
 
-static Any listed(Index *index, Any numbers, bool keys) {
+static Any list_pages(Index *index, Any numbers, bool keys) {
     ssize_t count = PyObject_Size(numbers);
     Any found = count < 0 ? NULL : PyList_New(0);
     for (ssize_t each = 0; found && each < count; each++) {
@@ -154,8 +146,8 @@ static Any listed(Index *index, Any numbers, bool keys) {
     return found;
 }
 
-static Any keys_in(Index *index, Any numbers) { return listed(index, numbers, true); }
-static Any values_in(Index *index, Any numbers) { return listed(index, numbers, false); }
+static Any keys_in(Index *index, Any numbers) { return list_pages(index, numbers, true); }
+static Any values_in(Index *index, Any numbers) { return list_pages(index, numbers, false); }
 
 static void free_index(Index *index) {
     for (Page *page = index->oldest, *next; page; page = next) {

@@ -11,7 +11,7 @@
 static double time_worker(Any speeds, Any worker, Any group, double seconds) {
     double longest = REAL(group, longest), usual = REAL(group, seconds);
     double noise = NUMBER(SPEEDS, NOISE_SECONDS);
-    if (seconds > longest) SET(group, longest, real(seconds));
+    if (seconds > longest) SET_REAL(group, longest, seconds);
     if (seconds + usual > 2 * noise && INT(GET(group, report), tasks) >= WHOLE(SPEEDS, LEAST_SIBLINGS)) {
         double times = (seconds + noise) / (usual + noise), pace = times, before = REAL(worker, pace);
         double slow = NUMBER(SPEEDS, SLOW_TASKS) * REAL(speeds, _typical);
@@ -25,8 +25,8 @@ static double time_worker(Any speeds, Any worker, Any group, double seconds) {
             double surprise = MIN(times / before, NUMBER(SPEEDS, MOST_SURPRISE));
             pace = MIN(before * sqrt(sqrt(surprise)), 2 * times);
         }
-        SET(worker, pace, real(pace));
-        SET(worker, pace_lapses, real(REAL(GET(speeds, _cluster), now) + 2 * seconds));
+        SET_REAL(worker, pace, pace);
+        SET_REAL(worker, pace_lapses, REAL(GET(speeds, _cluster), now) + 2 * seconds);
         if (GET(worker, slow) != None || pace >= slow) CALL(speeds, _judge_pace, worker);
     }
     return GET(worker, slow) == None ? seconds : seconds / REAL(GET(worker, slow), tasks);
@@ -44,8 +44,8 @@ static void learn_size(Any group, double seconds, i64 size) {
     Any report = GET(group, report);
     /* Until one has finished, what it knows is an earlier job's, which only shared its name. */
     i64 known = IS(report, tasks) ? INT(group, size) : 0;
-    SET(group, seconds, real(known ? 0.75 * REAL(group, seconds) + 0.25 * seconds : seconds));
-    SET(group, size, integer(MAX(size, known - (known >> 3))));
+    SET_REAL(group, seconds, known ? 0.75 * REAL(group, seconds) + 0.25 * seconds : seconds);
+    SET_INT(group, size, MAX(size, known - (known >> 3)));
     ADD(report, runs, 1);
 }
 
@@ -70,10 +70,10 @@ static void learn_need(Any needs, i64 need, double seconds) {
     for (int at = 0; at < count; at++)
         insert_sorted(all, at, recent[at].need), insert_sorted(of_long, at, recent[at].if_long);
     i64 most = INT(needs, most);
-    SET(needs, most, integer(MAX(need, most - (most + 255) / 256)));
+    SET_INT(needs, most, MAX(need, most - (most + 255) / 256));
     double bound = NUMBER(NEEDS, ALIKE) * MAX(all[few], of_long[count - 1 - few]);
     while (count > 1 && all[count - 1] > bound) count--;
-    SET(needs, usual, integer(all[count - 1]));
+    SET_INT(needs, usual, all[count - 1]);
 }
 
 NATIVE(Needs_learn, 2) { return learn_need(self, as_int(args[0]), as_real(args[1])), None; }
@@ -87,7 +87,7 @@ void learn_from(Any cluster, Task *task, Any worker, Any done) {
     if (scratch || IS(needs, most)) learn_need(needs, scratch, seconds);
     if (IS(done, writes_inputs)) SET(group, writes_inputs, True);
     ADD(report, tasks, task->steps), ADD(totals, tasks_finished, task->steps);
-    SET(report, seconds, real(REAL(report, seconds) + seconds));
+    SET_REAL(report, seconds, REAL(report, seconds) + seconds);
     if (restarts) ADD(report, restarts, restarts), ADD(totals, tasks_restarted, restarts);
     if (task->made) ADD(report, recomputed, task->steps), ADD(totals, tasks_recomputed, task->steps);
 }

@@ -2,15 +2,28 @@
  * task, so these are steps of every task too. */
 #include "table.h"
 
-NATIVE(Engine_worker_said, 2) {
-    Any worker = args[0], messages = args[1], handlers = GET(self, _handlers);
-    if (!IS(worker, alive)) return None;
+static void hear(Any self, Any worker, Any messages) {
+    Any handlers = GET(self, _handlers);
+    if (!IS(worker, alive)) return;
     CALL(GET(self, membership), hear, worker);
     if (IS(GET(self, cluster), recovering)) CALL(GET(self, claims), withdraw, worker, messages);
     for (ssize_t at = 0; at < length(messages); at++) {
         SCOPE;
         Any message = pin(item(messages, at)), handler = find(handlers, type_of(message));
         if (handler) APPLY(handler, worker, message);
+    }
+}
+
+NATIVE(Engine_worker_said, 2) { return hear(self, args[0], args[1]), None; }
+
+NATIVE(Links_workers_spoke, 1) {
+    for (ssize_t at = 0; at < length(args[0]); at++) {
+        SCOPE;
+        Any frame = pin(item(args[0], at)), worker = find(GET(self, workers), item(frame, 0));
+        if (worker)
+            hear(GET(self, _engine), pin(worker), item(frame, 1));
+        else
+            CALL(self, _newcomer_spoke, item(frame, 0), item(frame, 1));
     }
     return None;
 }

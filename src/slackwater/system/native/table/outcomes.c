@@ -42,12 +42,12 @@ NATIVE(Outcomes__start_all, 1) {
 }
 
 static Task *reported(Any strays, Any worker, Any key, Any number) {
-    Any runs = GET(worker, runs), attempt = find(runs, key);
+    Any runs = GET(worker, runs), attempt = listed(runs, key_of(key));
     if (!attempt || (truth(number) && !checked(PyObject_RichCompareBool(number, GET(attempt, number), PY_EQ))))
         return CALL(strays, _stray_reported, worker, key), NULL;
     SET(attempt, stage, own(PyObject_GetItem(FROM(ATTEMPTS, ON_END), GET(attempt, stage))));
     Task *task = as_task(pin(GET(attempt, task)));
-    checked(PyDict_DelItem(runs, key));
+    delist(runs, task->key);
     return task;
 }
 
@@ -89,7 +89,7 @@ static void keep(Any keeping, Task *task, Any done) {
         if (length(progress) && has_room(keeping, task, length(progress), is_marked))
             CALL(keeping, _keep_progress, task, progress);
     } else if (has_room(keeping, task, length(data), is_marked)) {
-        record_kept(cluster, task->result, GET(done, key), data);
+        record_kept(cluster, task->result, data);
         if (writes) CALL(keeping, _hold_up_takers, task->result);
     }
 }
@@ -102,10 +102,10 @@ static bool judge(Any self, Task *task, Any worker, Any done) {
     if (!is_from_current_inputs(task, INT(done, basis))) return CALL(GET(self, _lifecycle), requeue, task), false;
     Any failure = IS(done, drew) ? CALL(GET(self, _draws), note, task, GET(done, drew)) : None;
     if (failure != None) return CALL(GET(self, _lifecycle), fail, task, failure), false;
-    SET(worker, busy_since, GET(cluster, now));
+    SET_REAL(worker, busy_since, REAL(cluster, now));
     learn_from(cluster, task, worker, done);
     if (task->result->checksum) return truth(CALL(GET(self, _second_runs), accepts, task, done));
-    record_checksum(cluster, task->result, GET(done, key), GET(done, checksum));
+    record_checksum(cluster, task->result, INT(done, checksum));
     if (IS(done, meaning)) CALL(GET(self, _generations), learn_meaning, task->result, GET(done, meaning));
     return true;
 }
@@ -116,7 +116,7 @@ NATIVE(Outcomes_done, 2) {
     Task *task = reported(GET(states, strays), worker, key, GET(done, run));
     if (!task) return CALL(self, _done_unasked, worker, done);
     if (has_key(GET(worker, seceded), task->key)) /* most of it took no slot */
-        SET(done, seconds, real(MIN(REAL(done, seconds), REAL(task->group, seconds))));
+        SET_REAL(done, seconds, MIN(REAL(done, seconds), REAL(task->group, seconds)));
     if (has_key(GET(cluster, offspring), task->key)) CALL(GET(self, _offspring), leave, task);
     if (!judge(self, task, worker, done)) return CALL(cluster, discard, worker, key, GET(done, copy));
     Result *result = pin(task->result);

@@ -13,18 +13,18 @@ typedef struct { int number; void *value; } TypeSlot;
 typedef struct { const char *name; int size, item_size; unsigned flags; TypeSlot *slots; } TypeSpec;
 
 enum { METH_NOARGS = 4, METH_O = 8, METH_FASTCALL = 0x80 };
-enum { T_INT = 1, T_UBYTE = 9, T_BOOL = 14, T_OBJECT_EX = 16, T_LONGLONG = 17, READONLY = 1 };
-enum { HEAP_TYPE = 1 << 9, BASE_TYPE = 1 << 10, PY_EQ = 2 };
+enum { T_INT = 1, T_DOUBLE = 4, T_UBYTE = 9, T_BOOL = 14, T_OBJECT_EX = 16, T_LONGLONG = 17, READONLY = 1 };
+enum { BASE_TYPE = 1 << 10, PY_EQ = 2 };
 enum {
     MP_ASS_SUBSCRIPT = 3, MP_LENGTH = 4, MP_SUBSCRIPT = 5, SQ_CONTAINS = 41, TP_DEALLOC = 52,
-    TP_METHODS = 64, TP_NEW = 65, TP_MEMBERS = 72, TP_GETSET = 73, TP_FREE = 74,
+    TP_ITER = 62, TP_ITERNEXT = 63, TP_METHODS = 64, TP_NEW = 65, TP_MEMBERS = 72, TP_GETSET = 73, TP_FREE = 74,
 };
 
 #pragma GCC visibility push(default)
 extern Object _Py_NoneStruct, _Py_TrueStruct, _Py_FalseStruct;
 extern Object PyBaseObject_Type, PyDict_Type, PyList_Type, PyMemberDescr_Type, PyTuple_Type;
-extern Object PyBytes_Type, PyLong_Type;
-extern Any PyExc_KeyError, PyExc_OverflowError, PyExc_TypeError, PyExc_ValueError;
+extern Object PyByteArray_Type, PyBytes_Type, PyFloat_Type, PyLong_Type;
+extern Any PyExc_KeyError, PyExc_OverflowError, PyExc_RuntimeError, PyExc_TypeError, PyExc_ValueError;
 
 void Py_IncRef(Any), Py_DecRef(Any), PyObject_GC_UnTrack(Any);
 void *PyObject_Calloc(size_t, size_t), PyObject_Free(void *);
@@ -34,7 +34,6 @@ void PyErr_SetObject(Any, Any), PyErr_Clear(void);
 
 Any PyType_FromSpec(TypeSpec *), PyType_GenericAlloc(Any, ssize_t), PyObject_Init(Any, Any);
 void *PyType_GetSlot(Any, int);
-unsigned long PyType_GetFlags(Any);
 int PyType_IsSubtype(Any, Any), PyArg_ParseTuple(Any, const char *, ...);
 Any PyCFunction_NewEx(MethodDef *, Any, Any), PyDescr_NewMethod(Any, MethodDef *);
 Any PyImport_ImportModule(const char *), PyModule_GetDict(Any);
@@ -47,11 +46,13 @@ int PyObject_SetAttr(Any, Any, Any), PyObject_IsTrue(Any), PyObject_RichCompareB
 int PySequence_Contains(Any, Any), PySet_Add(Any, Any), PySet_Discard(Any, Any);
 ssize_t PyObject_Size(Any);
 
-Any PyLong_FromLongLong(long long), PyFloat_FromDouble(double);
+Any Py_BuildValue(const char *, ...), PyLong_FromLongLong(long long), PyFloat_FromDouble(double);
 long long PyLong_AsLongLongAndOverflow(Any, int *);
 double PyFloat_AsDouble(Any);
 Any PyBytes_FromStringAndSize(const char *, ssize_t);
 int PyBytes_AsStringAndSize(Any, char **, ssize_t *);
+char *PyByteArray_AsString(Any);
+int PyByteArray_Resize(Any, ssize_t);
 Any PyUnicode_InternFromString(const char *), PyUnicode_FromStringAndSize(const char *, ssize_t);
 const char *PyUnicode_AsUTF8AndSize(Any, ssize_t *);
 

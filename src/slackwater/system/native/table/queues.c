@@ -75,7 +75,7 @@ NATIVE(Queue_drop_first, 0) { return drop_first(self), None; }
 static bool is_waiting(Queue *queue, Task *task) {
     if (task->state != queue->state || task->worker != queue->worker) return false;
     SCOPE;
-    return task->worker == None || !has_key(GET(task->worker, assigned), task->key);
+    return task->worker == None || !listed(GET(task->worker, assigned), task->key);
 }
 
 Task *first_in(Any object) {

@@ -19,22 +19,18 @@ Result *as_result(Any object) {
 
 static char *name_of(Task *task) { return (char *)(task->deps + task->first_degree); }
 
-static Text text_of(Any bytes) {
+Text text_of(Any bytes) {
     Text text;
     return checked(PyBytes_AsStringAndSize(bytes, &text.bytes, &text.size)), text;
 }
 
 /* --- Making and freeing them */
 
-static Any allocate(Any type, size_t size) {
-    Any object = PyObject_Calloc(1, size);
-    return own(object ? PyObject_Init(object, type) : PyErr_NoMemory());
-}
+static Result *allocate(size_t size) { return PyObject_Calloc(1, sizeof(Result) + size) ?: own(PyErr_NoMemory()); }
 
-static Result *new_result(i64 key, Task *task) {
-    Result *result = allocate(result_type, sizeof(Result));
+static Result *set_up(Result *result, i64 key, Task *task) {
     result->key = key, result->task = new_reference(task), result->data = new_reference(None);
-    return result;
+    return PyObject_Init(result, result_type);
 }
 
 Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any pattern,
@@ -50,7 +46,8 @@ Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, A
     bool is_long = abridged_bytes < 0 && whole.size > SHORT_PAYLOAD;
     char *code = abridged_bytes < 0 ? whole.bytes : abridged;
     ssize_t inline_bytes = is_long ? 0 : abridged_bytes < 0 ? whole.size : abridged_bytes;
-    Task *task = allocate(task_type, sizeof(Task) + degree * sizeof(Any) + name_bytes + inline_bytes);
+    Result *first = allocate(sizeof(Task) + degree * sizeof(Any) + name_bytes + inline_bytes);
+    Task *task = own(PyObject_Init(first + 1, task_type));
     task->key = key, task->steps = 1, task->first_degree = degree;
     task->name_bytes = name_bytes, task->payload_bytes = inline_bytes;
     memcpy(name_of(task), text, name_bytes);
@@ -62,7 +59,7 @@ Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, A
     if (is_long) set_rare(&task->rare, LONG_PAYLOAD, payload);
     for (; task->degree < degree; task->degree++)
         task->deps[task->degree] = new_reference(as_result(item(deps, task->degree)));
-    task->result = new_reference(new_result(key, task));
+    task->result = set_up(first, key, task);
     return task;
 }
 
@@ -70,7 +67,11 @@ NATIVE(make_task, 7) {
     return new_task(as_int(args[0]), args[1], args[2], args[3], args[4], args[5], NULL, args[6]);
 }
 
-NATIVE(further_result, 2) { return new_result(as_int(args[0]), as_task(args[1])); }
+NATIVE(further_result, 2) {
+    i64 key = as_int(args[0]);
+    Task *task = as_task(args[1]);
+    return own(set_up(allocate(0), key, task));
+}
 
 void clear_deps(Task *task) {
     while (task->degree) Py_DecRef(task->deps[--task->degree]);
@@ -92,21 +93,22 @@ void empty_task(Task *task) {
 NATIVE(Task_clear_deps, 0) { return clear_deps(as_task(self)), None; }
 NATIVE(Task_clear_payload, 0) { return clear_payload(as_task(self)), None; }
 
-static void free_record(Any record, Any *rare, Any const *fields, size_t count) {
+static void free_record(Any record, void *block, Any *rare, Any const *fields, size_t count) {
     Any type = type_of(record);
     while (count) Py_DecRef(fields[--count]);
     for (int field = 0; rare && field < RARE_FIELDS; field++) Py_DecRef(rare[field]);
-    PyMem_Free(rare), PyObject_Free(record), Py_DecRef(type);
+    PyMem_Free(rare), PyObject_Free(block), Py_DecRef(type);
 }
 
 static void free_task(Task *it) {
     clear_deps(it), clear_payload(it);
-    free_record(it, it->rare,
+    free_record(it, (Result *)it - 1, it->rare,
                 ARGUMENTS(it->result, it->group, it->batch, it->options, it->worker, it->sent_to));
 }
 
 static void free_result(Result *it) {
-    free_record(it, it->rare, ARGUMENTS(it->task, it->holders, it->data, it->dependents, it->waiters));
+    free_record(it, (Any)(it + 1) == it->task ? NULL : it, it->rare,
+                ARGUMENTS(it->task, it->holders, it->data, it->dependents, it->waiters));
 }
 
 /* --- What the rest of the table asks of them */
@@ -214,7 +216,6 @@ RARE_ATTRIBUTE(Task, own_files, OWN_FILES, no_bytes)
 RARE_ATTRIBUTE(Result, watchers, WATCHERS, None)
 RARE_ATTRIBUTE(Result, cancelled, CANCELLED, None)
 RARE_ATTRIBUTE(Result, asked, ASKED, zero)
-RARE_ATTRIBUTE(Result, delivered, DELIVERED, zero)
 
 #define BIT_ATTRIBUTE(name)                                                                        \
     static Any get_##name(Task *task, intptr_t unused) { return new_reference(boolean(task->name)); } \
@@ -254,19 +255,16 @@ static MemberDef result_fields[] = {
     FIELD(Result, ready, T_BOOL, 0),          FIELD(Result, kept, T_BOOL, 0),
     FIELD(Result, hot, T_BOOL, 0),            FIELD(Result, watched, T_BOOL, 0),
     FIELD(Result, awaits_save, T_BOOL, 0),    FIELD(Result, stays, T_BOOL, 0),
+    FIELD(Result, delivered, T_LONGLONG, 0),
     {0},
 };
 static GetSetDef result_attributes[] = {
     COMPUTED(group),     COMPUTED(holders), WRITABLE(watchers),
-    WRITABLE(cancelled), WRITABLE(asked),   WRITABLE(delivered),
+    WRITABLE(cancelled), WRITABLE(asked),
     {"dependents", get_tasks, set_tasks, NULL, offsetof(Result, dependents)},
     {"waiters", get_tasks, set_tasks, NULL, offsetof(Result, waiters)},
     {0},
 };
-
-static Any refuse_new(Any type, Any args, Any named) {
-    return PyErr_Format(PyExc_TypeError, "use make_task");
-}
 
 void define_records(Any types) {
     TypeSlot task[] = {{TP_DEALLOC, free_task}, {TP_MEMBERS, task_fields},

@@ -25,14 +25,14 @@ void add_to_backlog(Any backlogs, Task *task, Any share, Any worker, bool hurrie
 NATIVE(Backlogs_add, 3) { return add_to_backlog(self, as_task(args[0]), args[1], args[2], false), None; }
 
 NATIVE(Backlog_queued_and_sent, 0) {
-    ssize_t count = length(GET(GET(self, worker), assigned));
+    ssize_t count = count_listed(GET(GET(self, worker), assigned));
     EACH_ENTRY(share, queue, GET(self, queues)) count += length(queue);
     return integer(count);
 }
 
 static double load_of(Any worker) {
-    double room = REAL(GET(worker, health), room);
-    return (INT(worker, in_memory) + INT(worker, asked_bytes)) / (room ?: REAL(worker, memory_limit));
+    double room = INT(GET(worker, health), room);
+    return (INT(worker, in_memory) + INT(worker, asked_bytes)) / (room ?: INT(worker, memory_limit));
 }
 
 NATIVE(Worker_load, 0) { return real(load_of(self)); }
@@ -87,7 +87,7 @@ static Any route(Any self, Task *task, bool is_alone) {
             worker = APPLY(FROM(LOCALITY, emptier), GET(self, _cluster), task, worker, backlogs);
     } else if (worker == None && has_team(task))
         worker = CALL(GET(self, _teams), member_for, task);
-    bool is_contended = INT(GET(self, _shares), active) != IS(share, sent);
+    bool is_contended = INT(GET(self, _shares), active) != (INT(share, sent) > 0);
     if (is_contended || (options != None && IS(options, urgent)))
         if (truth(CALL(self, _goes_ahead, task, share, worker))) return None;
     if (worker == None) return CALL(self, _add_homeless, task, share, boolean(is_alone));

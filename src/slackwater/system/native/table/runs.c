@@ -36,7 +36,7 @@ Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows) {
     }
     Any payload = GET(task, payload), user = GET(GET(group, session), principal);
     Any run = APPLY(FROM(MESSAGES, Run), integer(task->key), integer(0), payload, inputs,
-                    integer(task->steps), GET(group, size), GET(needs, usual),
+                    integer(task->steps), integer(INT(group, size)), GET(needs, usual),
                     GET(group, writes_inputs), integer(next_use), urgent);
     SET(run, files, GET(task->batch, files)), SET(run, most_scratch, GET(needs, most));
     SET(run, user, GET(user, number)), SET(run, weight, GET(user, weight));
@@ -48,7 +48,7 @@ Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows) {
     }
     bulk += WHOLE(RUNS, COPIES) * (carried + length(payload));
     bool is_outline = !whole && bulk > WHOLE(RUNS, MOST_UNRESERVED);
-    if (whole || is_outline) SET(run, bulk, integer(bulk));
+    if (whole || is_outline) SET_INT(run, bulk, bulk);
     if (is_outline) {
         SET(run, payload, own(PyBytes_FromStringAndSize("", 0)));
         SET(run, inputs, new_list()), SET(run, outline, True);

@@ -10,7 +10,7 @@ enum { IDLE, WAITING, MISSING, HELD_BACK, RESERVING, QUEUED, RUNNING, DONE, FAIL
 
 /* Fields that few records have are in an array of their own, made when one is first set. */
 enum { EXCHANGE, FAILURE, OWN_FILES, LONG_PAYLOAD, WIDE_DEPS, RARE_FIELDS }; /* of a task */
-enum { WATCHERS, CANCELLED, ASKED, DELIVERED };                              /* of a result */
+enum { WATCHERS, CANCELLED, ASKED };                                         /* of a result */
 
 /* Some tasks in little memory: NULL, one task, a tuple of a few, or a list. */
 typedef Any Tasks;
@@ -23,11 +23,13 @@ typedef struct Result {
     bool literal, ready, kept, hot, watched, awaits_save, stays;
     Any holders; /* NULL, the only worker, or a dict of them with their copies' numbers */
     i64 copy;    /* that only worker's */
+    i64 delivered;
     Any data, *rare;
     Tasks dependents, waiters;
     int32_t uses, children, mentions, reads;
 } Result;
 
+/* It lies just after its first result, which refers to it, and so is freed before it. */
 typedef struct Task {
     Object head;
     i64 key;
@@ -59,12 +61,17 @@ static inline bool has_team(Task *task) { return task->options != None && GET(ta
 #define PLACING "core.scheduler.placement.tuning"
 #define RECORDS "core.state.records"
 #define TUNING "core.scheduler.tuning"
-#define WHOLE(module, name) as_int(FROM(module, name))
-#define NUMBER(module, name) as_real(FROM(module, name))
 
 /* bridge.c */
 Any define_type(Any types, TypeSpec *spec);
 void free_object(Any object);
+i64 key_of(Any object);
+Any missing(Any key), refuse_new(Any type, Any args, Any named); /* each returns an error */
+
+/* bykey.c */
+void define_by_key(Any types), enlist(Any map, i64 key, Any value);
+Any listed(Any map, i64 key), delist(Any map, i64 key), next_listed(Any map, ssize_t *at); /* or NULL */
+ssize_t count_listed(Any map);
 
 /* records.c */
 void define_records(Any types);
@@ -84,6 +91,7 @@ bool is_needed(Task *task);
 /* payloads.c */
 enum { LONGEST_PATTERN = 4095 }; /* and the longest payload that has one */
 typedef struct { char *bytes; ssize_t size; } Text;
+Text text_of(Any bytes);
 ssize_t abridge(Text payload, Text pattern, char *out, ssize_t room); /* -1 if it does not fit */
 ssize_t restore(Text abridged, Text pattern, char *out);
 
@@ -100,8 +108,8 @@ void strike_all(Any cluster, Result *result), remove_task(Any cluster, Task *tas
 void tell(Any cluster, Any worker, Any message);
 
 /* facts.c */
-void record_checksum(Any cluster, Result *result, Any key, Any checksum);
-void record_kept(Any cluster, Result *result, Any key, Any data);
+void record_checksum(Any cluster, Result *result, i64 checksum);
+void record_kept(Any cluster, Result *result, Any data), deliver(Any cluster, Result *result);
 
 /* learning.c */
 void learn_from(Any cluster, Task *task, Any worker, Any done);

@@ -19,7 +19,7 @@ NATIVE(_move, 2) { return move(as_task(args[0]), as_int(args[1]) & 15), None; }
 
 static void activate(Task *task) {
     Any job = job_of(task);
-    bool is_redoing = task->made && (IS(job, active) ? IS(job, is_redoing)
+    bool is_redoing = task->made && (INT(job, active) ? IS(job, is_redoing)
                                                      : INT(job, finished) >= INT(job, received));
     SET(job, is_redoing, boolean(is_redoing));
     ADD(task->group, active, 1), ADD(job, active, 1);
@@ -74,7 +74,7 @@ void queue_task(Any states, Task *task) {
 void begin_run(Any states, Task *task, Any number, Any stage) {
     Any worker = task->worker;
     move(task, RUNNING), store(&task->sent_to, GET(worker, process));
-    put(GET(worker, runs), integer(task->key), APPLY(FROM(RECORDS, Attempt), number, stage, task));
+    enlist(GET(worker, runs), task->key, APPLY(FROM(RECORDS, Attempt), number, stage, task));
     if (task->made) CALL(GET(states, reruns), sent, task);
 }
 
@@ -83,7 +83,7 @@ NATIVE(Transitions_run, 3) { return begin_run(self, as_task(args[0]), args[1], a
 static void leave_worker(Any states, Task *task) {
     if (task->worker == None) return;
     Any worker = pin(task->worker), reservations = GET(states, _reservations);
-    if (has_key(GET(worker, runs), task->key) && !truth(CALL(GET(states, strays), leave, worker, task)))
+    if (listed(GET(worker, runs), task->key) && !truth(CALL(GET(states, strays), leave, worker, task)))
         CALL(GET(states, once), clear, task);
     take_key(GET(worker, seceded), task->key);
     if (IS(reservations, booked)) CALL(reservations, release, task);

@@ -31,9 +31,9 @@ static void count_out(Any self, Any share, int change) {
 static void enter_window(Any self, Task *task, Any share, Any worker) {
     Any assigned = GET(worker, assigned);
     store(&task->worker, worker);
-    if (!length(assigned)) SET(worker, busy_since, GET(GET(self, _cluster), now));
-    put(assigned, integer(task->key), task);
-    if (length(assigned) == INT(worker, slots)) take(GET(GET(self, _backlogs), idle), worker);
+    if (!count_listed(assigned)) SET_REAL(worker, busy_since, REAL(GET(self, _cluster), now));
+    enlist(assigned, task->key, task);
+    if (count_listed(assigned) == INT(worker, slots)) take(GET(GET(self, _backlogs), idle), worker);
     count_out(self, share, 1);
 }
 
@@ -42,7 +42,7 @@ NATIVE(Placement__enter_window, 3) { return enter_window(self, as_task(args[0]),
 void leave_window(Any self, Task *task) {
     Any worker = pin(task->worker), backlogs = GET(self, _backlogs), pacing = GET(self, pacing);
     store(&task->worker, None);
-    if (worker == None || !take_key(GET(worker, assigned), task->key)) return;
+    if (worker == None || !delist(GET(worker, assigned), task->key)) return;
     Any share = share_of(self, task), urgent = GET(GET(share, user), urgent);
     count_out(self, share, -1);
     if (length(urgent)) checked(PySet_Discard(urgent, integer(task->key)));
@@ -70,9 +70,10 @@ static bool precedes(Task *task, Task *other) {
 /* Only a large result, on a worker that its window would make nearly full, can have to wait. */
 static bool is_paced(Any self, Task *task, Any share, Any worker) {
     Any pacing = GET(self, pacing);
-    double room = REAL(GET(worker, health), room), coming = INT(task->group, size);
+    double room = INT(GET(worker, health), room), coming = INT(task->group, size);
     if (room > 0 && coming >= NUMBER(PLACING, PACED_SIZE) * room) {
-        EACH_ENTRY(key, sent, GET(worker, assigned)) coming += INT(as_task(sent)->group, size);
+        ssize_t at = 0;
+        for (Any sent; (sent = next_listed(GET(worker, assigned), &at));) coming += INT(as_task(sent)->group, size);
         if (INT(worker, in_memory) + coming >= NUMBER(PLACING, FULL) * room)
             return truth(CALL(pacing, delays, task, share, worker));
     }
@@ -98,7 +99,7 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
         pin(task);
         if (whole_window && task->group != group) most = window_of(task, worker, REAL(GET(self, _cluster), lag));
         group = task->group;
-        if (length(GET(worker, assigned)) >= most) return false;
+        if (count_listed(GET(worker, assigned)) >= most) return false;
         if (GET(worker, spared) != None && (rival = CALL(self, _relief, task, share, worker, rival)) != None) {
             add_to_backlog(backlogs, task, share, rival, false);
             continue;
@@ -129,7 +130,7 @@ static Any next_share(Any self, Any backlog, bool from_lanes) {
     return CALL(self, _choose_share, backlog, boolean(from_lanes));
 }
 
-static bool has_free_slot(Any worker) { return length(GET(worker, assigned)) < INT(worker, slots); }
+static bool has_free_slot(Any worker) { return count_listed(GET(worker, assigned)) < INT(worker, slots); }
 
 static void fill(Any self, Any worker, bool whole_window, bool from_lanes) {
     Any backlog = pin(backlog_of(GET(self, _backlogs), worker));
