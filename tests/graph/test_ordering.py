@@ -74,4 +74,25 @@ def test_random_graphs():
         edges = Edges(size, owners, np.maximum(owners - back, 0)).distinct()
         hurried = edges.where(rng.random(len(edges.owners)) < rng.random())
         given = edges, hurried, rng.random(size) < 0.7, rng.integers(0, size, 8, np.int32)
-        assert walk(*given).tolist() == plain_walk(*given), seed
+        assert walk(*given, None).tolist() == plain_walk(*given), seed
+
+        sized = walk(*given, rng.random(size) ** 3).tolist()  # so that many detours are undone
+        place = np.full(size, size)
+        place[sized] = range(len(sized))
+        used = edges.where(place[edges.owners] < size)
+        assert len(set(sized)) == len(sized) and set(given[-1]) <= set(sized)
+        assert (place[used.needed] < place[used.owners]).all()
+
+
+def test_a_detour_is_undone_if_it_leaves_more_to_keep():
+    block, edge, first, neighbour, second, last = range(6)
+    pairs = [(edge, block), (first, edge), (second, block), (second, neighbour), (last, neighbour)]
+    edges = Edges(6, *np.array(pairs, np.int32).T.copy())
+    hurried, outputs = edges.where(edges.needed == block), np.array([first, second, last], np.int32)
+
+    def order(size):
+        sizes = np.array([8, 1, 1, 8, size, 1], float)
+        return walk(edges, hurried, np.arange(6) == block, outputs, sizes).tolist()
+
+    assert order(1) == [block, edge, neighbour, second, first, last]
+    assert order(8) == [block, edge, first, neighbour, second, last]

@@ -69,6 +69,12 @@ def test_a_larger_band_is_shared_by_one_machine_and_the_last_by_all():
     assert [root_teams(tasks).count((worker, 4)) for worker in range(4)] == [TIMES * 3 // 4] * 4
 
 
+def test_a_team_has_room_for_the_blocks_that_are_made_for_its_halos():
+    plain = compiled(lambda: field(8).rechunk((-1, 4, -1)).sum(axis=0), memory=512 * MIB)
+    smooth = compiled(lambda: series(8).sum(axis=0), memory=512 * MIB)
+    assert ({*map(len, readers(plain))}, {*map(len, readers(smooth))}) == ({1}, {2})
+
+
 def test_an_array_inside_a_delayed_call_is_cut_too():
     tasks = compiled(lambda: dask.delayed(len)(series(4).sum(axis=(0, 2))))
     assert sorted(readers(tasks), key=min) == [{(worker, 4)} for worker in range(4)]

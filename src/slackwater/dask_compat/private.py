@@ -43,6 +43,14 @@ def column_operations() -> tuple[type, ...]:
     return () if frames is None else (frames.Elemwise, frames.Filter)
 
 
+def slicing_functions() -> tuple[Any, Any]:
+    """What slices a block, and what takes from one, whose index comes second in a pair."""
+    from dask.array._shuffle import _getitem
+    from dask.array.chunk import getitem
+
+    return getitem, _getitem
+
+
 def real_client_is_default() -> bool:
     """Whether a real client has become the default, or this is a real worker's task."""
     if "distributed.worker" not in sys.modules:

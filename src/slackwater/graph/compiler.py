@@ -16,7 +16,7 @@ from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards, native
+from slackwater.graph import aliases, bags, deals, hazards, native, slices
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -89,13 +89,19 @@ def compile_graph(
         topology, teams = Topology(ensure_dict(graph), keys, known), {}
         if not gather and (own := aliases.own_tasks(topology, keys)):
             topology = Topology({**graph, **own}, keys, known)
+        sized, sizes = topology, node_bytes(topology, chunks) if chunks else None
+        has_own_options = by_key or any(map(callable, (annotations or {}).values()))
+        if sizes is not None and not has_own_options:
+            inlined = slices.inlined(topology, sizes, chunks, survey)
+            topology = Topology(inlined, keys, known) if inlined else topology
         if of_kind(topology, Meeting):
             plan = Plan(topology, survey)
             topology, teams = Topology(plan.graph, keys, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         choices, kinds, writers = assign_marks(topology, mark_in(annotations or {}), choices, kinds)
         name, layout = group_of(namesake), Layout(topology, teams)
-        sizes = node_bytes(topology, chunks) if chunks else None
+        if chunks and topology is not sized:
+            sizes = node_bytes(topology, chunks)
         return Compiled(
             name,
             topology,
@@ -259,8 +265,9 @@ class Compiled:
     def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
         """Returns how many places the task takes."""
         key, last, uses = self._first_key + place, self._last_nodes[place], self._uses[place]
-        # Whether a bag's task makes a partition depends on more of its key than its shape does.
-        cast = None if self._is_partition else self._cast(encoder.moulds, self._for_casting, last)
+        # A bag's partition takes a further step, and a shape doesn't show which tasks make one.
+        is_bags = self._is_partition and self._is_partition(self._topology.keys[last])
+        cast = None if is_bags else self._cast(encoder.moulds, self._for_casting, last)
         task = None
         if type(cast) is tuple:
             options = self._choices[0] if self._are_alike else self._options(place, cast[2])

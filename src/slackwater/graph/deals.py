@@ -49,6 +49,7 @@ def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, 
     fitting, to_use_all = min(need / (FITTING * memory), workers), workers / count
     if max(fitting, to_use_all) > MOST_MACHINES * together:
         return {}
+    fitting += float(np.median(parts.held)) / (FITTING * memory)
     least = max(min(fitting, together), to_use_all)  # a machine's disk is faster than its link
     widths = (w for w in range(1, workers + 1) if together % w == 0 or w % together == 0)
     width = next((w for w in widths if w >= least), workers)

@@ -50,6 +50,6 @@ def builtin(name: str) -> Callable[..., Any]:
 
 def _converted(value: Any) -> Any:
     if isinstance(value, np.ndarray):
-        assert value.flags.c_contiguous and value.dtype.char in "i?B"
+        assert value.flags.c_contiguous and value.dtype.char in "i?Bf"
         return ctypes.c_void_p(value.ctypes.data)
     return value if type(value) is int else ctypes.py_object(value)

@@ -4,6 +4,7 @@ The walk is depth-first from the outputs, deepest input first. Alone, that would
 output before starting the next, and keep everything that they share. So after each task it
 also takes that task's other users, if they can run now or after a little more work. That work
 never leads to a further detour, or the walk would race along a stencil and leave its sums behind.
+A block that was made for its halos may wait, so its detour is undone if that leaves more to keep.
 """
 
 from __future__ import annotations
@@ -45,17 +46,23 @@ def order(edges: Edges, outputs: ArrayLike, sizes: Sizes | None = None) -> Numbe
         reducing = _reducing(edges, inputs, sizes)
         hurried |= reducing
         leads[edges.needed[reducing]] = True
-    return walk(deepest_first, edges.where(hurried), leads, np.asarray(outputs, np.int32))
+    return walk(deepest_first, edges.where(hurried), leads, np.asarray(outputs, np.int32), sizes)
 
 
-def walk(edges: Edges, hurried: Edges, leads: NDArray[np.bool_], outputs: Numbers) -> Numbers:
+def walk(
+    edges: Edges, hurried: Edges, leads: NDArray[np.bool_], outputs: Numbers, sizes: Sizes | None
+) -> Numbers:
     """Takes users along the `hurried` edges, and makes detours to those of a node that `leads`."""
     (edges, starts), (users, user_starts) = edges.sorted(), hurried.reversed().sorted()
     stack, result = np.empty((2, edges.size), np.int32)
     pending = np.empty(len(users.needed) + DETOUR_TASKS + 1, np.int32)
     graph = starts, edges.needed, user_starts, users.needed, leads
-    scratch = starts.copy(), np.zeros(edges.size, np.uint8), stack, pending
-    given = len(outputs), outputs, *graph, DETOUR_TASKS, *scratch, result
+    known = np.full(edges.size, np.nan if sizes is None else sizes, np.float32)
+    limits = known / 2
+    if sizes is not None:  # only where all users but one are small
+        limits[np.bincount(edges.needed, sizes[edges.owners], edges.size) > 1.5 * sizes] = np.nan
+    scratch = edges.uses(), starts.copy(), np.zeros(edges.size, np.uint8), stack, pending
+    given = len(outputs), outputs, *graph, DETOUR_TASKS, known, limits, *scratch, result
     found: Numbers = result[: native.call("walk_in_order", *given)]
     return found
 

@@ -39,6 +39,7 @@ class Parts:
     roots: Numbers
     feeder: Numbers  # by node: the exchange or split that it takes a piece of, or -1
     needs: Sizes  # by part: the most bytes that it keeps at once
+    held: Sizes  # by part: the bytes of later parts that are made early, for their halos
     depth: int  # the most times that any path enters a part
 
 
@@ -69,8 +70,8 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
     number[chosen[np.argsort(middle, kind="stable")]] = np.arange(len(chosen))
     part = number[first]
     needs = _needs(edges, np.where(is_section, 0, sizes), part, len(chosen))
-    roots = roots[part[roots] >= 0]
-    return Parts(part, _components(inner), roots, feeder, needs, _depth(edges, part))
+    roots, held = roots[part[roots] >= 0], _held(edges, heavy, sizes, part, len(chosen))
+    return Parts(part, _components(inner), roots, feeder, needs, held, _depth(edges, part))
 
 
 def estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
@@ -139,6 +140,15 @@ def _crossing(edges: Edges, first: Numbers, sizes: Sizes) -> float:
     between = edges.where(first[edges.owners] != first[edges.needed])
     taken = Edges(edges.size, first[between.owners], between.needed).distinct()
     return float(sizes[taken.needed].sum())
+
+
+def _held(edges: Edges, heavy: Edges, sizes: Sizes, part: Numbers, count: int) -> Sizes:
+    halos = edges.where((part[edges.owners] >= 0) & (part[edges.owners] < part[edges.needed]))
+    taker = np.full(edges.size, -1, np.int32)
+    taker[halos.needed] = part[halos.owners]
+    blocks = Edges(edges.size, taker[heavy.owners], heavy.needed)
+    blocks = blocks.where(blocks.owners >= 0).distinct()
+    return np.bincount(blocks.owners, sizes[blocks.needed], count).astype(float)
 
 
 def _needs(edges: Edges, sizes: Sizes, part: Numbers, count: int) -> Sizes:

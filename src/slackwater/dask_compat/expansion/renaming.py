@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 from dask._task_spec import convert_legacy_graph
-from dask.task_spec import GraphNode, Task, TaskRef
+from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.sizes import SizedTasks, chunk_bytes
 from slackwater.dask_compat.expansion.templates import Graph, make_task
@@ -35,6 +35,10 @@ def renamed(expr: Any) -> Graph:
         if type(node) is Task and not node.kwargs:
             needs = map(keys.get, node.dependencies, node.dependencies)
             made[key] = make_task(key, node.func, (*map(argument, node.args),), needs, node.kwargs)
+        elif type(node) is Alias and node.target != node.key and node.target in keys:
+            made[key] = Alias(key, keys[node.target])
+        elif type(node) is DataNode and type(node.value) is tuple:  # such as a take's index
+            made[key] = DataNode(key, node.value)
         elif type(node) in (Task, Meeting, Section):
             made[key] = node.substitute(keys, key=key)
         else:

@@ -12,6 +12,19 @@ from slackwater.dask_compat.expansion.reductions import Reduction
 from slackwater.dask_compat.private import Expr, HLGExpr
 
 
+class ChunkBytes(float):
+    """The bytes in an array's mean chunk, with what gives those of each."""
+
+    chunks: tuple[tuple[int, ...], ...]
+    itemsize: int
+
+    def shape_of(self, key: Any) -> tuple[int, ...] | None:
+        try:
+            return tuple(axis[at] for axis, at in zip(self.chunks, key[1:], strict=True))
+        except (IndexError, TypeError, ValueError):  # it is no block, though it has their name
+            return None
+
+
 class SizedTasks(dict[Any, Any]):
     """Tasks whose layers are gone, with what `chunk_bytes` found there."""
 
@@ -42,11 +55,12 @@ def chunk_bytes(expr: Any) -> dict[str, float]:
             if "chunks" not in notes or notes["dtype"].hasobject:
                 continue
             shape = [sum(axis) / len(axis) for axis in notes["chunks"]]
-            found[name] = size = float(prod(shape) * notes["dtype"].itemsize)
+            found[name] = size = ChunkBytes(prod(shape) * notes["dtype"].itemsize)
+            size.chunks, size.itemsize = notes["chunks"], notes["dtype"].itemsize
             if isinstance(layer, ArrayOverlapLayer):
                 depths = {at: max(d) if type(d) is tuple else d for at, d in layer.axes.items()}
                 widest = max((d / shape[at] for at, d in depths.items() if shape[at]), default=0)
                 found[f"getitem-{layer.token}"] = size * widest
             elif isinstance(layer, Reduction):  # Dask notes its source's chunks before they shrink
-                reduced[layer.source] = size
+                reduced[layer.source] = float(size)
     return found | reduced
