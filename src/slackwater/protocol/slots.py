@@ -74,6 +74,7 @@ class Execute(Message):
     repeats: bool = False  # as in Run
     progress: bytes = b""  # as in Run
     own_files: bytes = b""  # as in Run
+    watched: tuple[int, ...] = ()  # inputs that stay, and that twins have or might have copies of
 
 
 class Take(Message):
@@ -191,6 +192,7 @@ class Result(Message):
     had_effect: bool = False  # see Done.had_effect
     progress: bytes = b""  # see Done.progress
     own_files: bytes = b""  # see Done.own_files
+    may_have_twins: bool = False  # what was `watched` is unchanged, and the process can be forked
 
 
 class Raising(Message):

@@ -10,12 +10,13 @@ from slackwater.config.limits import MIB
 from slackwater.system.build import library
 from slackwater.system.gate_page import GATE_VARIABLE
 
-_THREADS = {
+_DEFAULTS = {
     "OMP_NUM_THREADS": "1",  # Arrow's compute pool follows this too
     "OPENBLAS_NUM_THREADS": "1",
     "MKL_NUM_THREADS": "1",
     "NUMEXPR_NUM_THREADS": "1",
     "ARROW_IO_THREADS": "2",
+    "ORT_DISABLE_TELEMETRY": "1",  # its open database would keep the process from being forked
 }
 MODEST_HEAP = 8 * MIB, 32 * MIB, MIB // 8  # for a task's children; see `keep_heap`
 LEAST_FOR_HUGE_PAGES = 384 * MIB  # for each slot; they add a few MiB to a process
@@ -33,7 +34,7 @@ def task_environment(base: Mapping[str, str], share: int) -> dict[str, str]:
     }
     if share >= LEAST_FOR_HUGE_PAGES:
         required["GLIBC_TUNABLES"] = (base.get("GLIBC_TUNABLES", "") + _HUGE_PAGES).lstrip(":")
-    environment = {**_THREADS, **base, **required}
+    environment = {**_DEFAULTS, **base, **required}
     environment.pop("SLACKWATER_TOKEN", None)
     environment.pop(GATE_VARIABLE, None)
     return environment

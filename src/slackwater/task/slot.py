@@ -15,6 +15,7 @@ from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
+from slackwater.protocol.live import Stale
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
     Close,
@@ -22,6 +23,7 @@ from slackwater.protocol.slots import (
     Forget,
     Fork,
     Idle,
+    Outcome,
     Prepare,
     Raised,
     Raising,
@@ -45,6 +47,7 @@ from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
+from slackwater.task.twins import Originals
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
@@ -79,6 +82,8 @@ class Slot:
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
         self._zombies_counted_at = 0.0
+        self._is_twin = False
+        self._originals: Originals | None = None
         program.laps.waited = self._waited
 
     def serve(self) -> NoReturn:
@@ -124,6 +129,8 @@ class Slot:
         self._shrink()
 
     def _fork(self, order: Fork) -> None:
+        if staying.kept:
+            self._setup.seeds.after_tasks()
         in_child = forking.fork(order.address, *self._descriptors)
         if in_child:
             self._allowance.move_to(order.gate)
@@ -133,13 +140,14 @@ class Slot:
             leave_stopping_to_the_worker()
             forking.note_own_files(self._kept.spill_file.path)
             self._kept.after_fork()
+            self._is_twin = bool(staying.kept)
             self._prefaulter = Prefaulter(self._allowance)
             self._send_at_rest(Idle())
         else:  # a fork's page faults pass for growth
             self._allowance.rest(task_has_ended=True)
 
-    def _give_up(self) -> NoReturn:
-        self._link.send(self._kept.last_words())
+    def _give_up(self, words: Stale | None = None) -> NoReturn:
+        self._link.send(words or self._kept.last_words())
         while True:
             if isinstance(order := self._link.receive(), Close):
                 self._close(order)
@@ -170,6 +178,17 @@ class Slot:
         longer: float = for_memory if for_memory > for_imports else for_imports
         return self._link.seconds_waited + longer
 
+    def _check_originals(self, order: Execute, originals: Originals, outcome: Outcome) -> None:
+        """A twin can't keep a result, as later tasks may take that together with the originals."""
+        keeps = order.key in staying.kept
+        if not self._is_twin:
+            self._originals = None
+            if isinstance(outcome, Result) and not (keeps or outcome.had_effect):
+                has_rows = self._setup.plugins.hold_tasks_data()
+                outcome.may_have_twins = not has_rows and originals.may_have_twins()
+        elif keeps or not originals.are_unchanged():
+            self._give_up(Stale(list(order.watched)))
+
     def _execute(self, order: Execute) -> None:
         link, allowance, imports = self._link, self._allowance, self._imports
         may_end = not (order.sets_up or staying.kept)
@@ -195,6 +214,11 @@ class Slot:
                 link.task = None
                 allowance.rest(task_has_ended=True)
                 self._give_up()
+        if order.watched and self._originals is None:
+            self._originals = Originals(order.watched, self._is_twin)
+            link.seconds_waited += time.monotonic() - began
+            if self._is_twin and not self._originals.are_unchanged():
+                self._give_up(Stale())
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
         finalisers.begin_task()
@@ -245,6 +269,8 @@ class Slot:
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
             staying.note_failure(task, outcome.failure)
+        if self._originals:
+            self._check_originals(order, self._originals, outcome)
         allowance.rest(task_has_ended=True)
         link.finish(outcome, allowance.page)
         self._kept.check()

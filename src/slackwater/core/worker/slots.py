@@ -144,7 +144,9 @@ class Slots(Pool):
                 self.sharing.mark(task, placed or [])
             if task.reused:
                 self.sharing.place(slot, task, [] if placed is None else placed)
-            if not (slot.kept or slot.is_spent):
+            if slot.kept or slot.twin_of:
+                self.twins.prepare(slot, task, order, self.queue)
+            elif not slot.is_spent:
                 slot.suit = order.suit = self._suit_of(slot)
         self.tell(slot, order)
 

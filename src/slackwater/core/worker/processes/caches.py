@@ -34,7 +34,9 @@ class Caches:
         least = LEAST_WITH_IMPORTS if process.has_imported else LEAST_CACHE
         if self._slots == 1 or gain < max(least, self._ledger.usable * 2 // 3 // self._slots):
             return
-        if run.sets_up or process.kept or any(e.key != CACHE_KEY for e in process.values):
+        if run.sets_up or process.kept or process.twin_of:
+            return
+        if any(e.key != CACHE_KEY for e in process.values):
             return
         if process.holder and not process.holder.values.isdisjoint(process.taken):
             return  # it may only have copied their pages

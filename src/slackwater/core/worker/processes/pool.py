@@ -9,6 +9,7 @@ from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.sharing import Sharing
 from slackwater.core.worker.processes.tree import Tree, size_at_start
+from slackwater.core.worker.processes.twins import Twins
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Hold, Loaded
@@ -38,7 +39,7 @@ class Pool:
         self.tell, self.at = tree.tell, tree.by_index.__getitem__
         self.setup = SetUp(tree, self.files, store)
         self.sharing = Sharing(tree, self.setup, self.files, store, count)
-        self.holders = self.sharing.holders
+        self.holders, self.twins = self.sharing.holders, Twins(tree, store, count)
         self._store, self._ledger = store, store.ledger
         self._start_ahead()
 
@@ -74,7 +75,7 @@ class Pool:
         if task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
-            return keeper if keeper.is_idle else None
+            return self.twins.idle_for(keeper, task)
         values = self.sharing.values_of(task) if task.reused else None
         holder, must_be_new = None, False
         if values:
@@ -242,10 +243,13 @@ class Pool:
     def _is_of(self, process: Process, holder: Holder | None, line: Line) -> bool:
         """Whether it is a fork of this holder, or else as good as a fork of the line's template."""
         is_current = holder is not None or process.epoch == line.epoch
-        return process.holder is holder and is_current and not process.is_spent
+        return process.holder is holder and is_current and not (process.is_spent or process.twin_of)
 
     def _is_useless(self, process: Process) -> bool:
-        if process.holder is not None:
+        if (keeper := process.twin_of) is not None:
+            is_kept = {each.key for each in keeper.kept}.issuperset(keeper.twinned)
+            is_useless = not (is_kept and keeper.twin_groups and keeper in self.all)
+        elif process.holder is not None:
             is_useless = process.holder.is_retired
         elif (line := self.setup.lines.get(process.line)) is None:
             is_useless = True

@@ -51,6 +51,10 @@ class Process(Account):
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
     kept: list[Copy] = field(default_factory=list)  # stubs of results that can't be pickled
     keeps_for: int | None = None  # the user whose task made the first of those
+    twin_of: Process | None = None  # its origin, if that keeps results: see twins.py
+    twinned: tuple[int, ...] = ()  # the keys of those that its own twins serve,
+    twin_groups: dict[int, float] = field(default_factory=dict)  # to these, with their seconds here
+    has_no_twins: bool = False
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
@@ -83,7 +87,7 @@ class Process(Account):
     @property
     def is_sound(self) -> bool:
         """Whether it may serve further tasks on its values."""
-        return not (self.is_spent or (self.holder and self.holder.is_retired))
+        return not (self.is_spent or self.twin_of or (self.holder and self.holder.is_retired))
 
     @property
     def next_inputs(self) -> list[Input]:
@@ -105,7 +109,7 @@ class Process(Account):
 
     def is_open_to(self, user: int) -> bool:
         """A task can end its process, so it stays away from the results that others keep there."""
-        return not self.kept or self.keeps_for == user
+        return (not self.kept or self.keeps_for == user) and self.twin_of is None
 
     def lacks(self, values: list[Value]) -> set[Value]:
         return set(values).difference(self.values, self.holder.values if self.holder else ())

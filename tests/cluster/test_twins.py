@@ -1,0 +1,116 @@
+"""Tasks that only read a result that can't be pickled run at once, and no change to it is lost."""
+
+import os
+import sqlite3
+import threading
+import time
+import types
+
+import numpy as np
+import pytest
+
+from tests.cluster.rig import MIB, Rig
+
+TASKS, SECONDS = 24, 0.06
+
+
+@pytest.fixture
+def client():
+    with Rig(1, slots=3, cap=768 * MIB) as rig:
+        yield rig.client
+
+
+def database():
+    connection = sqlite3.connect(":memory:")
+    connection.executescript("create table seen(a); insert into seen values (0)")
+    return types.SimpleNamespace(connection=connection, notes=[])
+
+
+def count(value):
+    return value.connection.execute("select count(*) from seen").fetchone()[0] + len(value.notes)
+
+
+def model():
+    import onnxruntime.datasets
+
+    return onnxruntime.InferenceSession(onnxruntime.datasets.get_example("sigmoid.onnx"))
+
+
+def predict(session):
+    return 2 * session.run(None, {"x": np.zeros((3, 4, 5), "f4")})[0].max()
+
+
+def engine(path):
+    return __import__("sqlalchemy").create_engine(f"sqlite:///{path}")
+
+
+def select(engine):
+    with engine.connect() as connection:
+        return connection.exec_driver_sql("select 1").scalar()
+
+
+@pytest.mark.parametrize(
+    ("library", "make", "read"),
+    [("sqlite3", database, count), ("onnxruntime", model, predict), ("sqlalchemy", engine, select)],
+)
+def test_readers_use_several_processes(client, library, make, read, tmp_path, monkeypatch):
+    def task(i, value):
+        time.sleep(SECONDS)
+        return read(value), os.getpid(), np.random.random()
+
+    monkeypatch.setenv("ORT_DISABLE_TELEMETRY", "1")
+    pytest.importorskip(library)
+    value = client.submit(make, *[str(tmp_path / "db")] * (make is engine))
+    seen = client.gather(client.map(task, range(TASKS), value=value))
+    answers, pids, draws = map(set, zip(*seen, strict=True))
+    assert answers == {1} and len(pids) > 1 and len(draws) == TASKS
+
+
+@pytest.mark.parametrize("has_lock", [True, False])
+def test_tasks_that_share_a_lock_or_have_an_effect_run_one_at_a_time(client, has_lock, tmp_path):
+    def task(i, value):
+        time.sleep(SECONDS)
+        return (has_lock or (tmp_path / "file").write_text("x")) and os.getpid()
+
+    value = client.submit(lambda: (database(), has_lock and threading.Lock()))
+    assert len(set(client.gather(client.map(task, range(8), value=value)))) == 1
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+@pytest.mark.parametrize("first", [0, TASKS // 2])
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda value: value.connection.execute("insert into seen values (1)"),
+        lambda value: value.notes.append(1),
+    ],
+)
+def test_every_change_reaches_the_original_once(client, change, first):
+    def task(i, value):
+        time.sleep(SECONDS)
+        if i >= first:
+            change(value)
+
+    value = client.submit(database)
+    client.gather(client.map(task, range(TASKS), value=value))
+    assert client.submit(count, value).result() == 1 + TASKS - first
+
+
+def test_readers_see_what_was_written_since_earlier_ones_ran(client):
+    value = client.submit(database)
+    for rows in 1, 2:
+        read = client.map(
+            lambda _, it: time.sleep(SECONDS) or count(it), range(9), it=value, pure=False
+        )
+        assert client.gather(read) == [rows] * 9
+        client.submit(lambda it: it.notes.append(1), value, pure=False).result()
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+def test_a_result_that_must_stay_is_made_beside_the_original(client):
+    def task(i, value):
+        return time.sleep(SECONDS) if i < TASKS - 1 else value.connection.cursor()
+
+    value = client.submit(database)
+    made = client.map(task, range(TASKS), value=value)
+    assert client.submit(lambda c, it: c.connection is it.connection, made[-1], value).result()
