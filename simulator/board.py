@@ -15,6 +15,10 @@ class Board:
         self._unseen: list[WentOn] = []
         self._news: list[WentOn] = []
 
+    @property
+    def has_unseen_news(self) -> bool:
+        return bool(self._unseen)
+
     def offer(self, offer: Offer) -> None:
         cards = self._offers | dict(offer.fresh)
         self._offers = {card: cards.pop(card) for card in offer.order if card in cards}

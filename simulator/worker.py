@@ -80,7 +80,7 @@ class Worker(Peer):
 
     def perform(self, action: Action, arguments: tuple[Any, ...]) -> None:
         action(*arguments)
-        ready = self.machine.ready(self.clock.now)
+        ready = self.machine.ready(self.clock.now, comes_again=self.board.has_unseen_news)
         if ready.greeting is not None:
             self._send_greeting(list(ready.greeting))
         for write in (each for each in ready.effects if isinstance(each, effects.Write)):

@@ -92,11 +92,11 @@ def test_a_process_that_has_given_up_its_slot_takes_no_offer():
 
 def test_offers_pin_little_and_give_way_to_a_task_that_grows():
     node = Going()
-    copies = [node.acquire(10 * MIB, key=100 + at) for at in range(10)]
+    copies = [node.acquire(10 * MIB, key=100 + at) for at in range(20)]
     node.run(1)
     for key, copy in enumerate(copies, 2):
         node.run(key, inputs=[copy])
-    assert 0 < sum(copy.size for copy in copies if copy.pins) <= 1000 * MIB // 16
+    assert 0 < sum(copy.size for copy in copies if copy.pins) <= 1000 * MIB // 8
     node.grows(0, 995)
     assert not node.offered and {*node.finish_writes()} == {*copies}
     assert node.has(0, 995) and node.running == [1]

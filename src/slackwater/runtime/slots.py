@@ -60,7 +60,7 @@ log = logging.getLogger(__name__)
 
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
-GATHER_SECONDS = 0.002  # for which outcomes may lie on the board, while plenty is on offer
+GATHER_SECONDS = 0.005  # for which outcomes may lie on the board, while plenty is on offer
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
@@ -185,23 +185,27 @@ class SlotDriver:
         if has_freed or time.monotonic() > self._measured_at + MEASURE_SECONDS:
             self._measure()
 
+    @property
+    def is_gathering(self) -> bool:
+        """Whether a step is sure to follow within GATHER_SECONDS, if the machine needs one."""
+        return self._gathering is not None
+
     def after_step(self) -> None:
         """A task's end is heard of at once, unless many are ending and plenty are on offer."""
-        board = self._machine.board
-        if not (offered := len(board.offered)):
+        machine, board = self._machine, self._machine.board
+        if machine.is_behind or not board.offered:
             return
-        is_plenty = offered > 2 * self._settings.slots
-        if is_plenty and board.steps != self._steps_seen and self._gathering is None:
+        if machine.has_plenty and board.steps != self._steps_seen and self._gathering is None:
             self._gathering = self._loop.call_later(GATHER_SECONDS, self._gather)
         self._steps_seen = board.steps
-        if is_plenty and self._gathering:
-            self._board.listen(offered // 2)
+        if machine.has_plenty and self._gathering:
+            self._board.listen(len(board.offered) // 2)
         elif self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 
     def _gather(self) -> None:
         self._gathering = None
-        if self._board.listen(MOST_OFFERS):
+        if self._machine.is_behind or self._board.listen(0) or self._board.listen(MOST_OFFERS):
             self._step()
 
     def _is_writing(self, process: TaskProcess) -> bool:
@@ -293,6 +297,9 @@ class SlotDriver:
         process = self._processes[index]
         if isinstance(message, Ring):
             process.gate.wake_guard()
+            if self._gathering is not None:
+                self._gathering.cancel()
+                self._gathering = None
             return self._step()
         self._machine.collect(time.monotonic())
         if isinstance(message, Rested):

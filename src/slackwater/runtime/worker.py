@@ -51,7 +51,7 @@ from slackwater.runtime.pleas import Pleas
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.sightings import Sightings
-from slackwater.runtime.slots import SlotDriver
+from slackwater.runtime.slots import GATHER_SECONDS, SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
@@ -63,7 +63,6 @@ SILENT_TICKS = 150  # from the scheduler, before the link is given up for a new 
 CONNECT_SECONDS = 15.0
 RECONNECT_SECONDS = 0.1
 LAST_WORDS_SECONDS = 2.0
-LINGER_SECONDS = 0.003  # for which a worker with plenty queued gathers its reports into one frame
 MOST_MESSAGES = 4_096  # in one frame, which is then at most a few MiB
 COPY_LINKS = 64  # that are accepted, beyond those of exchanges
 MOST_LINK_THREADS = 4  # each way
@@ -335,7 +334,7 @@ class Worker:
         if self._stopped.done():
             return
         self._slots.before_step()
-        ready = self._machine.ready(time.monotonic())
+        ready = self._machine.ready(time.monotonic(), self._slots.is_gathering)
         if ready.greeting is not None:
             assert self._channel is not None
             for page in ready.greeting:
@@ -347,10 +346,11 @@ class Worker:
         self._slots.after_step()
         if ready.messages:
             self._unsent += ready.messages
-            if not ready.may_linger:
+            have_waited = self._slots.is_gathering and not self._machine.is_behind
+            if have_waited or not ready.may_linger:
                 self._send()
             elif self._lingering is None:
-                self._lingering = self._loop.call_later(LINGER_SECONDS, self._send)
+                self._lingering = self._loop.call_later(GATHER_SECONDS, self._send)
 
     def _send(self) -> None:
         if self._lingering is not None:

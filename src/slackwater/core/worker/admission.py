@@ -78,11 +78,12 @@ class Admission:
         free = slots.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
         for place, task in enumerate(islice(slots.queue, count)):
-            if task.card is not None:
-                if free <= 0:
+            if free <= 0 and task.fits_card:  # so it can only have its inputs brought in
+                is_staged = task.losses_when_staged == store.losses and not task.reused
+                if is_staged or task.card is not None or not task.stored:
                     continue
-                if not self._board.withdraw(task):
-                    return True
+            elif not self._board.withdraw(task):
+                return True
             if task.reused:
                 slots.sharing.note_holders(task)
             has_slot = may_start and (free > 0 or task.run.sets_up)

@@ -39,6 +39,10 @@ from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
+REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
+# These change nothing that a worker with plenty on offer must decide at once.
+_ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
+_ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent}
 
 
 class Ready(Struct, gc=False):
@@ -84,9 +88,12 @@ class WorkerMachine:
         self._connecting: events.Connected | None = None
         self._heartbeat = heartbeat
         self._reported_at = 0.0
-        self._is_stopping = False
+        self._is_stopping = self._is_pressed = False
+        self._regranted_at = 0.0
+        self.is_behind = False  # `ready` has put its decisions off
         self._handlers: dict[type, Callable[[Any], object]] = {
             Run: tasks.accept,
+            link.Free: self._free,
             Recall: tasks.recall,
             Lease: self._leased,
             Jury: leasing.appointed,
@@ -119,7 +126,9 @@ class WorkerMachine:
 
     def handle(self, event: events.Event, now: float) -> None:
         self.store.now = now
-        self._handlers.get(type(event), self._handle_other)(event)
+        if (kind := type(event)) not in _ROUTINE or (type(event) is Run and event.urgent):
+            self._is_pressed = True
+        self._handlers.get(kind, self._handle_other)(event)
 
     def collect(self, now: float) -> None:
         """Must come before anything that a process has said, or its death, is reported."""
@@ -141,10 +150,20 @@ class WorkerMachine:
             else leasing.fence(question)
         )
 
-    def ready(self, now: float) -> Ready:
-        """Decides what follows from the events since the last call."""
-        self.collect(now)
-        self._advance()
+    def ready(self, now: float, comes_again: bool = False) -> Ready:
+        """Decides what follows from the events since the last call.
+
+        If the driver `comes_again` within milliseconds, routine events may be left until then.
+        """
+        self.store.now = now
+        self.is_behind = comes_again and not self._is_pressed and self.has_plenty
+        if not self.is_behind:
+            self._is_pressed = False
+            self.board.collect()
+            self._advance()
+        self.store.disk.end_run()  # a page on disk is written only once
+        if self.ledger.arena.warm:
+            self.ledger.settle(spare=self.slots.exposed)
         greeting = None
         if self._connecting is not None:
             self.store.refuse_incoming()  # a Locate made while disconnected was never heard
@@ -172,6 +191,11 @@ class WorkerMachine:
         return ready
 
     @property
+    def has_plenty(self) -> bool:
+        """Whether so many tasks are on offer that no slot needs the worker for a while."""
+        return len(self.board.offered) > 2 * self.settings.slots
+
+    @property
     def calm_until(self) -> float:
         """While nothing here waits, a Tick is needed only for the next heartbeat or lease."""
         store, admission = self.store, self.admission
@@ -183,6 +207,10 @@ class WorkerMachine:
     def recorders(self) -> Recorders:
         """To be kept with the spill file."""
         return self._enrolment.noted
+
+    def _free(self, free: link.Free) -> None:
+        for key, number in free.copies:
+            self.store.free(key, number)
 
     def _leased(self, lease: Lease) -> None:
         self._leasing.granted(lease)
@@ -196,9 +224,6 @@ class WorkerMachine:
     def _handle_other(self, event: events.Event) -> None:
         store = self.store
         match event:
-            case link.Free():
-                for key, number in event.copies:
-                    store.free(key, number)
             case link.DeleteUnclaimed():
                 self._enrolment.delete_unclaimed()
                 self._report_health()
@@ -285,8 +310,6 @@ class WorkerMachine:
             self._effects.append(self._departure.exit(self.health.dismissed))
         if self.slots.queue:
             self._offer()
-        self.store.disk.end_run()  # a page on disk is written only once
-        self.ledger.settle(spare=self.slots.exposed)
 
     def _retire_processes(self) -> None:
         """One that is spent or leaks must rest, to be replaced."""
@@ -317,7 +340,9 @@ class WorkerMachine:
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now
-        self.board.clear()  # which also has each process's grant worked out again
+        if now > self._regranted_at + REGRANT_SECONDS or self.slots.has_useless_leader:
+            self._regranted_at = now
+            self.board.clear()
         store.expire_offers()
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)

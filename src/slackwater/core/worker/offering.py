@@ -18,9 +18,9 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.slots import Execute
 
-REACH_SECONDS = 0.01  # of work for each slot, which outlasts a busy turn of the worker's loop
+REACH_SECONDS = 0.025  # of work for each slot, which outlasts a busy turn of the worker's loop
 LEAST_SECONDS = 1e-4  # that a task is taken to last
-MEMORY_SHARE = 16  # offers pin and reserve at most this fraction of usable memory
+MEMORY_SHARE = 8  # offers pin and reserve at most this fraction of usable memory
 
 
 class Offering:
@@ -52,10 +52,9 @@ class Offering:
                 if not task.fits_card or task.reasons:
                     break
                 if task.stored:
-                    is_staged = task.losses_when_staged == store.losses
                     if task.reused:
                         slots.sharing.note_holders(task)
-                        is_staged = task.losses_when_staged == store.losses
+                    is_staged = task.losses_when_staged == store.losses
                     if not is_staged and store.is_swamped and task.lacks_input(store):
                         break
                     if not is_staged and task.stage(store, task.resident_inputs, keep_free) != 0:

@@ -76,6 +76,7 @@ class Seceding:
     def _break_deadlock(self, stalled: bool) -> None:
         """By the gentlest means. Of the seceded tasks at one depth, the oldest always stays."""
         slots, queue = self._slots, self._slots.queue
+        self._tasks.board.clear()
         if task := self._locked_out():
             reason = "takes a result that can't be pickled, from the process of a task that waits"
             return self._tasks.end(task, Failure(Cause.NO_ROOM, reason))

@@ -56,6 +56,11 @@ class Slots(Pool):
         return self.share // 8
 
     @property
+    def has_useless_leader(self) -> bool:
+        """One that would be replaced if it rested."""
+        return any(each.suit in self.suits and self._is_useless(each) for each in self.all)
+
+    @property
     def has_tasks(self) -> bool:
         return bool(self.queue) or any(each.task for each in self.everyone)
 

@@ -161,6 +161,8 @@ class Tasks:
         if stored:
             self._slots.sharing.partitions.add_to(task)
         self._slots.sharing.caches.add_to(task)
+        if task.reused:
+            self._slots.sharing.values_of(task)  # which strikes those that are cheap to load
         if not is_current:
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():
