@@ -60,7 +60,6 @@ log = logging.getLogger(__name__)
 
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
-GATHER_SECONDS = 0.005  # for which outcomes may lie on the board, while plenty is on offer
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
 
 
@@ -187,7 +186,7 @@ class SlotDriver:
 
     @property
     def is_gathering(self) -> bool:
-        """Whether a step is sure to follow within GATHER_SECONDS, if the machine needs one."""
+        """Whether a step is sure to follow within its `linger`, if the machine needs one."""
         return self._gathering is not None
 
     def after_step(self) -> None:
@@ -196,10 +195,10 @@ class SlotDriver:
         if machine.is_behind or not board.offered:
             return
         if machine.has_plenty and board.steps != self._steps_seen and self._gathering is None:
-            self._gathering = self._loop.call_later(GATHER_SECONDS, self._gather)
+            self._gathering = self._loop.call_later(machine.linger, self._gather)
         self._steps_seen = board.steps
         if machine.has_plenty and self._gathering:
-            self._board.listen(len(board.offered) // 2)
+            self._board.listen(self._settings.slots + len(board.offered) // 4)
         elif self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 

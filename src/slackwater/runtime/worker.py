@@ -25,7 +25,7 @@ from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.enrolment import most_listed
 from slackwater.core.worker.extents import MOST_PACKED
-from slackwater.core.worker.machine import WorkerMachine
+from slackwater.core.worker.machine import LEAST_LINGER, WorkerMachine
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
 from slackwater.net import links
@@ -51,7 +51,7 @@ from slackwater.runtime.pleas import Pleas
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.sightings import Sightings
-from slackwater.runtime.slots import GATHER_SECONDS, SlotDriver
+from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
@@ -347,10 +347,10 @@ class Worker:
         if ready.messages:
             self._unsent += ready.messages
             have_waited = self._slots.is_gathering and not self._machine.is_behind
-            if have_waited or not ready.may_linger:
+            if have_waited or not self._machine.linger:
                 self._send()
             elif self._lingering is None:
-                self._lingering = self._loop.call_later(GATHER_SECONDS, self._send)
+                self._lingering = self._loop.call_later(LEAST_LINGER, self._send)
 
     def _send(self) -> None:
         if self._lingering is not None:

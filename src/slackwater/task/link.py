@@ -38,20 +38,23 @@ class Link:
         self._total = ctypes.PyDLL(None).slackwater_total
         self._total.restype = ctypes.c_int64
         self._sent = self._home = self._card = self._suit = 0
+        self._rings = False
         self._taken: memoryview | None = None  # the order that it has gone on to
         os.register_at_fork(after_in_child=self._disown)
 
     def next_order(self) -> ToSlot | Execute:
         if (taken := self._taken) is not None:
             self._taken = None
-            return self._decode_order(taken)
+            order = self._decode_order(taken)
+            self._rings = order.rings
+            return order
         if not isinstance(message := self.receive(), Take):
             return message
         self._home = self._card = message.card
         body = self._board.body(message.card, message.rest)
         del message  # it may be large
         order = self._decode_order(body)
-        self._suit = order.suit
+        self._suit, self._rings = order.suit, order.rings
         return order
 
     def finish(self, outcome: Outcome, page: Page) -> None:
@@ -74,7 +77,7 @@ class Link:
         self._taken = board.bytes[start : start + (taken >> 1 & 0x7FFF)]
         page.refused = page.peak = page.waited = page.stage = page.cleared = 0
         page.in_task = 1
-        if taken & 1 or page.dozing:
+        if taken & 1 or self._rings or page.dozing:
             self.send(Ring())
 
     def send(self, message: FromSlot) -> None:

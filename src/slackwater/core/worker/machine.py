@@ -39,6 +39,7 @@ from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
+LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.02, 1 / 3  # seconds, and of the queue's work
 REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
 # These change nothing that a worker with plenty on offer must decide at once.
 _ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
@@ -51,7 +52,6 @@ class Ready(Struct, gc=False):
     greeting: Iterator[link.Inventory | link.Register] | None  # to send, one frame each
     effects: list[Effect]
     messages: list[link.FromWorker]  # for the scheduler; dropped if there is no link
-    may_linger: bool  # enough tasks are queued that these messages may wait for more
 
 
 class WorkerMachine:
@@ -184,11 +184,18 @@ class WorkerMachine:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:
             self._timesheet.hand_in()  # its job may just have ended
-        may_linger = len(self.slots.queue) > 2 * self.settings.slots and not self.health.paused
-        ready = Ready(greeting, self._effects.copy(), self._outbox.copy(), may_linger)
+        ready = Ready(greeting, self._effects.copy(), self._outbox.copy())
         self._effects.clear()
         self._outbox.clear()
         return ready
+
+    @property
+    def linger(self) -> float:
+        """Seconds for which outcomes and reports may wait for more, as enough tasks are queued."""
+        each_slot = len(self.slots.queue) / self.settings.slots
+        if each_slot <= 2 or self.health.paused:
+            return 0.0
+        return min(LEAST_LINGER + LINGER_SHARE * each_slot * self.board.seconds, MOST_LINGER)
 
     @property
     def has_plenty(self) -> bool:
