@@ -103,7 +103,7 @@ class TaskProcess:
         if self._channel is None or (self._in_task and isinstance(message, Fork | Close)):
             self._held.append(message)
         else:
-            if isinstance(message, Take | Hold):
+            if type(message) in (Take, Hold):
                 self._in_task = isinstance(message, Take)
             self._channel.send(message)
 
@@ -157,7 +157,7 @@ class TaskProcess:
 
     def _hear(self, message: FromSlot) -> None:
         self.messages += not isinstance(message, Ring)
-        if isinstance(message, Rested | Stale):
+        if type(message) in (Rested, Stale):
             self._in_task = False
             if self._held:
                 self._send_held()

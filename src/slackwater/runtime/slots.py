@@ -41,6 +41,7 @@ from slackwater.protocol.slots import (
     Rested,
     Result,
     Ring,
+    Take,
     ToSlot,
 )
 from slackwater.runtime import StartError
@@ -61,6 +62,7 @@ log = logging.getLogger(__name__)
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
+_AT_REST = Result, Raised, Idle, NeedInputs, NeedOutput, Loaded
 
 
 def _seconds_suspended() -> float:
@@ -97,6 +99,7 @@ class SlotDriver:
         self._board = board
         self._gathering: asyncio.TimerHandle | None = None
         self._steps_seen = 0
+        self._dealt: list[tuple[TaskProcess, Take]] = []  # and not yet woken
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
@@ -192,6 +195,8 @@ class SlotDriver:
     def after_step(self) -> None:
         """A task's end is heard of at once, unless many are ending and plenty are on offer."""
         machine, board = self._machine, self._machine.board
+        if self._dealt:
+            self._wake_dealt()
         if machine.is_behind or not board.offered:
             return
         if machine.has_plenty and board.steps != self._steps_seen and self._gathering is None:
@@ -202,6 +207,12 @@ class SlotDriver:
         elif self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 
+    def _wake_dealt(self) -> None:
+        """Only after the offers, as a process may take the worker's core and find none."""
+        for process, take in self._dealt:
+            process.tell(take)
+        self._dealt.clear()
+
     def _gather(self) -> None:
         self._gathering = None
         if self._machine.is_behind or self._board.listen(0) or self._board.listen(MOST_OFFERS):
@@ -211,14 +222,15 @@ class SlotDriver:
         return process.is_writing(self._board.began_at.get(process.index, 0.0))
 
     def perform(self, effect: effects.SlotEffect) -> None:
+        if type(effect) is effects.Offer:
+            for _, order in effect.fresh:
+                if order.output_size:
+                    self._arena.claim(order.output_offset, order.output_size)
+            return self._board.offer(effect)
+        if type(effect) is effects.Tell:
+            return self._tell(effect.slot, effect.message)
+        self._wake_dealt()
         match effect:
-            case effects.Tell():
-                self._tell(effect.slot, effect.message)
-            case effects.Offer():
-                for _, order in effect.fresh:
-                    if order.output_size:
-                        self._arena.claim(order.output_offset, order.output_size)
-                self._board.offer(effect)
             case effects.Start():
                 try:
                     self._start(effect.slot, effect.parent)
@@ -271,14 +283,17 @@ class SlotDriver:
 
     def _tell(self, index: int, message: ToSlot | Execute | ToGate) -> None:
         process, slot = self._processes[index], self._machine.slots.at(index)
+        if isinstance(message, Execute):
+            if message.output_size:
+                self._arena.claim(message.output_offset, message.output_size)
+            process.gate.begin_task(message.allowance)
+            return self._dealt.append((process, self._board.deal(index, message)))
+        self._wake_dealt()
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
         elif isinstance(message, Allow):
             process.gate.allow(message.allowance, message.denied, message.cleared)
         else:
-            if isinstance(message, Execute):
-                process.gate.begin_task(message.allowance)
-                message = self._board.deal(index, message)
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
@@ -333,7 +348,7 @@ class SlotDriver:
             self._sightings.heard(message, run.key, run.group, slot.started)
         if isinstance(message, Timed) or self.recorder.heard(message, run):
             return
-        if isinstance(message, Result | Raised | Idle | NeedInputs | NeedOutput | Loaded):
+        if isinstance(message, _AT_REST):
             self._report(events.SlotSaid(index, process.gate.lower()))
         self._report(events.SlotSaid(index, message))
         self._step()

@@ -39,7 +39,7 @@ from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
-from slackwater.protocol.tasks import Erred
+from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
@@ -266,7 +266,9 @@ class Worker:
     def _hear(self, messages: list[link.ToWorker]) -> None:
         now = time.monotonic()
         for message in messages:
-            if isinstance(message, link.WorkerWelcome):
+            if type(message) is Run:
+                pass
+            elif isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
                 self._has_served = True
             elif isinstance(message, Ping):

@@ -82,14 +82,17 @@ class Admission:
                 is_staged = task.losses_when_staged == store.losses and not task.reused
                 if is_staged or task.card is not None or not task.stored:
                     continue
-            elif not self._board.withdraw(task):
-                return True
-            if task.reused:
+            if task.reused and task.card is None:
                 slots.sharing.note_holders(task)
             has_slot = may_start and (free > 0 or task.run.sets_up)
             slot = slots.idle_for(task) if has_slot else None
             if has_slot and slots.short and may_reclaim:
                 return self._make_room(task, None, slots.short)
+            if task.card is not None:
+                if slot is None:
+                    continue
+                if not self._board.withdraw(task) or task.reused:
+                    return True
             if slot is not None and not self._fits_beside_running(task, slot):
                 task.waiting_since = task.waiting_since or store.now
                 self.holding_back, may_reclaim, slot = True, False, None

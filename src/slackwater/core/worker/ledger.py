@@ -47,7 +47,7 @@ class Ledger:
         """Adds what is in use already, which it is too late to refuse, or takes off what is not."""
         self.heap += heap
         self.allowances += allowances
-        if heap + allowances > 0:
+        if heap + allowances > 0 and self.arena.warm:
             self.settle()
 
     def reserve(self, heap: int = 0, allowances: int = 0) -> bool:
@@ -70,7 +70,7 @@ class Ledger:
 
     def settle(self, spare: int = 0) -> None:
         """Gives back as many warm pages as stand in the way of what is reserved, and `spare`."""
-        if (short := spare - self.untouched) > 0:
+        if (short := spare - self.available + self.arena.warm) > 0:
             self._cool(short)
 
     def _cool(self, size: int) -> None:

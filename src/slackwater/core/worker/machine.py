@@ -334,7 +334,7 @@ class WorkerMachine:
         free = slots.free_slots
         if is_short or is_ending or slots.least_depth or free < 0 or not self.store.connected:
             self.board.clear()
-        elif not free and slots.suits:
+        elif slots.suits and free < slots.count:
             self._offering.advance(room=-self._pausing.excess_to_pause // 2)
 
     @property

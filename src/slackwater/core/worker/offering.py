@@ -1,4 +1,4 @@
-"""Decides which queued tasks are on offer on the board, while every slot is busy.
+"""Decides which queued tasks are on offer on the board.
 
 They are the first of the queue that are ready, up to one that must be dealt: because it needs
 another process than those that are running, or memory that must be planned for.
