@@ -48,7 +48,7 @@ class Slot:
         self._worker = worker
         self._index = index
         self._kept = FORK_BYTES if is_fork else FRESH_BYTES  # imports and leaks
-        self._peak = self._suit = 0
+        self._peak = self._suit = self._most_held = 0
         self._is_waiting = False  # for memory
         self._ended = False
         self._attempt: Attempt | None = None
@@ -140,7 +140,7 @@ class Slot:
                 order = yield link.Idle()
             elif isinstance(order, link.Execute):
                 self.task, self._peak = self._worker.world.work.tasks[order.key], 0
-                self._suit = order.suit
+                self._suit, self._most_held = order.suit, order.most_held or self._most_held
                 self.task.last_began, self.task.worker = self, self._worker.name
                 outcome = yield from self._execute(self.task, order)
                 self.task = self._attempt = None
@@ -151,7 +151,7 @@ class Slot:
     def _go_on(self, outcome: link.Outcome) -> Generator[Step, Any, Any]:
         """Returns its next order."""
         worker = self._worker
-        card = worker.board.first(self._suit)
+        card = worker.board.first(self._suit) if self.resident <= self._most_held else 0
         if not card or isinstance(outcome, link.Raised) or outcome.tainted:
             self._suit = 0
             return (yield outcome)

@@ -32,6 +32,7 @@ from slackwater.protocol.slots import (
     Raising,
     Rested,
     Result,
+    Ring,
     Shrink,
 )
 from slackwater.runtime.board import SharedBoard
@@ -147,7 +148,9 @@ class FakeWorker:
         if not header:
             raise Died(self.process.wait())
         body = self.link.recv(int.from_bytes(header, "little"), socket.MSG_WAITALL)
-        if isinstance(message := self.decoder.decode(body), Idle | Rested):
+        if isinstance(message := self.decoder.decode(body), Ring):
+            return self.receive()
+        if isinstance(message, Idle | Rested):
             self.held = self.gate.lower().size
         return self.board.outcome(message) if isinstance(message, Rested) else message
 

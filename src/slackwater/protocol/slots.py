@@ -75,6 +75,7 @@ class Execute(Message):
     progress: bytes = b""  # as in Run
     own_files: bytes = b""  # as in Run
     watched: tuple[int, ...] = ()  # inputs that stay, and that twins have or might have copies of
+    most_held: int = 0  # if it was dealt: a process that is left holding more takes no offer
     rings: bool = False  # the worker must hear of its end at once
 
 

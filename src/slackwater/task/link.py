@@ -37,7 +37,7 @@ class Link:
         self._go_on = self._board.native.slackwater_go_on
         self._total = ctypes.PyDLL(None).slackwater_total
         self._total.restype = ctypes.c_int64
-        self._sent = self._home = self._card = self._suit = 0
+        self._sent = self._home = self._card = self._suit = self._most_held = 0
         self._rings = False
         self._taken: memoryview | None = None  # the order that it has gone on to
         os.register_at_fork(after_in_child=self._disown)
@@ -54,7 +54,7 @@ class Link:
         body = self._board.body(message.card, message.rest)
         del message  # it may be large
         order = self._decode_order(body)
-        self._suit, self._rings = order.suit, order.rings
+        self._suit, self._most_held, self._rings = order.suit, order.most_held, order.rings
         return order
 
     def finish(self, outcome: Outcome, page: Page) -> None:
@@ -64,6 +64,7 @@ class Link:
         held = self._total(ctypes.byref(page), 0)
         body = self._encode((outcome, held, page.peak, page.free_heap, time.time()))
         is_plain = type(outcome) is Result and not (outcome.tainted or outcome.keeps)
+        is_plain = is_plain and held - page.free_heap <= self._most_held
         board, suit = self._board, self._suit if is_plain else 0
         with self.lock:
             taken = self._go_on(

@@ -22,6 +22,7 @@ from slackwater.protocol.tasks import Input, Seceded
 
 REST_SECONDS = 10.0  # an idle process then gives its caches back
 CARDS_A_SLOT, CAP_A_CARD = 192, 2 * MIB
+LEAST_LEFT_BEHIND = 4 * MIB  # that could be in the way of a process's next task
 MOST_SUITS = (1 << 31) - 1  # which last for years
 
 
@@ -153,6 +154,7 @@ class Slots(Pool):
                 self.twins.prepare(slot, task, order, self.queue)
             elif not slot.is_spent:
                 slot.suit = order.suit = self._suit_of(slot)
+                order.most_held = slot.held + max(self._bloat // 2, LEAST_LEFT_BEHIND)
         self.tell(slot, order)
 
     def importing(self, slot: Process, module: str) -> None:
