@@ -12,6 +12,7 @@ from slackwater.core.state.records import STATE_NAMES, Batch, Session
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.coordination import Process
+from slackwater.protocol.tasks import unpacked
 
 
 class _StoredBatch(Batch):
@@ -171,7 +172,7 @@ def copy_of(result):
 
 
 def sent(peer, kind):
-    return [message for message in peer.outbox if isinstance(message, kind)]
+    return [message for message in unpacked(peer.outbox) if isinstance(message, kind)]
 
 
 def told_finished(session):

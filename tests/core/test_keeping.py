@@ -5,8 +5,8 @@ import copy
 import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
+from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.events import Closed, Copied, WorkerSpoke
-from slackwater.core.scheduler.serving import quota
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.stamps import Stamps
@@ -78,7 +78,7 @@ def test_a_repeatable_task_runs_again():
 def test_past_a_users_allowance_only_tiny_and_marked_results_are_kept(
     monkeypatch, size, is_marked, is_kept
 ):
-    monkeypatch.setattr(quota, "MOST_KEPT_BYTES", 1)
+    monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", 1)
     desk = Desk()
     _, clear, _ = cleared_and_filled(desk, bytes(size), had_effect=is_marked)
     assert (desk.cluster.result(clear).data is not None) == is_kept

@@ -15,7 +15,7 @@ from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.protocol.tasks import Lease, Renew
+from slackwater.protocol.tasks import Lease, Renew, unpacked
 
 SLICE = 8
 TASKS = 3_000
@@ -80,7 +80,7 @@ class Driver:
     def turn(self):
         ready = self.do(self.machine.ready)
         for link, mail in ready.mail:
-            self.runs += [message for message in mail if isinstance(message, workers.Run)]
+            self.runs += [message for message in unpacked(mail) if type(message) is workers.Run]
             self.replies += mail if link == "client" else []
         if ready.write:
             self.rows += ready.write.rows

@@ -2,6 +2,11 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
 from slackwater.protocol.base import Failure, Message, Output, Record
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
@@ -32,22 +37,33 @@ class Run(Message):
     overflow: float = 0.0  # the share of results like this one that are not going to fit in memory
     bulk: int = 0  # the memory that this message takes to handle, if that must be reserved
     outline: bool = False  # payload and inputs are left out, until the worker sends Describe
+    number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
     files: int = 0  # the newest uploaded file's version when it was submitted
-    sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     user: int = 0  # whose task it is, for sharing memory
     weight: float = 1.0
+    group: int = 0  # to which its slot time is charged
+    most_scratch: int = 0  # that any similar task has needed lately
+    # Its particulars, which are sent only if it has options or has finished before.
+    sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
+    is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
     once: bool = False  # it is marked so, or a rank: once started, it ends in Done or Erred
     depth: int = 0  # deeper ones start first, since their parents wait for them
-    group: int = 0  # to which its slot time is charged
     logs: dict[str, int] | None = None  # as in Options
-    most_scratch: int = 0  # that any similar task has needed lately
     repeatable: bool = False  # as in Options
     repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
     fenced: bool = False  # a second run that must not remove what later tasks may have written
-    number: int = 0  # of this run. Each report on it, and each Recall of it, has that as `run`
-    is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
     progress: bytes = b""  # from the Done of its first run
     own_files: bytes = b""  # from its last Done. It may remove those though it is `fenced`
+
+
+# The scheduler's table writes each Run straight into these bytes: see native/table/runs.c.
+PackedRun = msgspec.Raw
+_unpack_run = msgspec.msgpack.Decoder(Run).decode
+
+
+def unpacked(mail: Iterable[Any]) -> list[Any]:
+    """A scheduler's mail as its reader would have it, for one that takes it with no link."""
+    return [_unpack_run(each) if type(each) is PackedRun else each for each in mail]
 
 
 class Recall(Message):

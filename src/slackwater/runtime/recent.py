@@ -10,7 +10,9 @@ from __future__ import annotations
 import mmap
 import os
 import struct
+from array import array
 from collections.abc import Sequence
+from itertools import chain
 from pathlib import Path
 
 from slackwater.protocol.workers import Made
@@ -32,8 +34,10 @@ class Recent:
         return [entry + meaning for entry, meaning in zip(*rings, strict=True) if entry[0]]
 
     def add(self, entries: Sequence[Made]) -> None:
-        _write(self._meanings, [_MEANING.pack(each[3]) for each in entries])
-        _write(self._results, [_ENTRY.pack(*each[:3]) for each in entries])
+        numbers = array("q", chain.from_iterable(entries))  # every supported CPU is little-endian
+        _write(self._meanings, numbers[3::4].tobytes())
+        del numbers[3::4]
+        _write(self._results, numbers.tobytes())
 
 
 def _open(path: Path, size: int) -> mmap.mmap:
@@ -45,8 +49,8 @@ def _open(path: Path, size: int) -> mmap.mmap:
         os.close(descriptor)
 
 
-def _write(ring: mmap.mmap, entries: list[bytes]) -> None:
-    packed = b"".join(entries)[-len(ring) :]
+def _write(ring: mmap.mmap, entries: bytes) -> None:
+    packed = entries[-len(ring) :]
     room = len(ring) - ring.tell()
     ring.write(packed[:room])
     if len(packed) > room:

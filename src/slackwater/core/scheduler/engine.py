@@ -211,7 +211,7 @@ class Engine:
             self.reservations.offered(worker)
 
     @native
-    def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None: ...
+    def worker_said(self, worker: Worker, messages: list[workers.FromWorker], /) -> None: ...
 
     def _fetched(self, worker: Worker, fetched: workers.Fetched) -> None:
         self.claims.fetched(worker, fetched)

@@ -69,7 +69,7 @@ class Links:
         self._queued: dict[Link, None] = {}  # behind that one
 
     @native
-    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None: ...
+    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]], /) -> None: ...
 
     def _newcomer_spoke(self, link: Link, messages: list[workers.FromWorker]) -> None:
         if link in self._closing:
@@ -135,7 +135,7 @@ class Links:
         self._greetings, self._closing = [], {}
 
     @native
-    def _collect(self, workers: dict[Worker, None], mail: list[tuple[Link, list[Any]]]) -> None:
+    def _collect(self, workers: dict[Worker, None], mail: list[tuple[Link, list[Any]]], /) -> None:
         """Empties their outboxes, with orders to free copies first. Hangs up on the dead."""
 
     def _consider(self, link: Link, newcomer: _Newcomer) -> None:

@@ -27,6 +27,7 @@ from slackwater.core.state.records import (
 from slackwater.core.state.speeds import Speeds
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
+from slackwater.protocol.tasks import PackedRun
 from slackwater.protocol.views import LostWorker, Totals
 from slackwater.protocol.workers import Recall, ToWorker
 
@@ -115,7 +116,7 @@ class Cluster:
         return self.in_memory + self.spilled_bytes
 
     @native
-    def result(self, key: int) -> Result | None: ...
+    def result(self, key: int, /) -> Result | None: ...
 
     def results(self, keys: Iterable[int]) -> list[Result]:
         """Those that are known."""
@@ -129,7 +130,7 @@ class Cluster:
                 del self.offspring[task.options.parent]
 
     @native
-    def tell(self, worker: Worker, message: ToWorker) -> None: ...
+    def tell(self, worker: Worker, message: ToWorker | PackedRun, /) -> None: ...
 
     def recall(
         self,
@@ -186,15 +187,15 @@ class Cluster:
         self.any_stays |= stays
 
     @native
-    def record(self, result: Result, worker: Worker, copy: int) -> None:
+    def record(self, result: Result, worker: Worker, copy: int, /) -> None:
         """From here on the copy counts: promise 1."""
 
     @native
-    def strike(self, result: Result, worker: Worker) -> None:
+    def strike(self, result: Result, worker: Worker, /) -> None:
         """Takes a copy off the record for good, and has it deleted."""
 
     @native
-    def strike_all(self, result: Result) -> None: ...
+    def strike_all(self, result: Result, /) -> None: ...
 
     def discard(self, worker: Worker, key: int, copy: int) -> None:
         """Has a copy that is not on record deleted."""
@@ -239,7 +240,7 @@ class Cluster:
             self.hot[result.key] = result
 
     @native
-    def _count_in_memory(self, result: Result, worker: Worker, change: int) -> None: ...
+    def _count_in_memory(self, result: Result, worker: Worker, change: int, /) -> None: ...
 
     def _count_on_disk(self, result: Result, worker: Worker, change: int) -> None:
         self.spilled_bytes += change

@@ -137,16 +137,16 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
 
 
 @native
-def _apply_checksum(cluster: Cluster, result: Result, checksum: int) -> None:
+def _apply_checksum(cluster: Cluster, result: Result, checksum: int, /) -> None:
     """Its job counts it as finished, once. Any kept bytes were another generation's."""
 
 
 @native
-def _apply_kept(result: Result, data: bytes) -> None: ...
+def _apply_kept(result: Result, data: bytes, /) -> None: ...
 
 
 @native
-def _charge(batch: Batch, size: int) -> None:
+def _charge(batch: Batch, size: int, /) -> None:
     """For bytes of results in the journal."""
 
 
@@ -173,5 +173,5 @@ class Facts:
         apply(self._cluster, result, fact, value)
 
     @native
-    def deliver(self, result: Result) -> None:
+    def deliver(self, result: Result, /) -> None:
         """A user has this result, or something that was made from it."""

@@ -68,7 +68,7 @@ class History:
         self._note(result, fact, encode(value))
 
     @native
-    def _note(self, result: Result, fact: int, packed: bytes) -> None: ...
+    def _note(self, result: Result, fact: int, packed: bytes, /) -> None: ...
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)

@@ -66,7 +66,7 @@ def laid_out(*numbers: str) -> Callable[[T], T]:
 
 
 @native
-def _class_of_numbers(are_real: dict[str, bool]) -> type: ...
+def _class_of_numbers(are_real: dict[str, bool], /) -> type: ...
 
 
 @native

@@ -25,6 +25,7 @@ from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import HUNG_DISK
+from slackwater.protocol.tasks import PackedRun
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -212,12 +213,13 @@ def make_task(
     deps: tuple[Result, ...],
     payload: bytes,
     options: Options | None,
+    /,
 ) -> Task:
     """With its first result, but in no index or count."""
 
 
 @native
-def further_result(key: int, task: Task) -> Result: ...
+def further_result(key: int, task: Task, /) -> Result: ...
 
 
 @dataclass(slots=True, eq=False, repr=False)
@@ -424,7 +426,7 @@ class Worker:
     times_shunned: int = 0
     missed: bool = False  # while it was shunned, by a task that no other worker can run
     unreachable: bool = False  # the scheduler has lately failed to read from it
-    outbox: list[ToWorker] = field(default_factory=list)
+    outbox: list[ToWorker | PackedRun] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
     held: ByKey[Result] = field(default_factory=ByKey)  # its copies, oldest first
     on_disk: set[int] = field(default_factory=set)

@@ -201,7 +201,7 @@ class Speeds:
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
     @native
-    def timed(self, worker: Worker, group: Group, seconds: float) -> float:
+    def timed(self, worker: Worker, group: Group, seconds: float, /) -> float:
         """Learns from a finished task. Returns how long it would have taken on most workers."""
 
     def _name_slow_task(self, worker: Worker, group: Group, times: float) -> None:
@@ -214,7 +214,7 @@ class Speeds:
         self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
 
     @native
-    def lags(self, worker: Worker) -> bool:
+    def lags(self, worker: Worker, /) -> bool:
         """This never lapses, since it costs a worker only the tasks that others are free for."""
 
     def awaited(self, senders: list[Worker], reader: Worker) -> None:

@@ -27,7 +27,7 @@ _CHECKSUM = int(Fact.CHECKSUM)
 
 
 @native
-def made_from_current_inputs(task: Task, basis: int) -> bool: ...
+def made_from_current_inputs(task: Task, basis: int, /) -> bool: ...
 
 
 class Generations:

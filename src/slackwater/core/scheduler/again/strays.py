@@ -115,7 +115,7 @@ class Strays:
         return name in self._given_up_earlier
 
     @native
-    def reported(self, worker: Worker, key: int, number: int) -> Task | None:
+    def reported(self, worker: Worker, key: int, number: int, /) -> Task | None:
         """A run has ended. Returns its task, unless that had moved on."""
 
     def _stray_reported(self, worker: Worker, key: int) -> None:

@@ -10,7 +10,7 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import StoredWants
 from slackwater.protocol.base import Failure
@@ -19,6 +19,7 @@ _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
 _APPLIED_HERE = {*_HOLDS, Fact.SAVED}
 
 
+@laid_out()
 class Holds:
     """Applies facts. It is the only writer of a session's `held` and `wanted`."""
 
@@ -64,7 +65,7 @@ class Holds:
             self._lifecycle.let_go(result)
 
     @native
-    def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
+    def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]], /) -> None:
         """Each is a fact, a key and a value. Those about forgotten results are passed over."""
 
     def session(self, number: int) -> Session:
@@ -80,11 +81,8 @@ class Holds:
         else:
             self.commit(result, Fact.WANTED, session.number)
 
-    def release(self, session: Session, result: Result) -> None:
-        if self._wants.is_only_here(session.number, result):
-            self._let_go(session, result)
-        else:
-            self.commit(result, Fact.RELEASED, session.number)
+    @native
+    def release(self, session: Session, result: Result, /) -> None: ...
 
     def read_wants(self, name: int, stored: StoredWants | None) -> None:
         former = self._wants.stored(name)
@@ -101,19 +99,12 @@ class Holds:
 
     def _hold_by_name(self, session: Session, result: Result) -> None:
         is_held = result.key in session.held
-        self.hold(session, result, wanted=True)
+        self.hold(session, result, True)
         self._wants.add(session.number, result, is_held)
         self._lifecycle.activate(result)
 
-    def hold(self, session: Session, result: Result, wanted: bool) -> None:
-        if result.key not in session.held:
-            session.held[result.key] = result
-            self._lifecycle.hold(result)
-        else:
-            self._wants.held_again(session.number, result)
-        if wanted:
-            session.wanted[result.key] = result
-            self._delivery.report_end(session, result)
+    @native
+    def hold(self, session: Session, result: Result, wanted: bool, /) -> None: ...
 
     def hold_for_row(self, shelf: int, name: int, keys: Sequence[int]) -> None:
         """A dataset, item or receipt holds these, in place of any that it held."""
@@ -154,11 +145,5 @@ class Holds:
         for result in [each for each in self.detached.values() if each.checksum]:
             self._ended(result)
 
-    def _let_go(self, session: Session, result: Result) -> None:
-        if session.held.take(result.key):
-            session.wanted.take(result.key)
-            self._wants.remove(session.number, result)
-            if self._cluster.guest_copies:
-                self._cluster.end_guest_copies(result.key, session.number)
-            self._lifecycle.linger(result)
-            self._lifecycle.let_go(result)
+    @native
+    def _let_go(self, session: Session, result: Result, /) -> None: ...

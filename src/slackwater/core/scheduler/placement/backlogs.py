@@ -47,7 +47,7 @@ class Backlogs(dict[Worker, Backlog]):
         return backlog
 
     @native
-    def add(self, task: Task, share: Share, worker: Worker) -> None: ...
+    def add(self, task: Task, share: Share, worker: Worker, /) -> None: ...
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues

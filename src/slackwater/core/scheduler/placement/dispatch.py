@@ -91,7 +91,7 @@ class Placement:
             self._stealing.jobs_with_teams[task.group.job] = None
 
     @native
-    def remove(self, task: Task) -> None: ...
+    def remove(self, task: Task, /) -> None: ...
 
     def opened(self, worker: Worker) -> None:
         self._backlogs.changed[worker] = None
@@ -160,7 +160,7 @@ class Placement:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
     @native
-    def _route_all(self, tasks: list[Task]) -> None:
+    def _route_all(self, tasks: list[Task], /) -> None:
         """Puts each in the backlog of its thief, of a `_wished` worker, of its home or of a member
         of its team, unless it `_goes_ahead`. One just like the last follows that into its lane."""
 
@@ -180,10 +180,10 @@ class Placement:
         return worker
 
     def _goes_ahead(self, task: Task, share: Share, worker: Worker | None) -> bool:
-        """Sends a task at once if it is urgent, or its client is owed a turn."""
+        """It is urgent, or its client is owed a turn. Returns whether it is sent at once."""
         backlogs = self._backlogs
         urgent = task.options is not None and task.options.urgent
-        if not urgent and self._shares.is_owed_a_turn(share):
+        if not urgent:
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
             urgent = urgent and not self._settling.keeps_in_lane(task)
@@ -240,15 +240,15 @@ class Placement:
         return takers
 
     @native
-    def _fill_slots(self, workers: dict[Worker, None]) -> None:
+    def _fill_slots(self, workers: dict[Worker, None], /) -> None:
         """Lists as idle those that are left with a free one."""
 
     @native
-    def _fill_from_backlog(self, worker: Worker) -> None:
+    def _fill_from_backlog(self, worker: Worker, /) -> None:
         """Its free slots."""
 
     @native
-    def _fill_windows(self, workers: dict[Worker, None]) -> None:
+    def _fill_windows(self, workers: dict[Worker, None], /) -> None:
         """A slow worker asks for `_relief` before it takes a task, and a full one asks `Pacing`."""
 
     def _hurry_partners(self, task: Task, worker: Worker, queue: Queue) -> None:
@@ -288,16 +288,6 @@ class Placement:
                 queue.drop_first()
                 self._assign(task, share, backlog, urgent=False)
 
-    def _choose_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
-        """The client to serve next. If its best task was in a lane, that is now in the backlog."""
-        queues, lanes = backlog.queues, self._lanes
-        if lanes.crowded:
-            return self._settling.next_share(backlog, from_lanes)
-        if not (from_lanes and lanes):
-            return min(queues, key=Share.usage) if queues else None
-        in_turn = sorted([*queues, *lanes.next_in_turn()], key=Share.usage)
-        return next((share for share in in_turn if lanes.stock(share, backlog)), None)
-
     def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
         self._enter_window(task, share, backlog.worker)
         if urgent:
@@ -305,4 +295,4 @@ class Placement:
         self._assignments.append((task, backlog.worker, urgent))
 
     @native
-    def _enter_window(self, task: Task, share: Share, worker: Worker) -> None: ...
+    def _enter_window(self, task: Task, share: Share, worker: Worker, /) -> None: ...

@@ -26,7 +26,7 @@ def follows_input(task: Task, worker: Worker) -> bool:
 
 
 @native
-def follower(task: Task) -> Task | None:
+def follower(task: Task, /) -> Task | None:
     """The task of a later job that will let this one's result go, if it waits for no barrier."""
 
 

@@ -23,7 +23,7 @@ from slackwater.core.scheduler.placement.tuning import (
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task, Worker
 
 
@@ -51,6 +51,7 @@ class Lane(Queue):
         return self.dealt + len(self) + unsent // TASKS_A_ROOT
 
 
+@laid_out()
 class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     """Every lane, by client. Tasks leave one only for a worker's backlog."""
 
@@ -63,6 +64,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self.grown: dict[Lane, None] = {}  # since they were offered to idle workers
         # The clients that have lanes: of each user, the longest unserved first; and at each depth.
         self._turns: dict[UserShare, dict[Share, None]] = {}
+        self._in_turn: list[Share] = []  # the last sample, until those change
         self._nested: dict[int, dict[Share, None]] = {}
 
     def add(self, task: Task, share: Share) -> Lane:
@@ -70,6 +72,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if (lanes := self.get(share)) is None:
             lanes = self[share] = {}
             self._turns.setdefault(share.user, {})[share] = None
+            self._in_turn = []
             self._nested.setdefault(share.depth, {})[share] = None
         if (lane := lanes.get(hot)) is None:
             lane = lanes[hot] = Lane(share, hot)
@@ -90,7 +93,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """A sample of the clients that have lanes, in which no user can crowd out another."""
         each = max(SAMPLE // max(len(self._turns), 1), 2)
         users = islice(self._turns.values(), SAMPLE)
-        return [share for shares in users for share in islice(shares, each)]
+        self._in_turn = [share for shares in users for share in islice(shares, each)]
+        return self._in_turn
 
     def stock(self, share: Share, backlog: Backlog) -> bool:
         """Puts a client's best task for a worker in its backlog. False if it has none."""
@@ -146,7 +150,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     @native
-    def first_step(self, share: Share) -> Task | None:
+    def first_step(self, share: Share, /) -> Task | None:
         """The first task that takes no large input, if it follows on from others."""
 
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
@@ -193,12 +197,13 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                 lane.dealt = lane.served = 0
         if not lane:
             return self._close(lane)
+        self._in_turn = []
         turns[share.user][share] = turns[share.user].pop(share)
         if len(turns) > SAMPLE and share.user.sent + 1 >= self._shares.slots_due(share.user):
             turns[share.user] = turns.pop(share.user)
 
     @native
-    def _deal(self, lane: Lane, worker: Worker, most: int, budget: int) -> int:
+    def _deal(self, lane: Lane, worker: Worker, most: int, budget: int, /) -> int:
         """Gives a worker at least one task from the front of a lane. Returns how many.
 
         Results that are soon used may add up to `budget` bytes, if that is not 0, so that all
@@ -212,6 +217,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             return
         del lanes[lane.hot]
         if not lanes:
+            self._in_turn = []
             del self[share], self._turns[share.user][share], self._nested[share.depth][share]
             if not self._turns[share.user]:
                 del self._turns[share.user]

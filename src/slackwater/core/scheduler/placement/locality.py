@@ -43,7 +43,7 @@ def mark_wanted_at_once(cluster: Cluster, ready: list[Task]) -> None:
 
 
 @native
-def home(task: Task, backlogs: Backlogs) -> Worker | None:
+def home(task: Task, backlogs: Backlogs, /) -> Worker | None:
     """The worker that holds most of a task's inputs, or None if any will do. [nightly]"""
 
 
@@ -61,7 +61,7 @@ def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -
 
 
 @native
-def _cold_and_shared(tasks: list[Task]) -> list[Result]:
+def _cold_and_shared(tasks: list[Task], /) -> list[Result]:
     """Each one's inputs that are not hot, and that HOT_USES need."""
 
 

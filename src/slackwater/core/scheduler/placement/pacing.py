@@ -34,7 +34,7 @@ from slackwater.core.state.records import Result, Session, Task, Worker
 
 
 @native
-def last_use(result: Result) -> int:
+def last_use(result: Result, /) -> int:
     """The key of a result's last user, or 0 if it is kept for users that are not yet known."""
 
 

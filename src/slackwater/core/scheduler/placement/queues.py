@@ -33,7 +33,7 @@ class Queue:
     def __len__(self) -> int: ...
 
     @native
-    def push(self, task: Task, hurried: bool) -> None:
+    def push(self, task: Task, hurried: bool, /) -> None:
         """A hurried one goes before the others of its priority."""
 
     @native
@@ -46,7 +46,7 @@ class Queue:
         return self.last(len(self))[::-1]
 
     @native
-    def last(self, count: int) -> list[Task]:
+    def last(self, count: int, /) -> list[Task]:
         """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""
 
     @native

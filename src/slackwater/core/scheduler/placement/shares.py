@@ -4,13 +4,13 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.core.scheduler.placement.tuning import LEAST_BURST, MOST_BURST
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Session, Task
 from slackwater.core.state.users import User
 
 
+@laid_out("weight", "sent", "clients")
 @dataclass(slots=True, eq=False)
 class UserShare:
     """One user's use of the slots."""
@@ -21,6 +21,7 @@ class UserShare:
     urgent: set[int] = field(default_factory=set)  # the keys of those that went ahead of others
 
 
+@laid_out("sent")
 @dataclass(slots=True, eq=False)
 class Share:
     """One client's use of the slots, at one depth of tasks that submit tasks."""
@@ -29,10 +30,6 @@ class Share:
     depth: int = 0
     sent: int = 0
     has_priorities: bool = False  # so its keys alone don't give the order of its tasks
-
-    def usage(self) -> tuple[float, int, int]:
-        """The lowest is served next."""
-        return self.user.sent / self.user.weight, -self.depth, self.sent
 
 
 @laid_out()
@@ -45,6 +42,7 @@ class Shares:
         self._users: dict[User, UserShare] = {}
         self._weight = 0.0  # of the users that have tasks out
         self.active = 0  # clients that have
+        self.sent = 0  # tasks
         self.any_nested = False  # some client has tasks that other tasks submitted
 
     def of(self, task: Task) -> Share:
@@ -71,23 +69,8 @@ class Shares:
             if sum(job.runnable for job in session.jobs.values()) > share.sent
         ]
 
-    def slots_due(self, user: UserShare) -> float:
-        weight = self._weight if user.clients else self._weight + user.weight
-        return self._cluster.slots * user.weight / max(weight, user.weight)
-
-    def is_owed_a_turn(self, share: Share) -> bool:
-        """Whether a client has less than its share, so that its task should go first. [small-job]
-
-        What one user may have out urgently is bounded, however many clients that user opens.
-        """
-        if self.active == bool(share.sent):
-            return False
-        user = share.user
-        slots, clients = max(self.slots_due(user), 1), user.clients + (not share.sent)
-        extra = min(max(self._cluster.slots, LEAST_BURST), MOST_BURST)
-        return (
-            share.sent < (slots + extra) / clients and len(user.urgent) < slots + extra // clients
-        )
+    @native
+    def slots_due(self, user: UserShare, /) -> float: ...
 
     def tick(self) -> None:
         """Forgets the clients that have no tasks left, and takes up changes of weight."""

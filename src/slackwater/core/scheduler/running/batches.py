@@ -75,7 +75,7 @@ class Batches:
 
     @native
     def _insert(
-        self, job: Job, groups: list[Group], specs: list[TaskSpec], batch: Batch
+        self, job: Job, groups: list[Group], specs: list[TaskSpec], batch: Batch, /
     ) -> tuple[list[Task], list[Task], dict[Result, None]]:
         """Makes idle tasks. Returns them, their orphans, and the inputs that several tasks take.
 

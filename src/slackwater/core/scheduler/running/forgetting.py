@@ -66,14 +66,14 @@ class Forgetting:
         return orphans
 
     @native
-    def cut(self, task: Task) -> None:
+    def cut(self, task: Task, /) -> None:
         """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
 
     @native
-    def drop_waiters(self, result: Result) -> None: ...
+    def drop_waiters(self, result: Result, /) -> None: ...
 
     @native
-    def _remove(self, task: Task) -> None: ...
+    def _remove(self, task: Task, /) -> None: ...
 
     def _end_mentions(self, container: Result) -> None:
         for result in self.contents.pop(container):

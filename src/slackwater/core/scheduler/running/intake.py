@@ -12,6 +12,7 @@ from slackwater.core.scheduler.naming import plugins
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import Shelf, StoredFile
 from slackwater.protocol import clients as link
@@ -184,7 +185,7 @@ class Intake:
         if reused or self._cluster.tasks.has_any(keys):
             raise _Refusal("two tasks have the same key")
         groups = len(submit.groups)
-        for spec in specs:
+        for spec in _doubtful(specs, groups):
             if spec.group >= groups:
                 raise _Refusal(f"the task {spec.name} is in no group")
             if len(deps := spec.deps) > 1 and len(set(deps)) < len(deps):
@@ -220,6 +221,11 @@ class Intake:
                 self._holds.release(session, result)
                 if result.children:
                     self._saving.changed.setdefault(session)
+
+
+@native
+def _doubtful(specs: list[link.TaskSpec], groups: int, /) -> list[link.TaskSpec]:
+    """All but those with a group, a few distinct inputs, no options and no literal."""
 
 
 def _check_file(upload: link.UploadFile) -> None:

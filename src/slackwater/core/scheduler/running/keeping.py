@@ -35,7 +35,7 @@ class Keeping:
         self._missed: list[Done] = []
 
     @native
-    def keep(self, task: Task, done: Done) -> None:
+    def keep(self, task: Task, done: Done, /) -> None:
         """Its checksum has just been accepted. Past ALWAYS_KEPT_BYTES, an unmarked one is kept
         only within its user's quota. Nothing is kept of a task that is `repeatable`."""
 

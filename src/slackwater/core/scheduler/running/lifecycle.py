@@ -134,33 +134,23 @@ class Lifecycle:
         if not (self._states.unneeded or self._failures.spreading):  # so none is yet to be let go
             self._cancelled.clear()
 
-    def hold(self, result: Result) -> None:
+    @native
+    def hold(self, result: Result, /) -> None:
         """Keeps a result's record and, unless it was cancelled, needs it. Call `activate` next."""
-        result.holds += 1
-        if result.cancelled is None:
-            result.refs += 1
 
-    def let_go(self, result: Result) -> None:
-        result.holds -= 1
-        if result.cancelled is None:
-            result.refs -= 1
-        if not result.refs and not self._cluster.recovering:
-            self._states.unneeded.append(result)
+    @native
+    def let_go(self, result: Result, /) -> None: ...
 
-    def linger(self, result: Result) -> None:
+    @native
+    def linger(self, result: Result, /) -> None:
         """A user gives this up. Its copies stay until the next write, which says so, is on disk.
 
         A restart before that finds it held, and knows nothing of the last tasks that took it.
         """
-        if not result.checksum or result.literal:
-            return
-        history, lingering = self._cluster.history, self._cluster.lingering
-        result.mentions += result not in lingering
-        write = lingering[result] = history.taken + 1
-        if write not in self._lingering:
-            self._lingering[write] = []
-            history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
-        self._lingering[write].append(result)
+
+    def _begin_lingering(self, write: int) -> list[Result]:
+        self._cluster.history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
+        return self._lingering.setdefault(write, [])
 
     def _end_lingering(self, write: int) -> Chore:
         cluster = self._cluster
@@ -223,11 +213,11 @@ class Lifecycle:
         self._forgetting.cut(task)
 
     @native
-    def added(self, tasks: list[Task]) -> None:
+    def added(self, tasks: list[Task], /) -> None:
         """Takes new tasks, once their holds are in place, in the order of their keys."""
 
     @native
-    def activate(self, result: Result) -> None:
+    def activate(self, result: Result, /) -> None:
         """Has a needed result made, and whichever of its ancestors that takes."""
 
     def restore(self, marked: list[Task]) -> None:
@@ -308,10 +298,10 @@ class Lifecycle:
             self._states.unneeded.append(result)
 
     @native
-    def _activate_all(self, stack: list[Task]) -> None: ...
+    def _activate_all(self, stack: list[Task], /) -> None: ...
 
     @native
-    def _check(self, unchecked: deque[Task]) -> None:
+    def _check(self, unchecked: deque[Task], /) -> None:
         """Moves on the waiting tasks whose inputs are all ready."""
 
     def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:

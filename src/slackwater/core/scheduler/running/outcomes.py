@@ -81,7 +81,7 @@ class Outcomes:
             self._start_all(assignments)
 
     @native
-    def _start_all(self, assignments: list[Assignment]) -> None:
+    def _start_all(self, assignments: list[Assignment], /) -> None:
         """Numbers and sends the runs. One whose task may have run goes by `SecondRuns.admits`."""
 
     def _await_journal(self, task: Task) -> None:
@@ -96,16 +96,16 @@ class Outcomes:
         self._states.waits.rest_if_wide(task)
         self._states.wait_again(task)
 
-    def _notes_first(self, task: Task, worker: Worker, run: link.Run) -> bool:
+    def _notes_first(self, task: Task, worker: Worker, number: int, urgent: bool) -> bool:
         """Whether this run is sent only once the journal says that it may have begun."""
-        if not (task.is_once or (run.repeats and task.has_effect)):
+        if not (task.is_once or (task.made and task.has_effect and not task.is_repeatable)):
             return False
         history = self._cluster.history
-        self._states.run(task, run.number, NOTING)
+        self._states.run(task, number, NOTING)
         if task.is_once:
             self._states.once.sending(task, worker)
         history.urgent = True
-        history.after_disk(partial(self._send_noted, task, run.number, run.urgent))
+        history.after_disk(partial(self._send_noted, task, number, urgent))
         return True
 
     def _send_noted(self, task: Task, number: int, urgent: bool) -> None:
@@ -113,8 +113,12 @@ class Outcomes:
         worker = task.worker
         if not (worker and (attempt := worker.runs.get(task.key)) and attempt.number == number):
             return
-        if run := worker.open and task.needed and run_of(task, urgent, self._cluster, False):
-            run.number, attempt.stage = number, ON_SENDING[attempt.stage]
+        if (
+            run := worker.open
+            and task.needed
+            and run_of(task, number, urgent, self._cluster, False)
+        ):
+            attempt.stage = ON_SENDING[attempt.stage]
             self._cluster.tell(worker, run)
         else:
             self._lifecycle.requeue(task)
@@ -135,14 +139,13 @@ class Outcomes:
         task = worker.assigned.get(key := describe.key)
         if task is None and key not in worker.strays:
             self._states.strays.add(worker, key, None, takes_slot=False)
-        if task and (run := run_of(task, True, self._cluster, True)):
-            run.number = worker.runs[key].number
+        if task and (run := run_of(task, worker.runs[key].number, True, self._cluster, True)):
             self._cluster.tell(worker, run)
         else:
             self._cluster.recall(worker, [key], stop=task is None)
 
     @native
-    def done(self, worker: Worker, done: link.Done) -> None:
+    def done(self, worker: Worker, done: link.Done, /) -> None:
         """A result counts if it is from the task's current run and inputs and, after a first run,
         if `SecondRuns.accepts` it. Its copy is then put on record, and its task finishes."""
 

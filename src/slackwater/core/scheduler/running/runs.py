@@ -4,9 +4,11 @@ from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
 from slackwater.core.state.records import RUNNING, Group, Task
-from slackwater.protocol.workers import Run
+from slackwater.protocol.clients import Options
+from slackwater.protocol.tasks import PackedRun
 
 MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
 MOST_INLINE_BYTES = 16 * MIB  # of tiny inputs that travel with one task
@@ -17,25 +19,28 @@ LEAST_FORECAST = 64 * KIB
 # Tasks that take those results will need room too: this much in each slot, up to a share of all.
 NEEDED_RESULTS, NEEDED_BYTES, MOST_NEEDED = 2, 32 * MIB, 0.2
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
+_NO_OPTIONS = Options()
 
 
 @native
-def run_of(task: Task, urgent: bool, cluster: Cluster, whole: bool) -> Run | None:
+def run_of(
+    task: Task, number: int, urgent: bool, cluster: Cluster, whole: bool, /
+) -> PackedRun | None:
     """None if an input has been lost. Unless it is asked for `whole`, it may be an outline."""
 
 
-def _add_particulars(run: Run, task: Task, cluster: Cluster) -> None:
-    """For a task that has options, or has finished before."""
-    if (options := task.options) is not None:
-        run.priority, run.sets_up, run.depth = options.priority, options.sets_up, options.depth
-        run.is_personal = options.sets_up and task.group.session.by_token
-        run.once, run.logs = options.once or options.gang is not None, options.logs
-        run.repeatable = options.repeatable
-    if task.made and not run.repeatable:
-        run.progress = cluster.progress.get(task.key, b"")
-        run.repeats, run.fenced = True, _may_be_written_from(task)
+def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
+    """The last fields of its Run, each packed."""
+    options = task.options or _NO_OPTIONS
+    is_personal = options.sets_up and task.group.session.by_token
+    once = options.once or options.gang is not None
+    fields: list[object] = [options.sets_up, is_personal, once]
+    fields += [options.depth, options.logs, options.repeatable]
+    if task.made and not options.repeatable:
         # Beside files that later tasks are known to have written, it might be killed half way.
-        run.own_files = b"" if task.is_built_on else task.own_files
+        own_files = b"" if task.is_built_on else task.own_files
+        fields += [True, _may_be_written_from(task), cluster.progress.get(task.key, b""), own_files]
+    return list(map(encode, fields))
 
 
 def _may_be_written_from(task: Task) -> bool:

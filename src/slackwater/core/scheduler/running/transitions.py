@@ -111,7 +111,7 @@ class Transitions:
         self.called_off: deque[Task] = deque()  # the same, through a cancellation
 
     @native
-    def wait(self, task: Task, idle_inputs: list[Task]) -> None:
+    def wait(self, task: Task, idle_inputs: list[Task], /) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
 
     def wait_again(self, task: Task) -> None:
@@ -145,7 +145,7 @@ class Transitions:
         _move(task, state)
 
     @native
-    def run(self, task: Task, number: int, stage: int) -> None:
+    def run(self, task: Task, number: int, stage: int, /) -> None:
         """Puts a run on record, on the worker that its task has been assigned to."""
 
     def run_exchange(self, task: Task) -> None:
@@ -172,7 +172,7 @@ class Transitions:
             self._cluster.recall(task.worker, [task.key], stop, deserted=deserted)
 
     @native
-    def finish(self, task: Task) -> None:
+    def finish(self, task: Task, /) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
 
     def idle(self, task: Task) -> None:
@@ -196,7 +196,7 @@ class Transitions:
             self.called_off.extend(e for e in inputs if e.group.job is job and e.keeps_inputs)
 
     @native
-    def notify(self, result: Result) -> None:
+    def notify(self, result: Result, /) -> None:
         """Tells a result's watchers, once, that it is ready or never will be."""
 
     def _end(self, task: Task) -> None:
@@ -223,16 +223,16 @@ class Transitions:
             self.exchanges.end(task)
 
     @native
-    def _leave_worker(self, task: Task) -> None: ...
+    def _leave_worker(self, task: Task, /) -> None: ...
 
     @native
-    def _withdraw(self, result: Result) -> None: ...
+    def _withdraw(self, result: Result, /) -> None: ...
 
     @native
-    def _let_inputs_go(self, task: Task) -> None: ...
+    def _let_inputs_go(self, task: Task, /) -> None: ...
 
     @native
-    def _deactivate(self, task: Task) -> None: ...
+    def _deactivate(self, task: Task, /) -> None: ...
 
     def _lose_block(self, block: Result) -> None:
         for exchange in list(self._exchanges_of[block]):
@@ -243,9 +243,9 @@ class Transitions:
 
 
 @native
-def _activate(task: Task) -> None: ...
+def _activate(task: Task, /) -> None: ...
 
 
 @native
-def _move(task: Task, state: int) -> None:
+def _move(task: Task, state: int, /) -> None:
     """Every change of state is this. One that is not ALLOWED is a KeyError."""

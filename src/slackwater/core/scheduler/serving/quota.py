@@ -7,8 +7,9 @@ and yet there is always room for the next one, however many there are.
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
-from slackwater.core.scheduler.tuning import MOST_KEPT_BYTES, TIMES_FREE
+from slackwater.core.scheduler.tuning import TIMES_FREE
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch
 from slackwater.core.state.users import User
 
@@ -36,10 +37,9 @@ class Quota:
         if charge := self._charges.pop((shelf, name), None):
             charge[0].stored -= charge[1]
 
-    def may_keep(self, user: User, size: int) -> bool:
+    @native
+    def may_keep(self, user: User, size: int, /) -> bool:
         """Results take at most a quarter of a user's quota, and none of a disk that is short."""
-        allowed = min(user.state_quota // 4 or MOST_KEPT_BYTES, MOST_KEPT_BYTES)
-        return user.retained + size <= allowed and not self.is_short(user)
 
     def refund_kept(self, batch: Batch) -> None:
         batch.user.stored -= batch.kept
@@ -55,9 +55,9 @@ class Quota:
         # A row is written twice, first to the journal's log.
         return 0 if history.error else self.free - RESERVED_BYTES - 2 * history.unwritten_bytes
 
-    def is_short(self, user: User) -> bool:
+    @native
+    def is_short(self, user: User, /) -> bool:
         """Whether the disk is about to limit this user."""
-        return user.stored > TIMES_FREE * (self.free - 2 * RESERVED_BYTES)
 
     def objection(self, user: User, size: int, uploaded: int = 0) -> str:
         """Why a user can't store `size` bytes beside those just `uploaded`, or "" if it can."""

@@ -13,6 +13,28 @@ static Any inputs_of(Any cluster, Any keys) {
     return deps;
 }
 
+static bool may_repeat(Any keys) {
+    i64 seen[16];
+    ssize_t count = length(keys);
+    for (ssize_t at = 0; at < count; at++) {
+        if (at == sizeof seen / sizeof *seen) return true;
+        seen[at] = key_of(item(keys, at));
+        for (ssize_t earlier = 0; earlier < at; earlier++)
+            if (seen[earlier] == seen[at]) return true;
+    }
+    return false;
+}
+
+NATIVE(_doubtful, 2) {
+    Any doubtful = new_list();
+    for (ssize_t at = 0, count = length(args[0]), groups = as_int(args[1]); at < count; at++) {
+        Any spec = item(args[0], at);
+        bool is_plain = GET(spec, options) == None && GET(spec, literal) == None;
+        if (!is_plain || INT(spec, group) >= groups || may_repeat(GET(spec, deps))) append(doubtful, spec);
+    }
+    return doubtful;
+}
+
 static bool is_special(Any spec, Any options) {
     if (IS(spec, sections) || GET(spec, literal) != None) return true;
     return options != None && (IS(options, gang) || IS(options, parent));

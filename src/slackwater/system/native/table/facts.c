@@ -1,45 +1,32 @@
 /* The facts that most tasks have: a checksum, and the bytes of a small result. */
-#include <string.h>
+#include "packing.h"
 
-#include "table.h"
-
-enum { CHECKSUM = 0, WAS_DELIVERED = 5, KEPT = 22 }; /* as in Fact, and in state folders */
-
-/* MessagePack's tags. */
-enum { TRIPLE = 0x93, BIN_8 = 0xc4, BIN_32 = 0xc6, INT_64 = 0xd3, LONGEST_INT = 9 };
-
-static int pack(char *out, int tag, uint64_t value, int bytes) {
-    out[0] = tag;
-    for (int at = 1; at <= bytes; at++) out[at] = value >> 8 * (bytes - at);
-    return 1 + bytes;
+static void begin_fact(Packer *out, Result *result, int fact) {
+    pack_list(out, 3), pack_int(out, fact), pack_int(out, result->key);
 }
 
-static int pack_int(char *out, i64 value) {
-    return 0 <= value && value < 128 ? pack(out, value, 0, 0) : pack(out, INT_64, value, 8);
-}
-
-/* Adds a fact to its batch's next row. Its value is packed already, in two parts. */
-static void note(Any history, Result *result, int fact, Text start, Text rest) {
+/* Adds it to its batch's next row. */
+static void end_fact(Packer *out, Any history, Result *result, int fact) {
     Any batch = result->task->batch, row = GET(batch, facts);
     if (type_of(row) != &PyByteArray_Type) throw(PyExc_TypeError, "not a bytearray");
-    char head[1 + 2 * LONGEST_INT] = {(char)TRIPLE};
-    ssize_t size = 1 + pack_int(head + 1, fact), used = length(row);
-    size += pack_int(head + size, result->key);
-    checked(PyByteArray_Resize(row, used + size + start.size + rest.size));
-    char *out = PyByteArray_AsString(row) + used;
-    memcpy(out, head, size), memcpy(out + size, start.bytes, start.size);
-    memcpy(out + size + start.size, rest.bytes, rest.size);
+    ssize_t used = length(row);
+    checked(PyByteArray_Resize(row, used + out->size));
+    memcpy(PyByteArray_AsString(row) + used, out->bytes, out->size);
     if (ADD(batch, fact_count, 1) == 1) append(GET(history, _changed), batch);
     if (fact == CHECKSUM) SET_INT(batch, made_in, INT(history, taken) + 1);
 }
 
-static void note_number(Any history, Result *result, int fact, i64 value) {
-    char packed[LONGEST_INT];
-    note(history, result, fact, (Text){packed, pack_int(packed, value)}, (Text){"", 0});
+void note_number(Any history, Result *result, int fact, i64 value) {
+    PACKER(out);
+    begin_fact(out, result, fact), pack_int(out, value), end_fact(out, history, result, fact);
 }
 
 NATIVE(History__note, 3) {
-    return note(self, as_result(args[0]), as_int(args[1]), text_of(args[2]), (Text){"", 0}), None;
+    Result *result = as_result(args[0]);
+    int fact = as_int(args[1]);
+    PACKER(out);
+    begin_fact(out, result, fact), pack_raw(out, text_of(args[2])), end_fact(out, self, result, fact);
+    return None;
 }
 
 static void apply_checksum(Any cluster, Result *result, i64 checksum) {
@@ -83,17 +70,16 @@ void record_checksum(Any cluster, Result *result, i64 checksum) {
 }
 
 void record_kept(Any cluster, Result *result, Any data) {
-    Text text = text_of(data);
-    char head[LONGEST_INT];
-    int size = text.size < 256 ? pack(head, BIN_8, text.size, 1) : pack(head, BIN_32, text.size, 4);
-    note(GET(cluster, history), result, KEPT, (Text){head, size}, text);
+    PACKER(out);
+    begin_fact(out, result, KEPT), pack_bytes(out, text_of(data));
+    end_fact(out, GET(cluster, history), result, KEPT);
     apply_kept(result, data);
 }
 
 void deliver(Any cluster, Result *result) {
     Any history = GET(cluster, history), options = result->task->options;
     if (result->delivered || (options != None && IS(options, incidental))) return;
-    note_number(history, result, WAS_DELIVERED, 1);
+    note_number(history, result, DELIVERED, 1);
     result->delivered = INT(history, taken) + 1;
 }
 

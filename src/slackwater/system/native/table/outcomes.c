@@ -1,6 +1,8 @@
 /* Sends each task's run, and judges the report of its end. */
 #include "table.h"
 
+#define QUOTA "core.scheduler.serving.quota"
+
 static bool may_have_run(Any cluster, Task *task) {
     i64 key = task->key;
     return task->made || has_key(GET(cluster, waits), key) || has_key(GET(cluster, inherited), key) ||
@@ -23,11 +25,13 @@ static void start(Any self, Task *task, Any worker, Any urgent, Any overflows) {
     if (may_have_run(cluster, task) && !truth(CALL(GET(self, _second_runs), admits, task, worker))) return;
     if (takes_any(task, GET(GET(self, _keeping), unwritten))) return (void)CALL(self, _await_journal, task);
     if (IS(GET(cluster, speeds), slow) && takes_from_slow_worker(task)) CALL(self, _rescue_inputs, task);
-    Any run = make_run(task, urgent, cluster, false, overflows);
+    Any run = make_run(task, INT(cluster, last_run) + 1, truth(urgent), cluster, false, overflows);
     if (run == None) return (void)CALL(self, _await_input, task);
-    ADD(cluster, last_run, 1), SET(run, number, GET(cluster, last_run));
-    if ((IS(run, once) || IS(run, repeats)) && truth(CALL(self, _notes_first, task, worker, run))) return;
-    begin_run(GET(self, _states), task, GET(run, number), FROM(ATTEMPTS, SENT));
+    ADD(cluster, last_run, 1);
+    Any number = pin(GET(cluster, last_run));
+    bool is_wary = task->has_effect || (task->options != None && IS(task->options, once));
+    if (is_wary && truth(CALL(self, _notes_first, task, worker, number, urgent))) return;
+    begin_run(GET(self, _states), task, number, FROM(ATTEMPTS, SENT));
     tell(cluster, worker, run);
 }
 
@@ -73,9 +77,24 @@ static bool is_writer(Task *task) {
 
 NATIVE(Task_is_writer, 0) { return boolean(is_writer(as_task(self))); }
 
+static bool is_short(Any quota, Any user) {
+    double spare = REAL(quota, free) - 2 * NUMBER(QUOTA, RESERVED_BYTES);
+    return INT(user, stored) > NUMBER(TUNING, TIMES_FREE) * spare;
+}
+
+NATIVE(Quota_is_short, 1) { return boolean(is_short(self, args[0])); }
+
+static bool may_keep(Any quota, Any user, i64 size) {
+    i64 most = WHOLE(TUNING, MOST_KEPT_BYTES);
+    return INT(user, retained) + size <= MIN(clamped(GET(user, state_quota), INT64_MAX) / 4 ?: most, most) &&
+           !is_short(quota, user);
+}
+
+NATIVE(Quota_may_keep, 2) { return boolean(may_keep(self, args[0], as_int(args[1]))); }
+
 static bool has_room(Any keeping, Task *task, i64 size, bool is_marked) {
     if (is_marked || size <= WHOLE(TUNING, ALWAYS_KEPT_BYTES)) return true;
-    return truth(CALL(GET(keeping, _quota), may_keep, GET(task->batch, user), integer(size)));
+    return may_keep(GET(keeping, _quota), GET(task->batch, user), size);
 }
 
 static void keep(Any keeping, Task *task, Any done) {

@@ -122,6 +122,12 @@ static int try_set_rare(Any **rare, int field, Any value) {
 
 void set_rare(Any **rare, int field, Any value) { checked(try_set_rare(rare, field, value)); }
 
+Text payload_of(Task *task, char space[LONGEST_PATTERN]) {
+    if (RARE(task, LONG_PAYLOAD)) return text_of(task->rare[LONG_PAYLOAD]);
+    Text text = {name_of(task) + task->name_bytes, task->payload_bytes};
+    return task->pattern ? (Text){space, restore(text, text_of(task->pattern), space)} : text;
+}
+
 ssize_t count_results(Task *task) {
     return RARE(task, EXCHANGE) ? length(GET(task->rare[EXCHANGE], results)) : 1;
 }
@@ -164,9 +170,8 @@ static Any get_name(Task *task, intptr_t unused) {
 
 static Any get_payload(Task *task, intptr_t unused) {
     if (RARE(task, LONG_PAYLOAD)) return new_reference(task->rare[LONG_PAYLOAD]);
-    Text text = {name_of(task) + task->name_bytes, task->payload_bytes};
-    char whole[LONGEST_PATTERN];
-    if (task->pattern) text = (Text){whole, restore(text, text_of(task->pattern), whole)};
+    char space[LONGEST_PATTERN];
+    Text text = payload_of(task, space);
     return PyBytes_FromStringAndSize(text.bytes, text.size);
 }
 

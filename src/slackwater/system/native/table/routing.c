@@ -87,9 +87,8 @@ static Any route(Any self, Task *task, bool is_alone) {
             worker = APPLY(FROM(LOCALITY, emptier), GET(self, _cluster), task, worker, backlogs);
     } else if (worker == None && has_team(task))
         worker = CALL(GET(self, _teams), member_for, task);
-    bool is_contended = INT(GET(self, _shares), active) != (INT(share, sent) > 0);
-    if (is_contended || (options != None && IS(options, urgent)))
-        if (truth(CALL(self, _goes_ahead, task, share, worker))) return None;
+    bool is_due = (options != None && IS(options, urgent)) || is_owed_a_turn(GET(self, _shares), share, task);
+    if (is_due && truth(CALL(self, _goes_ahead, task, share, worker))) return None;
     if (worker == None) return CALL(self, _add_homeless, task, share, boolean(is_alone));
     return add_to_backlog(backlogs, task, share, worker, follows_input(task, worker)), None;
 }

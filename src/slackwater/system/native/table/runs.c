@@ -1,7 +1,8 @@
-/* Turns a task into its Run. */
-#include "table.h"
+/* Turns a task into its Run, packed. The fields are in the order of protocol/tasks.py. */
+#include "packing.h"
 
 #define RUNS "core.scheduler.running.runs"
+enum { INPUT_FIELDS = 7, COMMON_FIELDS = 19 }; /* of a Run; its particulars come after those */
 
 /* A table or a model, not a partition. It is worth keeping loaded even if it isn't hot. */
 static bool is_single(Result *result) {
@@ -21,39 +22,62 @@ static bool may_overflow(Task *task, i64 next_use, Any cluster) {
 }
 
 /* `overflows` has the forecasts for the groups that have been asked about in this turn. */
-Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows) {
-    Any inputs = new_list(), group = task->group, needs = GET(group, needs);
-    i64 carried = 0, bulk = 0, next_use = last_use(task->result);
-    EACH_DEP(dep, task) {
-        SCOPE;
-        if (!dep->ready) return None;
-        bool travels = dep->data != None && carried < WHOLE(RUNS, MOST_INLINE_BYTES);
-        append(inputs, APPLY(FROM(MESSAGES, Input), integer(dep->key), integer(dep->size),
-                             integer(dep->checksum), boolean(dep->hot), travels ? dep->data : None,
-                             boolean(!travels && is_single(dep)), boolean(!travels && dep->stays)));
-        carried += travels ? dep->size : 0;
-        bulk += travels ? WHOLE(RUNS, INLINE_BOOKKEEPING) : WHOLE(RUNS, STORED_BOOKKEEPING);
-    }
-    Any payload = GET(task, payload), user = GET(GET(group, session), principal);
-    Any run = APPLY(FROM(MESSAGES, Run), integer(task->key), integer(0), payload, inputs,
-                    integer(task->steps), integer(INT(group, size)), GET(needs, usual),
-                    GET(group, writes_inputs), integer(next_use), urgent);
-    SET(run, files, GET(task->batch, files)), SET(run, most_scratch, GET(needs, most));
-    SET(run, user, GET(user, number)), SET(run, weight, GET(user, weight));
-    SET(run, group, GET(group, number));
-    if (task->options != None || task->made) APPLY(FROM(RUNS, _add_particulars), run, task, cluster);
-    if (may_overflow(task, next_use, cluster)) {
-        if (!find(overflows, group)) put(overflows, group, APPLY(FROM(RUNS, _overflow), group, cluster));
-        SET(run, overflow, find(overflows, group));
-    }
-    bulk += WHOLE(RUNS, COPIES) * (carried + length(payload));
-    bool is_outline = !whole && bulk > WHOLE(RUNS, MOST_UNRESERVED);
-    if (whole || is_outline) SET_INT(run, bulk, bulk);
-    if (is_outline) {
-        SET(run, payload, own(PyBytes_FromStringAndSize("", 0)));
-        SET(run, inputs, new_list()), SET(run, outline, True);
-    }
-    return run;
+static double overflow_of(Task *task, i64 next_use, Any cluster, Any overflows) {
+    Any group = task->group;
+    if (!may_overflow(task, next_use, cluster)) return 0;
+    if (!find(overflows, group)) put(overflows, group, APPLY(FROM(RUNS, _overflow), group, cluster));
+    return as_real(find(overflows, group));
 }
 
-NATIVE(run_of, 4) { return make_run(as_task(args[0]), args[1], args[2], truth(args[3]), new_dict()); }
+/* Whether an input's bytes go in the Run, which then carries so much more. */
+static bool travels(Result *dep, i64 *carried) {
+    if (dep->data == None || *carried >= WHOLE(RUNS, MOST_INLINE_BYTES)) return false;
+    return *carried += dep->size, true;
+}
+
+static void pack_inputs(Packer *out, Task *task) {
+    i64 carried = 0;
+    pack_list(out, task->degree);
+    EACH_DEP(dep, task) {
+        bool is_here = travels(dep, &carried);
+        pack_list(out, INPUT_FIELDS);
+        pack_int(out, dep->key), pack_int(out, dep->size), pack_int(out, dep->checksum);
+        pack_bool(out, dep->hot);
+        is_here ? pack_bytes(out, text_of(dep->data)) : pack_none(out);
+        pack_bool(out, !is_here && is_single(dep)), pack_bool(out, !is_here && dep->stays);
+    }
+}
+
+Any make_run(Task *task, i64 number, bool urgent, Any cluster, bool whole, Any overflows) {
+    i64 carried = 0, bulk = 0, next_use = last_use(task->result);
+    EACH_DEP(dep, task) {
+        if (!dep->ready) return None;
+        bulk += travels(dep, &carried) ? WHOLE(RUNS, INLINE_BOOKKEEPING) : WHOLE(RUNS, STORED_BOOKKEEPING);
+    }
+    double overflow = overflow_of(task, next_use, cluster, overflows);
+    Any particulars = task->options != None || task->made ? APPLY(FROM(RUNS, _particulars), task, cluster) : NULL;
+    Any group = task->group, needs = GET(group, needs), user = GET(GET(group, session), principal);
+    char space[LONGEST_PATTERN];
+    Text payload = payload_of(task, space);
+    bulk += WHOLE(RUNS, COPIES) * (carried + payload.size);
+    bool is_outline = !whole && bulk > WHOLE(RUNS, MOST_UNRESERVED);
+    ssize_t more = particulars ? length(particulars) : 0;
+
+    PACKER(out);
+    pack_list(out, 1 + COMMON_FIELDS + more), pack_raw(out, (Text){"\xa3Run", 4});
+    pack_int(out, task->key), pack_int(out, priority_of(task));
+    pack_bytes(out, is_outline ? (Text){"", 0} : payload);
+    is_outline ? pack_list(out, 0) : pack_inputs(out, task);
+    pack_int(out, task->steps), pack_int(out, INT(group, size)), pack_int(out, INT(needs, usual));
+    pack_bool(out, IS(group, writes_inputs)), pack_int(out, next_use), pack_bool(out, urgent);
+    pack_real(out, overflow), pack_int(out, whole || is_outline ? bulk : 0), pack_bool(out, is_outline);
+    pack_int(out, number), pack_int(out, INT(task->batch, files));
+    pack_int(out, INT(user, number)), pack_real(out, REAL(user, weight));
+    pack_int(out, INT(group, number)), pack_int(out, INT(needs, most));
+    for (ssize_t at = 0; at < more; at++) pack_raw(out, text_of(item(particulars, at)));
+    return APPLY(FROM("protocol.tasks", PackedRun), own(PyBytes_FromStringAndSize(out->bytes, out->size)));
+}
+
+NATIVE(run_of, 5) {
+    return make_run(as_task(args[0]), as_int(args[1]), truth(args[2]), args[3], truth(args[4]), new_dict());
+}

@@ -92,6 +92,7 @@ bool is_needed(Task *task);
 enum { LONGEST_PATTERN = 4095 }; /* and the longest payload that has one */
 typedef struct { char *bytes; ssize_t size; } Text;
 Text text_of(Any bytes);
+Text payload_of(Task *task, char space[LONGEST_PATTERN]);
 ssize_t abridge(Text payload, Text pattern, char *out, ssize_t room); /* -1 if it does not fit */
 ssize_t restore(Text abridged, Text pattern, char *out);
 
@@ -108,6 +109,8 @@ void strike_all(Any cluster, Result *result), remove_task(Any cluster, Task *tas
 void tell(Any cluster, Any worker, Any message);
 
 /* facts.c */
+enum { CHECKSUM = 0, RELEASED = 3, DELIVERED = 5, KEPT = 22 }; /* as in Fact, and in state folders */
+void note_number(Any history, Result *result, int fact, i64 value);
 void record_checksum(Any cluster, Result *result, i64 checksum);
 void record_kept(Any cluster, Result *result, Any data), deliver(Any cluster, Result *result);
 
@@ -126,7 +129,7 @@ Slice slice_of(Any queue);
 Task *next_in(Slice *slice); /* or NULL */
 
 /* runs.c */
-Any make_run(Task *task, Any urgent, Any cluster, bool whole, Any overflows); /* or None */
+Any make_run(Task *task, i64 number, bool urgent, Any cluster, bool whole, Any overflows); /* or None */
 
 /* following.c */
 i64 last_use(Result *result);
@@ -143,6 +146,12 @@ bool is_first_hurried(Any queue);
 /* routing.c */
 Any share_of(Any placement, Task *task), backlog_of(Any backlogs, Any worker);
 void add_to_backlog(Any backlogs, Task *task, Any share, Any worker, bool hurried);
+
+/* shares.c */
+bool is_owed_a_turn(Any shares, Any share, Task *task);
+Any next_share(Any placement, Any backlog, bool from_lanes); /* or None */
+bool has_others_than(Any lanes, Any share);
+void count_out(Any shares, Any share, int change);
 
 /* windows.c */
 void leave_window(Any placement, Task *task);

@@ -1,5 +1,5 @@
 /* Moves tasks from a worker's backlog to its window, and out of that. `self` is the Placement.
- * Python chooses the client when there are several, and stocks the backlog from the lanes. */
+ * Python stocks the backlog from the lanes. */
 #include "table.h"
 
 /* The one rule for how many tasks like this one a worker is sent, counting those that run: so many
@@ -22,19 +22,13 @@ static i64 window_of(Task *task, Any worker, double lag) {
     return slots + MAX(queued, (i64)least + ((i64)least < least));
 }
 
-/* Counts a task that a client has out, or has no longer. */
-static void count_out(Any self, Any share, int change) {
-    ADD(GET(share, user), sent, change);
-    if (ADD(share, sent, change) == (change > 0)) CALL(GET(self, _shares), count_client, share, integer(change));
-}
-
 static void enter_window(Any self, Task *task, Any share, Any worker) {
     Any assigned = GET(worker, assigned);
     store(&task->worker, worker);
     if (!count_listed(assigned)) SET_REAL(worker, busy_since, REAL(GET(self, _cluster), now));
     enlist(assigned, task->key, task);
     if (count_listed(assigned) == INT(worker, slots)) take(GET(GET(self, _backlogs), idle), worker);
-    count_out(self, share, 1);
+    count_out(GET(self, _shares), share, 1);
 }
 
 NATIVE(Placement__enter_window, 3) { return enter_window(self, as_task(args[0]), args[1], args[2]), None; }
@@ -44,7 +38,7 @@ void leave_window(Any self, Task *task) {
     store(&task->worker, None);
     if (worker == None || !delist(GET(worker, assigned), task->key)) return;
     Any share = share_of(self, task), urgent = GET(GET(share, user), urgent);
-    count_out(self, share, -1);
+    count_out(GET(self, _shares), share, -1);
     if (length(urgent)) checked(PySet_Discard(urgent, integer(task->key)));
     if (IS(pacing, waits)) CALL(pacing, ended, task);
     take_key(GET(backlog_of(backlogs, worker), urgent), task->key);
@@ -79,8 +73,6 @@ static bool is_paced(Any self, Task *task, Any share, Any worker) {
     }
     return take(GET(pacing, waits), worker), false;
 }
-
-static bool has_others_than(Any lanes, Any share) { return length(lanes) > (find(lanes, share) != NULL); }
 
 /* Assigns a client's task, or many if no other waits. False once the worker has enough. */
 static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from_lanes) {
@@ -120,14 +112,6 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
     }
     checked(PyDict_DelItem(queues, share));
     return true;
-}
-
-static Any next_share(Any self, Any backlog, bool from_lanes) {
-    Any queues = GET(backlog, queues), lanes = GET(self, _lanes);
-    if (!length(queues) && !(from_lanes && length(lanes))) return None;
-    if (length(queues) == 1) EACH_ENTRY(share, queue, queues)
-        if (!IS(share, has_priorities) && !has_others_than(lanes, share)) return pin(share);
-    return CALL(self, _choose_share, backlog, boolean(from_lanes));
 }
 
 static bool has_free_slot(Any worker) { return count_listed(GET(worker, assigned)) < INT(worker, slots); }
