@@ -9,6 +9,8 @@ import pytest
 from dask.task_spec import Task, TaskRef
 
 from slackwater.config.limits import GIB
+from slackwater.graph.nodes import modernise
+from slackwater.graph.topology import Topology
 
 
 def spoil(number, *inputs):
@@ -56,3 +58,21 @@ def test_arrays_match_dask(machine, seed):
     machine.room = 1, GIB
     for got, expected in zip(dask.compute(*jobs, scheduler=machine.get), jobs, strict=True):
         np.testing.assert_array_equal(got, expected.compute(scheduler="sync"))
+
+
+def test_random_tuples_become_the_tasks_that_python_would_make():
+    rng, keys = random.Random(0), ["a", ("b", 1), 7, 2.5]
+    leaves = [*keys, "c", ("b", 2), 8, None, (), ("b", [7]), {"a": 7}, {"d": TaskRef("a")}, {7}]
+
+    def call(depth):
+        return (max, *(argument(depth) for _ in range(rng.randrange(4))))
+
+    def argument(depth):
+        makers = [lambda: call(depth - 1), lambda: [argument(depth - 1)], lambda: TaskRef(7)]
+        return rng.choice(makers)() if depth and rng.random() < 0.4 else rng.choice(leaves)
+
+    calls = {("t", at): call(2) for at in range(500)}
+    graph = calls | dict.fromkeys(keys, b"data")
+    for node, legacy in zip(Topology(graph, [*calls], {}).nodes, calls.values(), strict=False):
+        assert repr(node.__getstate__()[2:]) == repr(modernise(legacy, graph).__getstate__()[2:])
+        assert node.dependencies == modernise(legacy, graph).dependencies

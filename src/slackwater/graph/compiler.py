@@ -70,7 +70,7 @@ def compile_graph(
     `Compiled.gathering` joins. `survey` and `room` are called only if a large exchange or parts
     must be planned. Raises GraphError.
     """
-    with collector_paused():
+    with collector_paused(len(graph) if isinstance(graph, dict) else 0):
         if isinstance(graph, HighLevelGraph):
             graph = HLGExpr(dsk=graph, output_keys=list(keys))
         by_key: Annotations = {}

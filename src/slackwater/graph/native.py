@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import functools
 from collections.abc import Callable
+from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
@@ -14,23 +15,34 @@ from slackwater.dask_compat.private import Dict, List, Set, Tuple, execute_subgr
 from slackwater.graph.batch import Handle
 from slackwater.system import build
 
-_KNOWN = Task, List, Tuple, Set, Dict, TaskRef, Alias, DataNode, GraphNode, Handle, execute_subgraph
+_CLASSES = Task, List, Tuple, Set, Dict, TaskRef, Alias, DataNode, GraphNode, Handle
+_KNOWN: tuple[Any, ...] = *_CLASSES, execute_subgraph, {}
+_OF_A_TASK = "func args kwargs _dependencies _data_producer key _token _repr _is_coro"
 
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
     library = ctypes.PyDLL(str(build.library("graph")))
+    task = object.__new__(Task)
+    for name in _OF_A_TASK.split():
+        setattr(task, name, object())
     slots = [
-        (Task("key", abs, 1), "func args kwargs"),
         (TaskRef("key"), "key"),
         (Alias("key", "target"), "target"),
         (DataNode("key", "value"), "value"),
         (Handle("key", 1), "id"),
         (slice(1, 2, 3), "start stop step"),
+        (task, _OF_A_TASK),
     ]
-    examples = [(owner, getattr(owner, name)) for owner, names in slots for name in names.split()]
+    examples = [_example(owner, name) for owner, names in slots for name in names.split()]
     library.learn(ctypes.py_object(_KNOWN), ctypes.py_object(examples))
     return library
+
+
+def _example(owner: Any, name: str) -> tuple[Any, Any]:
+    if type(getattr(type(owner), name, None)) is not MemberDescriptorType:
+        raise TypeError(f"in this version of Dask, {type(owner).__name__}.{name} is no slot")
+    return owner, getattr(owner, name)
 
 
 def call(name: str, *arguments: Any) -> int:

@@ -59,7 +59,7 @@ def modernise(value: Any, keys: Container[Hashable]) -> Any:
     """Converts a legacy task as Dask does, but leaves containers of plain data as they are."""
     kind = type(value)
     if kind is tuple and value and callable(value[0]):
-        arguments = [_argument(argument, keys) for argument in value[1:]]
+        arguments = [modern_argument(argument, keys) for argument in value[1:]]
         return Task(None, value[0], *arguments)
     if kind is tuple or kind is str or kind is int:
         if _is_key(value, keys):
@@ -76,7 +76,7 @@ def modernise(value: Any, keys: Container[Hashable]) -> Any:
     return convert_legacy_task(None, value, keys)
 
 
-def _argument(value: Any, keys: Container[Hashable]) -> Any:
+def modern_argument(value: Any, keys: Container[Hashable]) -> Any:
     if not isinstance(value, dict):
         return modernise(value, keys)
     nodes = any(isinstance(item, GraphNode | TaskRef) for item in (*value, *value.values()))

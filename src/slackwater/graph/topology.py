@@ -13,7 +13,7 @@ from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
 from slackwater.graph.edges import Edges, Numbers, follow
-from slackwater.graph.nodes import Reader, modernise
+from slackwater.graph.nodes import Reader, modern_argument, modernise
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
 
@@ -85,7 +85,8 @@ class Topology:
         for at in range(0, size, READ_AT_ONCE):
             wanted: list[Hashable] = []
             stop = min(at + READ_AT_ONCE, size)
-            native.call("read_calls", self.nodes, at, stop, modern, counts, wanted, functions)
+            given = self.nodes, at, stop, graph, modern_argument, modern
+            native.call("read_calls", *given, counts, wanted, functions)
             parts.append(self._numbers(wanted))
         self.reader.functions.update(zip(map(id, functions), functions, strict=True))
         self.others = np.flatnonzero(counts < 0).astype(np.int32)  # nodes that are no plain calls

@@ -15,15 +15,19 @@ _large_pauses = itertools.count(1)
 
 
 @contextmanager
-def collector_paused() -> Iterator[None]:
-    """For making many objects that all stay: collections would take seconds, and free nothing."""
+def collector_paused(listing: int = 0) -> Iterator[None]:
+    """For making many objects that all stay: collections would take seconds, and free nothing.
+
+    A new list of old objects is as slow to walk. `listing` is how many those are.
+    """
     was_enabled = gc.isenabled()
     gc.disable()
     try:
         yield
     finally:
         if was_enabled:
-            if gc.get_count()[0] > MANY_OBJECTS and gc.get_freeze_count() < FROZEN_AT_START:
+            made = gc.get_count()[0] + listing
+            if made > MANY_OBJECTS and gc.get_freeze_count() < FROZEN_AT_START:
                 _age_new_objects()
             gc.enable()
 

@@ -35,10 +35,15 @@ double PyFloat_AsDouble(object *);
 void Py_DecRef(object *), PyErr_Clear(void), *PyLong_AsVoidPtr(object *);
 
 /* Both lists are in the order of graph/native.py, which fills them in. */
-enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, HANDLE, FUSED, KNOWN };
-enum { FUNC, ARGS, KWARGS, KEY, TARGET, VALUE, ID, START, STOP, STEP, SLOTS };
+enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, HANDLE, FUSED,
+       NO_KEYWORDS, KNOWN };
+enum { KEY, TARGET, VALUE, ID, START, STOP, STEP,
+       FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, SLOTS };
 extern object *known[KNOWN];
 extern int slots[SLOTS];
+
+int is_call(object *value);
+object *task_of(object *call, object *keys, object *convert);
 
 /* NULL if it was never set. */
 static inline object *slot(object *owner, int name) { return ((object **)owner)[slots[name]]; }

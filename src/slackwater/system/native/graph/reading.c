@@ -86,9 +86,9 @@ static int read_node(object *node, object *wanted, object *functions, object **r
 
 /* Appends to `wanted` the keys that the plain calls among nodes[at:stop] refer to. `counts` gets
    how many each has, or -1 for a node that Python has to read. `modern(number)` gives the node for
-   a value that is none. An exception is left set. */
-EXPORTED void read_calls(object *nodes, int at, int stop, object *modern, int32_t *counts,
-                         object *wanted, object *functions) {
+   a value that is neither a node nor a call. An exception is left set. */
+EXPORTED void read_calls(object *nodes, int at, int stop, object *graph, object *convert,
+                         object *modern, int32_t *counts, object *wanted, object *functions) {
     object *recent[RECENT] = {0};
     for (; at < stop; at++) {
         if (at + AHEAD < stop) {
@@ -101,7 +101,9 @@ EXPORTED void read_calls(object *nodes, int at, int stop, object *modern, int32_
         }
         object *node = PyList_GetItem(nodes, at);
         if (node->type != known[TASK] && !is_node(node)) {
-            if (!(node = PyObject_CallFunction(modern, "i", at))) return;
+            node = is_call(node) ? task_of(node, graph, convert)
+                                 : PyObject_CallFunction(modern, "i", at);
+            if (!node) return;
             PyList_SetItem(nodes, at, node);
         }
         ssize_t before = PyList_Size(wanted);
