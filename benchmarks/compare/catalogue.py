@@ -43,6 +43,8 @@ STREAMS = {
     "climatology": ".realistic.streams:Climatology",
     "square-product": ".realistic.streams:SquareProduct",
     "persist-loop": ".realistic.streams:PersistLoop",
+    "nearly-full-loop": ".realistic.streams:NearlyFullLoop",
+    "slow-storage": ".realistic.streams:SlowStorage",
 }
 NIGHTS = {
     "sessions": ".nights.sessions:Sessions",

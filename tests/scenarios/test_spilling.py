@@ -257,3 +257,19 @@ def test_a_large_worker_writes_ahead_little_more_than_will_not_fit():
     machine = stage.add_worker("w0", memory_limit=4096 * MIB, slots=2).machine
     stage.play(lambda client: shapes.nightly(client, kept // (16 * MIB), 16 * MIB))
     assert 0 < machine.store.spilled < 1.2 * (kept - machine.health.room)
+
+
+def test_a_loop_whose_state_fits_once_but_not_twice_writes_next_to_nothing():
+    stage = Stage(2, cap=1024 * MIB)
+
+    def program(client):
+        state = [client.task("state", size=8 * MIB) for _ in range(150)]
+        yield from workloads.persist(client, state)
+        for step in range(6):
+            old, state = state, [client.task(f"step{step}", [each], 8 * MIB) for each in state]
+            client.submit(state, state)
+            client.release(old)
+            yield from client.wait(state)
+
+    stage.play(program)
+    assert sum(each.machine.store.spilled for each in stage.workers.values()) < 100 * MIB

@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
+import time
 from typing import Any, ClassVar
 
+import dask
 import dask.array as da
 import numpy as np
 from dask.delayed import delayed
 
 from benchmarks.compare.realistic.job import CollectionJob
-from slackwater.bench.workload import Size
+from slackwater.bench.workload import Size, digest
 from slackwater.config.limits import MIB
 
 BLOCK = (1024, 1024)  # 8 MiB
+LATENCY = 0.1
 
 
 class Stream(CollectionJob):
@@ -91,6 +94,45 @@ class PersistLoop(Stream):
             state = (3.2 * state * (1 - state)).persist()
             means.append(_bytes_of(state.mean()))
         return b"".join(means)
+
+
+class NearlyFullLoop(Stream):
+    """Ten steps of diffusion, each of which persists a state of 60% of the memory anew."""
+
+    default_size = Size(nodes=2, slots=2, cap_mib=2048)
+
+    def compute(self) -> bytes:
+        state, means = self.blocks((self.for_each_node(38), 1), (2048, 2048)).persist(), []
+        for _ in range(10):
+            state = state.map_blocks(_blur, meta=np.empty((0, 0))).persist()
+            means.append(_bytes_of(state.mean()))
+        return b"".join(means)
+
+
+class SlowStorage(Stream):
+    """The mean product of two fields, four times the memory, whose blocks take 100 ms to come."""
+
+    default_size = Size(nodes=2, slots=16, cap_mib=1024)
+
+    def reference(self) -> str:
+        with dask.config.set(scheduler="sync"):
+            return digest(self.compute(latency=0))
+
+    def floor(self, cores: int) -> float:
+        waiting = 2 * self.for_each_node(256) * LATENCY / (self.size.nodes * self.slots)
+        return max(super().floor(cores), waiting)
+
+    def compute(self, latency: float = LATENCY) -> bytes:
+        chunks = (BLOCK[0],) * self.for_each_node(256), (BLOCK[1],)
+        seeds, meta = (self.size.seed, self.size.seed + 1), np.empty((0, 0))
+        u, v = (da.map_blocks(_fetched, each, latency, chunks=chunks, meta=meta) for each in seeds)
+        means = da.compute(u.mean(axis=0), v.mean(axis=0), (u * v).mean(axis=0))
+        return b"".join(each.tobytes() for each in means)
+
+
+def _fetched(seed: int, latency: float, block_id: tuple[int, int] = (0, 0)) -> Any:
+    time.sleep(latency)
+    return np.random.default_rng([seed, *block_id]).random(BLOCK)
 
 
 def _sum_of_means(*inputs: Any) -> float:

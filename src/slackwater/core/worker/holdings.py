@@ -73,6 +73,7 @@ class Holdings:
         self.connected = False
         self.scheduler = 0  # the instance that it last worked for
         self.losses = 0  # rises whenever a task's input leaves memory
+        self.stored = 0  # bytes of all the copies, wherever they are
         self.leaving = 0  # bytes being written out or offered
         self.fetching = 0  # copies
         self.ledger = ledger
@@ -93,6 +94,7 @@ class Holdings:
             else:
                 self.make_way(old)
         self.copies[copy.key] = copy
+        self.stored += copy.size
         self.ledger.charge(heap=heap_of(copy))
 
     def make_way(self, copy: Copy) -> None:
@@ -171,6 +173,7 @@ class Holdings:
         copy.number = 0
         if self.has(copy):
             del self.copies[copy.key]
+            self.stored -= copy.size
             self._forget_alias(copy)
             self.eviction.discard(copy)
             self.unclaimed.discard(copy)

@@ -22,6 +22,7 @@ LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would ta
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
 
+SWELL = 1.25  # what a worker stores may rise and fall by this factor, and still not be growing
 # On a worker that spills, inputs that are being gathered take up to this fraction of the cap.
 COMING_SHARE, LEAST_COMING = 20, MIB
 COMING_SECONDS = 2.0  # one that takes longer may be stuck, and holds no others back
@@ -37,6 +38,7 @@ class Spilling(Tier):
         self.reading = 0  # copies that tasks are waiting for, which writes would hold up
         self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
         self._owed = 0.0  # bytes to write ahead of need
+        self._most_stored = 0.0  # lately, when writing ahead
         self._growth = 0  # bytes of new results, lately, beyond what has been spilled
         self._coming: dict[Copy, float] = {}  # large inputs, and since when; entries go stale
 
@@ -85,13 +87,15 @@ class Spilling(Tier):
                 return False
         return True
 
-    def write_ahead(self, size: float) -> None:
-        """Schedules this many bytes for writing, which stay in memory until it is needed.
+    def write_ahead(self, share: float, size: int) -> None:
+        """Schedules a share of a new result's bytes for writing, to stay in memory until needed.
 
         The disk then works from the start of a phase. If it keeps up, the parts on it are evenly
-        spread, and so keep it evenly busy when they are read back.
+        spread, and so keep it evenly busy when they are read back. A result that only takes the
+        place of one that was freed, as in a loop, counts for nothing.
         """
-        self._owed += size
+        self._owed += share * min(max(self.stored - self._most_stored, 0), size)
+        self._most_stored = min(max(self._most_stored, self.stored), self.stored * SWELL)
         self._keep_writing()
 
     def push_out(self, copy: Copy) -> bool:

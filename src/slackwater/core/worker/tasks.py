@@ -257,7 +257,7 @@ class Tasks:
         self._forget(task)
         self._store.add(copy)
         if run.overflow:
-            self._store.write_ahead(run.overflow * copy.size)
+            self._store.write_ahead(run.overflow, copy.size)
         if result.drew:
             self.drew.append((run.key, result.drew))
         self.recent.append(
