@@ -357,8 +357,13 @@ def test_slices_of_a_merge_on_levels_give_what_dask_gives(monkeypatch, seed):
     assert run.called
 
 
-def test_a_merge_on_a_level_is_sliced(monkeypatch):
-    large = heavy(40_000, "u").assign(j=0).map_partitions(pd.DataFrame.set_index, ["k", "j"])
+STAGED = pytest.mark.xfail(strict=True, reason="the output of Dask's stages must fit whole")
+
+
+@pytest.mark.parametrize("partitions", [3, pytest.param(34, marks=STAGED)])
+def test_a_merge_on_a_level_is_sliced(monkeypatch, partitions):
+    large = heavy(40_000, "u").repartition(npartitions=partitions).assign(j=0)
+    large = large.map_partitions(pd.DataFrame.set_index, ["k", "j"])
     merged = large.clear_divisions().merge(heavy(1, "v"), on="k", broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
 

@@ -74,7 +74,7 @@ class Explore(Sales):
             sales.city.value_counts().compute().sort_index(),
             sales.email.nunique().compute(),
             sales.nlargest(5, "amount").compute().amount,
-            sales.groupby(sales.time.dt.dayofweek).amount.mean().compute().sort_index(),
+            sales.groupby(sales.time.dt.day_of_week).amount.mean().compute().sort_index(),
         ]
 
 
