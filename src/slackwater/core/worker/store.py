@@ -172,7 +172,8 @@ class Store(Spilling):
 
     def refuse_incoming(self) -> None:
         """Gives up the fetches that have no source yet, unless a task here is waiting for one."""
-        waiting = [copy for copy in self.copies.values() if copy.busy is Busy.LOCATING]
+        copies = self.copies.values() if self.fetching else ()
+        waiting = [copy for copy in copies if copy.busy is Busy.LOCATING]
         for copy in waiting:
             if copy.key not in self.uses or not self.connected:
                 self.delete(copy)

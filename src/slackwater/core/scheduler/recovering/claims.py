@@ -19,6 +19,7 @@ from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import (
     FAILED,
     IDLE,
@@ -70,7 +71,7 @@ class Claims:
         if self._cluster.recovering:
             self._postponed.append((worker, held))
         else:
-            self._judge_all(worker, [held], needs_known=True)
+            self._judge_all([worker], [held], True)
 
     def inventory(self, worker: Worker, copies: list[link.Held]) -> Chore:
         """In the order of keys, so that each is checked against inputs that are already known."""
@@ -80,7 +81,7 @@ class Claims:
         copies.sort(key=attrgetter("key"))
         for piece in consume(copies):
             yield from self._states.chores.spend(len(piece))
-            self._judge_all(worker, piece, needs_known=True)
+            self._judge_all([worker] * len(piece), piece, True)
 
     def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there.
@@ -209,8 +210,8 @@ class Claims:
         with self._states.reruns.restoring(running, copies):
             for claims in map(near.pop, sorted(near)):
                 yield from spend(len(claims))
-                for worker, held in sorted(claims, key=lambda claim: claim[1].key):
-                    self._judge(worker, held, needs_known=False)
+                claims.sort(key=lambda claim: claim[1].key)
+                self._judge_all([each[0] for each in claims], [each[1] for each in claims], False)
                 # Any that a user holds may have lost a copy unseen.
                 found = cluster.results([held.key for _, held in claims])
                 cluster.weakened |= {each.key: each for each in found if each.holds}
@@ -268,25 +269,9 @@ class Claims:
     def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
         return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
 
-    def _judge_all(self, worker: Worker, copies: list[link.Held], needs_known: bool) -> None:
-        """A further copy of a result that is ready and needed leaves nothing to decide."""
-        cluster = self._cluster
-        find, record, gained = cluster.tasks.get, cluster.record, self._transfers.gained
-        for held in copies:
-            if (
-                (task := find(held.key)) is not None
-                and (result := task.result).checksum == held.checksum
-                and result.ready
-                and result.refs
-                and task.group.size
-                and not (result.stays or task.exchange)
-            ):
-                record(result, worker, held.copy)
-                gained(result, worker)
-                if held.on_disk:
-                    cluster.spilled(result, worker, True)
-            else:
-                self._judge(worker, held, needs_known)
+    @native
+    def _judge_all(self, workers: list[Worker], copies: list[link.Held], needs_known: bool) -> None:
+        """Records those that leave nothing to decide, and has `_judge` take the rest, in order."""
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster

@@ -216,7 +216,7 @@ class Delivery:
                 return self._close(collection, _RELEASED)
         if collection.failed and _has_failed(collection.failed):  # bad news is told in its turn
             return self._fail(collection, collection.failed)
-        news, values, is_ready, unsaved = News(), list[link.Value](), True, None
+        news, is_ready, unsaved = News(), True, None
         for piece in pieces(results):
             yield from spend(len(piece))
             for result in [each for each in piece if not each.ready or each.cancelled]:
@@ -227,8 +227,7 @@ class Delivery:
                     collection.unfinished += 1
                     self._lifecycle.watch(result, collection.ended)
             if is_ready:
-                news.add(piece)
-                values += map(_value, piece)
+                news.add([] if collection.has_waited else piece)
                 unsaved = unsaved or next(filter(self._saving.is_due, piece), None)
         if not is_ready:
             collection.has_waited = False
@@ -237,7 +236,7 @@ class Delivery:
         elif not collection.has_waited and self._good_news.postpones(news, collection.stored):
             collection.is_waiting = True
         else:
-            yield from self._answer(collection, values)
+            yield from self._answer(collection)
 
     def _fail(self, collection: _Collection, result: Result) -> None:
         job, failure, collection.failed = result.group.job, result.error or _RELEASED, result
@@ -251,17 +250,19 @@ class Delivery:
         del self._open[session][request]
         self._cluster.reply(session, link.Collected(request, [], failure=failure))
 
-    def _answer(self, collection: _Collection, values: list[link.Value]) -> Chore:
-        """Every value was read before this began, and its checksum is found unchanged after. So
-        they are all of that one moment, however many turns it takes."""
+    def _answer(self, collection: _Collection) -> Chore:
+        """Every value is read before any is delivered, and its checksum is then found unchanged.
+        So they are all of the moment in between, however many turns this takes."""
         cluster, session, results = self._cluster, collection.session, collection.results
         request, history, spend = collection.request, cluster.history, self._chores.spend
-        final, basis, is_durable = None not in map(_DATA, values), 0, True
-        if request.fetched and not final:
-            for page in pieces(values):
-                yield from spend(len(page))
+        values, basis, is_inline, is_durable = list[link.Value](), 0, True, True
+        for piece in pieces(results):
+            yield from spend(len(piece))
+            values += (page := list(map(_value, piece)))
+            is_inline = is_inline and None not in map(_DATA, page)
+            if request.fetched:
                 basis = basis_of([basis, *map(_CHECKSUM, page)])
-            final = basis == request.fetched
+        final = is_inline or 0 != request.fetched == basis
         # After a crash a client can say what it saw, but not what that was made from. That
         # matters only if it holds other keys, which may share those ancestors.
         holds_others = len(session.held) > len(results)
