@@ -6,6 +6,7 @@ from scenarios.stage import Stage, on
 from simulator import shapes
 from simulator.workloads import persist, scan
 from slackwater.config.limits import GIB, MIB
+from slackwater.core.replicas import policies
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.state.records import Slowness
 from slackwater.core.worker.pausing import SLOW_DISK, Pausing
@@ -187,7 +188,8 @@ def test_no_task_is_kept_for_a_worker_that_has_stalled_on_a_slow_disk(monkeypatc
     assert stage.run_until(lambda: client.completed, within=5.0)
 
 
-def test_a_slow_disk_is_named_while_the_only_task_waits_for_it():
+def test_a_slow_disk_is_named_while_the_only_task_waits_for_it(monkeypatch):
+    monkeypatch.setattr(policies, "LEAST_RISK", 0.0)  # or such costly parts have second copies
     stage = warmed(4)
 
     def program(client):
