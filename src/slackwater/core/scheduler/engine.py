@@ -57,6 +57,7 @@ from slackwater.protocol.tasks import Renew
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
+WEAKENED_AT_ONCE = 50_000
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
 
@@ -267,9 +268,9 @@ class Engine:
             self.saving.tick()
             self.capacity.tick()
             cluster.send_frees()
-            self.orders.tick(cluster.weakened.values())
-            self.manager.changed.extend(cluster.weakened.values())
-            cluster.weakened.clear()
+            keys = list(islice(cluster.weakened, WEAKENED_AT_ONCE))
+            self.orders.tick(weakened := list(map(cluster.weakened.pop, keys)))
+            self.manager.changed.extend(weakened)
 
     def cycle(self, elapsed: float) -> None:
         cluster = self.cluster

@@ -216,7 +216,7 @@ class Delivery:
                 return self._close(collection, _RELEASED)
         if collection.failed and _has_failed(collection.failed):  # bad news is told in its turn
             return self._fail(collection, collection.failed)
-        news, is_ready, unsaved = News(), True, None
+        news, is_ready, unsaved = News(is_awaited=True), True, None
         for piece in pieces(results):
             yield from spend(len(piece))
             for result in [each for each in piece if not each.ready or each.cancelled]:

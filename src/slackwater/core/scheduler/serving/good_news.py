@@ -12,16 +12,17 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Result
 
 _Ends = list[tuple[Job, int]]  # each with its finished steps
-# With more than both of these ready to run, a job's news waits for the usual write.
+# With more than both of these ready to run, a job's finishes wait for the usual write.
 PLENTY_OF_TASKS, PLENTY_A_SLOT = 100, 4
 
 
 class News:
     """What some results wait for."""
 
-    __slots__ = ("count", "jobs", "write")
+    __slots__ = ("count", "is_awaited", "jobs", "write")
 
-    def __init__(self) -> None:
+    def __init__(self, is_awaited: bool = False) -> None:
+        self.is_awaited = is_awaited  # by a call that can't return until then
         self.jobs: dict[Job, None] = {}
         self.write = self.count = 0
 
@@ -57,7 +58,7 @@ class GoodNews:
             return False
         plenty = max(PLENTY_OF_TASKS, PLENTY_A_SLOT * cluster.slots)
         self._postponed.append((cluster.now, news, ends, attempt))
-        if ends or any(job.runnable <= plenty for job in news.jobs):
+        if news.is_awaited or ends or any(job.runnable <= plenty for job in news.jobs):
             self._hurried = len(self._postponed)
         self._store(ends)
         return True
