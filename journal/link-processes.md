@@ -95,3 +95,15 @@ So control links have both. Where the queue is the machine's own `pfifo_fast`, a
 the longest gap from 3.6 s to 0.5, so they have that too. In the last two rows hardly a small packet
 gets through for tens of seconds. Only fewer flows can cure that, or asking a worker's peers whether
 they hear it, which is not built.
+
+## A frame for each task
+
+With thousands of workers a frame holds about one task, so a link process woke, on a cold core, for
+each. Now it sleeps on the trunk alone until reports are due, and then reads every socket in one pass.
+Mail passes through it encoded, and the scheduler sorts and encodes a turn's mail with no Python for
+each worker. With 1,000 stand-ins on four cores, those together took link processes from 39 µs a task
+to 26 to 29, and the deciding process from 44.5 to 38. They were not timed apart.
+
+A third of what is left is the kernel's `write`, which on loopback includes delivering the packet,
+and about a sixth is OpenSSL. A native loop could save at most the other half, in processes that
+run beside the scheduler and are not its limit, so it was not built. Only fewer frames would do more.

@@ -1,0 +1,53 @@
+# Appending commits
+
+## The problem
+
+A client hears of a result only once its checksum is on disk. That added about 1 ms to one task's
+round trip, though a sync takes 0.2. And a `map` asked for a write at every report.
+
+## Where to append
+
+The plan was a log file of our own, written by a native thread. So first we timed one trip's six
+rows in each kind of store, in turn, 1,500 times each. Medians in µs, on ext4 in a busy virtual machine:
+
+| Store | Until durable | CPU | Until durable, after 1 ms asleep |
+|---|---|---|---|
+| SQLite as it was: four statements, and an index | 314 | 157 | 523 |
+| The same as one statement, through a trigger | 304 | 146 | 507 |
+| Six rows appended to a table with no index | 239 | 92 | 404 |
+| One row overwritten in place | 223 | 82 | 388 |
+| A plain file, filled beforehand, and `fdatasync` | 196 | 62 | 352 |
+| The same with `O_DIRECT` and `O_DSYNC` | 189 | 59 | 342 |
+
+We had guessed that SQLite cost several times what a plain file does. But its own log is an appended
+file, and all that a file of ours could save over a table with no index is 50 µs. It would need its
+own compaction on a full disk, its own rules for a torn tail, and a second file for backups to agree
+with.
+
+So a commit is one checksummed row of the table `tail`, in the same database. The commit that would
+take that past 256 KiB files them all by name instead, and so does an idle half second, a close, or
+any write to a disk that is failing. Large commits are therefore written once, and rows that are
+replaced while in the tail are never filed.
+
+Dropping the index altogether, and keeping rows' positions in memory, was rejected on paper: the
+history alone can have 200,000 rows, and reading one shelf would read the whole file.
+
+What it costs: damage to a row of the history is passed over only once it is filed. In the tail of a
+scheduler that crashed, it is refused like any other.
+
+## The rest of the millisecond
+
+`os.sched_yield` keeps the GIL in Python 3.11, so the polling loop held up the journal's thread.
+Through libc it lets go. On a loaded machine, from the end of the deciding turn to the end of the
+commit took 1.75 ms with the first and 0.95 with the second, in one run each. Whole trips there
+varied too much to show either change.
+
+What remains is a sync on a cold core and two wakings of a thread. Writing on the loop would save
+those wakings, and a hung disk would then stop every lease.
+
+## Fewer writes
+
+While a job has over 100 tasks ready to run, and four for each slot, its finishes wait for the usual
+50 ms write. The first version applied that to `result()` too. But a result waits for its batch's
+latest checksum, so a loop over `as_completed` would have waited 50 ms for each. A request for
+results now always gets its write at once.
