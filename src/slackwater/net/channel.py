@@ -17,7 +17,7 @@ from typing import Any, Protocol, TypeVar, cast
 import msgspec
 
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, STALL_SECONDS
-from slackwater.net.bulk import THREADED_BYTES, Seen, Threads, Turn
+from slackwater.net.bulk import STEP_BYTES, THREADED_BYTES, Seen, Threads, Turn
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
@@ -271,13 +271,17 @@ class Channel(asyncio.BufferedProtocol):
             with view.cast("B") as target:
                 self._filled = 0
                 self._take_unread(target)
-                while self.threads is not None and len(target) - self._filled >= THREADED_BYTES:
-                    await self._take_turn(self.threads, target, seen)
-                    with target[: self._filled + _WAKING_BYTES] as start:
-                        await self._wait_to_fill(start)
+                while left := len(target) - self._filled:
+                    threads = self.threads if left >= THREADED_BYTES else None
+                    if threads:
+                        await self._take_turn(threads, target, seen)
+                    with target[
+                        : self._filled + (_WAKING_BYTES if threads else STEP_BYTES)
+                    ] as part:
+                        await self._wait_to_fill(part)
                     self._take_unread(target)
-                await self._wait_to_fill(target)
-                seen(len(target))
+                    if not threads or self._filled == len(target):
+                        seen(self._filled)
             self._resume_reading()
         except BaseException:
             self._target = None

@@ -22,7 +22,9 @@ from slackwater.system.packing import WORTHWHILE, Packer, length_of, unpack
 NEAR_PIECE_BYTES = 2 * MIB  # within a machine, where a piece takes no time but costs a wake-up
 LEAST_PIECES = 512  # between machines, a larger copy has larger pieces, up to that size
 UNPACKED_BYTES = 4 * MIB  # that follow a piece which did not shrink
+MOST_PACKING = 8  # pieces at once, which come out of the worker's slack
 _PACKER = Packer()
+_packing: set[_Sending] = set()
 _PIECE = Decoder(Piece)
 
 
@@ -181,12 +183,17 @@ class _Sending:
 
     async def send(self, start: int, plain: memoryview, arrived: int, waits: bool = False) -> None:
         channel, tag, sent = self._channel, 0, plain
-        if plain and start >= self._plain_until and channel.threads is not None:
-            tag, sent = await channel.threads.sending.run(_PACKER.pack, plain, self._worth)
-            if len(sent) > WORTHWHILE * len(plain):
-                tag, sent, self._plain_until = 0, plain, start + UNPACKED_BYTES
-        channel.send(Piece(start, len(plain), arrived, tag, waits))
-        await channel.send_bytes(sent)
+        packs = plain and start >= self._plain_until and len(_packing) < MOST_PACKING
+        try:
+            if packs and channel.threads is not None:
+                _packing.add(self)
+                tag, sent = await channel.threads.sending.run(_PACKER.pack, plain, self._worth)
+                if len(sent) > WORTHWHILE * len(plain):
+                    tag, sent, self._plain_until = 0, plain, start + UNPACKED_BYTES
+            channel.send(Piece(start, len(plain), arrived, tag, waits))
+            await channel.send_bytes(sent)
+        finally:
+            _packing.discard(self)
 
 
 async def _showing_life(channel: Channel, sign: Piece, work: Awaitable[memoryview]) -> memoryview:
