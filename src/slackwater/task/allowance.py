@@ -27,6 +27,7 @@ class Allowance:
         prepare_for_programs(os.environ)
         self._lent = 0
         self.move_to(path)
+        _gate.PyObject_SetArenaAllocator(_gate.slackwater_arenas)
 
     def move_to(self, path: str) -> None:
         """Makes a fork a task process in its own right."""

@@ -92,8 +92,9 @@ class Execution:
         if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
             return None
         self._link.seconds_waited = seconds
-        self._arena.prepare(inputs)
-        self._may_lack = any(each.is_absent for each in inputs)
+        if inputs:
+            self._arena.prepare(inputs)
+            self._may_lack = any(each.is_absent for each in inputs)
         result = self._run_chain(steps)
         if not self._report.stays:
             staying.keep_referents(order.key)
@@ -138,7 +139,7 @@ class Execution:
         values = {at: self._load(at, step.only_reads, given) for at in step.inputs}
         self._doing = ""
         placed = self._placed
-        if is_last and worker.task is not None:
+        if is_last and placed and worker.task is not None:
             worker.task.let_go = self._let_go
             self._let_go()
         self._allowance.page.stage = Stage.RUNNING

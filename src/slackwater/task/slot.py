@@ -216,7 +216,7 @@ class Slot:
                 self._give_up()
         if order.watched and self._originals is None:
             self._originals = Originals(order.watched, self._is_twin)
-            link.seconds_waited += time.monotonic() - began
+            program.laps.start()
             if self._is_twin and not self._originals.are_unchanged():
                 self._give_up(Stale())
         worker.task = task = worker.Task(link, order.sets_up)

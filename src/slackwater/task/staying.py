@@ -88,7 +88,7 @@ def _stub(order: Execute, call: Call) -> Serialized:
 def keep_referents(key: int) -> None:
     """Has the scheduler keep the futures in a result, before this process lets go of them."""
     kept.pop(key, None)  # of an earlier run
-    if worker.task is not None:
+    if worker.task is not None and worker.task.at_result:
         for reply in [tell(key) for tell in worker.task.at_result]:
             reply.result()
 

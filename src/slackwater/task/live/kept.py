@@ -103,7 +103,7 @@ class Kept:
         """
         if self._values:
             self._make_way(inputs)
-        if not (reused := [each for each in inputs if each.keep]):
+        if not inputs or not (reused := [each for each in inputs if each.keep]):
             return 0.0
         if is_offering := any(each.offer for each in reused):
             self.check(everything=True)
@@ -122,7 +122,8 @@ class Kept:
                     for kept in own.values():
                         kept.watch.prime()
                 keys = [key for key, _, _ in own] + [e.key for e in reused if e.key == CACHE_KEY]
-                forkable = bool(keys) and forking.can_fork_after_tasks() and not self._must_stay()
+                is_wanted = bool(keys) and not all(each.is_partition for each in reused)
+                forkable = is_wanted and forking.can_fork_after_tasks() and not self._must_stay()
                 if isinstance(ask(Loaded(keys, fresh, forkable)), Hold):
                     self._bequeath(own)
                     return None

@@ -77,6 +77,21 @@ EXPORT int malloc_trim(size_t pad) {
     return released;
 }
 
+/* Python's small objects, whose maps it would make anew for each task, come from the heap too.
+ * Such an arena is told from one of Python's own maps by being off a page's boundary. */
+static void *take_arena(void *unused, size_t size) {
+    char *arena = is_root ? memalign(32, size + 16)
+                          : mmap(NULL, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return !arena || arena == MAP_FAILED ? NULL : arena + 16 * is_root;
+}
+
+static void give_arena(void *unused, char *arena, size_t size) {
+    if ((uintptr_t)arena % 32) free(arena - 16);
+    else munmap(arena, size);
+}
+
+EXPORT void *slackwater_arenas[] = {NULL, take_arena, give_arena}; /* a PyObjectArenaAllocator */
+
 static void *keep_trimming(void *unused) {
     inside = 1;
     for (;;) {
