@@ -7,7 +7,7 @@ from collections.abc import Mapping, MutableMapping
 from functools import cache
 
 from slackwater.config.limits import MIB
-from slackwater.system.build import library
+from slackwater.system.build import NATIVE, library
 from slackwater.system.gate_page import GATE_VARIABLE
 
 _DEFAULTS = {
@@ -52,4 +52,7 @@ def prepare_for_programs(environment: MutableMapping[str, str]) -> None:
 @cache
 def _preloaded(name: str) -> str:
     """A path with no space or colon, which stays good if the package is replaced meanwhile."""
+    # In a checkout. Later, a compiler would pass the cap, or pass for an effect of some task's.
+    for folder in {source.parent for source in NATIVE.glob("*/*.c")}:
+        library(folder.name)
     return f"/proc/{os.getpid()}/fd/{os.open(library(name), os.O_RDONLY)}"
