@@ -280,8 +280,9 @@ class Channel(asyncio.BufferedProtocol):
                     ] as part:
                         await self._wait_to_fill(part)
                     self._take_unread(target)
-                    if not threads or self._filled == len(target):
+                    if not threads and self._filled < len(target):
                         seen(self._filled)
+                seen(len(target))
             self._resume_reading()
         except BaseException:
             self._target = None
