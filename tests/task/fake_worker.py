@@ -21,6 +21,7 @@ from slackwater.config.limits import GIB, INLINE_BYTES, MIB, PAGE
 from slackwater.protocol.base import Output, as_checksum
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.slots import (
+    UNORDERED,
     Execute,
     FromSlot,
     Granted,
@@ -32,7 +33,6 @@ from slackwater.protocol.slots import (
     Raising,
     Rested,
     Result,
-    Ring,
     Shrink,
 )
 from slackwater.runtime.board import SharedBoard
@@ -148,7 +148,7 @@ class FakeWorker:
         if not header:
             raise Died(self.process.wait())
         body = self.link.recv(int.from_bytes(header, "little"), socket.MSG_WAITALL)
-        if isinstance(message := self.decoder.decode(body), Ring):
+        if isinstance(message := self.decoder.decode(body), UNORDERED):
             return self.receive()
         if isinstance(message, Idle | Rested):
             self.held = self.gate.lower().size

@@ -4,12 +4,12 @@ import os
 import pickle
 
 import pytest
+from task.fake_worker import step
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.effects import Offer
-from slackwater.protocol.observing import Sampled, Timed
+from slackwater.protocol.observing import Timed
 from slackwater.protocol.slots import Execute
-from tests.task.fake_worker import FakeWorker, step
 
 
 def returns():
@@ -42,16 +42,12 @@ def follows():
         (raises, 1, False),
     ],
 )
-def test_it_goes_on_only_if_the_worker_has_nothing_to_decide(tmp_path, first, suit, goes_on):
-    worker = FakeWorker(tmp_path)
-    try:
-        worker.run(returns)  # for its imports
-        worker.board.heard(0, len(worker.heard) + 2)
-        order = Execute(8, pickle.dumps([step(follows)]), [], 0, 0, 0, suit=1)
-        worker.board.offer(Offer([(1, order)], [1]))
-        worker.run(first, suit=suit, most_held=worker.held + 30 * MIB)
-        goes_on &= not worker.needs(Sampled | Timed)  # as on a slow machine
-        assert worker.board.withdraw(1) != goes_on
-        assert len(worker.board.collect()) == goes_on
-    finally:
-        worker.close()
+def test_it_goes_on_only_if_the_worker_has_nothing_to_decide(worker, first, suit, goes_on):
+    worker.run(returns)  # for its imports
+    worker.board.heard(0, len(worker.heard) + 2)
+    order = Execute(8, pickle.dumps([step(follows)]), [], 0, 0, 0, suit=1)
+    worker.board.offer(Offer([(1, order)], [1]))
+    worker.run(first, suit=suit, most_held=worker.held + 30 * MIB)
+    goes_on &= not worker.needs(Timed)  # as on a slow machine
+    assert worker.board.withdraw(1) != goes_on
+    assert len(worker.board.collect()) == goes_on

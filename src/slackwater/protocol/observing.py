@@ -105,3 +105,5 @@ class Sampled(Message):
     seconds: dict[str, float]
     step: str = ""  # the user's task that it is in now,
     step_seconds: float = 0.0  # and for how long it has been
+    key: int = 0  # of the task, which may have been followed by others before this is heard
+    group: int = 0

@@ -76,6 +76,7 @@ class Execute(Message):
     own_files: bytes = b""  # as in Run
     watched: tuple[int, ...] = ()  # inputs that stay, and that twins have or might have copies of
     most_held: int = 0  # if it was dealt: a process that is left holding more takes no offer
+    group: int = 0  # as in Run
     rings: bool = False  # the worker must hear of its end at once
 
 
@@ -236,6 +237,7 @@ _Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied
 FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised
+UNORDERED = Ring, Sampled  # a process goes on to no task while any other message is unheard
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of

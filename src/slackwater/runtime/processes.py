@@ -25,11 +25,11 @@ from slackwater.protocol.memory import NeedMemory
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.slots import (
     TEARDOWN_SECONDS,
+    UNORDERED,
     Close,
     Fork,
     FromSlot,
     Rested,
-    Ring,
     Take,
     ToSlot,
 )
@@ -82,7 +82,7 @@ class TaskProcess:
         self.index = index
         self.gate = gate
         self.pid = 0
-        self.messages = 0  # that it has sent, other than Ring
+        self.messages = 0  # that it has sent, but for the UNORDERED
         self._killed = self.is_closing = False
         self._in_task = False
         self._channel: Channel | None = None
@@ -156,7 +156,7 @@ class TaskProcess:
             self.tell(message)
 
     def _hear(self, message: FromSlot) -> None:
-        self.messages += not isinstance(message, Ring)
+        self.messages += type(message) not in UNORDERED
         if type(message) in (Rested, Stale):
             self._in_task = False
             if self._held:

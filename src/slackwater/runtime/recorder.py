@@ -25,7 +25,6 @@ from slackwater.protocol.observing import (
     Sampled,
 )
 from slackwater.protocol.slots import Raised
-from slackwater.protocol.tasks import Run
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.sightings import Running
 
@@ -59,12 +58,12 @@ class Recorder(logging.Handler):
     def emit(self, record: logging.LogRecord) -> None:
         self.note(record.levelno, self.format(record))
 
-    def heard(self, message: object, run: Run | None) -> bool:
+    def heard(self, message: object) -> bool:
         """Takes what a task process said. True if it is meant for nobody else."""
         match message:
             case Sampled(seconds):
                 for stack, each in seconds.items():
-                    self._sampled(run.group if run else 0, stack, each)
+                    self._sampled(message.group, stack, each)
                 return True
             case Output(stream="log" | "worker-log" as stream):
                 record = msgspec.json.decode(message.text)

@@ -44,7 +44,7 @@ class Sightings:
 
     def heard(self, message: object, key: int, group: int, started: float) -> None:
         """Takes what the process of a running task said."""
-        if type(message) is Sampled and message.step:
+        if type(message) is Sampled and message.step and message.key == key:
             now = time.monotonic()
             self._steps[key] = message.step, now - message.step_seconds, now
         elif type(message) is Loaded:

@@ -25,7 +25,7 @@ from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
 from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
-from slackwater.protocol.observing import Timed
+from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied, plugin_name
 from slackwater.protocol.slots import (
     Access,
@@ -197,14 +197,14 @@ class SlotDriver:
         machine, board = self._machine, self._machine.board
         if self._dealt:
             self._wake_dealt()
-        if machine.is_behind or not board.offered:
+        if machine.is_behind:
             return
         if machine.has_plenty and board.steps != self._steps_seen and self._gathering is None:
             self._gathering = self._loop.call_later(machine.linger, self._gather)
         self._steps_seen = board.steps
         if machine.has_plenty and self._gathering:
             self._board.listen(self._settings.slots + len(board.offered) // 4)
-        elif self._board.listen(MOST_OFFERS):
+        elif board.offered and self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 
     def _wake_dealt(self) -> None:
@@ -315,12 +315,15 @@ class SlotDriver:
                 self._gathering.cancel()
                 self._gathering = None
             return self._step()
-        self._machine.collect(time.monotonic())
+        if type(message) is not Sampled:
+            self._machine.collect(time.monotonic())
         if isinstance(message, Rested):
             self._board.heard(index, process.messages)
             return self._slot_said(index, self._board.outcome(message))
         self._slot_said(index, message)
         self._board.heard(index, process.messages)
+        if self._machine.board.steps != self._steps_seen:  # and the message led to no step
+            self._step()
 
     def _slot_said(self, index: int, message: FromSlot | Outcome | NeedMemory) -> None:
         if isinstance(message, Output) and self._congested():
@@ -346,7 +349,7 @@ class SlotDriver:
         run = slot.task.run if slot.task else None
         if run is not None:
             self._sightings.heard(message, run.key, run.group, slot.started)
-        if isinstance(message, Timed) or self.recorder.heard(message, run):
+        if isinstance(message, Timed) or self.recorder.heard(message):
             return
         if isinstance(message, _AT_REST):
             self._report(events.SlotSaid(index, process.gate.lower()))

@@ -13,7 +13,17 @@ from typing import Any
 import msgspec
 
 from slackwater.config.limits import CARD_BYTES
-from slackwater.protocol.slots import Execute, FromSlot, Outcome, Rested, Result, Ring, Take, ToSlot
+from slackwater.protocol.slots import (
+    UNORDERED,
+    Execute,
+    FromSlot,
+    Outcome,
+    Rested,
+    Result,
+    Ring,
+    Take,
+    ToSlot,
+)
 from slackwater.system.board import BODY_BYTES, HEADER_BYTES, BoardMap
 from slackwater.system.gate_page import Page
 
@@ -25,6 +35,7 @@ class Link:
         os.set_blocking(descriptor, True)
         self.lock = RLock()
         self.task: int | None = None  # the running task's key; the worker listens only then
+        self.group = 0  # of that task
         self.seconds_waited = 0.0  # by that task, for what similar ones won't wait for
         self._descriptor = descriptor
         self._readable = select.poll()
@@ -46,7 +57,7 @@ class Link:
         if (taken := self._taken) is not None:
             self._taken = None
             order = self._decode_order(taken)
-            self._rings = order.rings
+            self._rings, self.group = order.rings, order.group
             return order
         if not isinstance(message := self.receive(), Take):
             return message
@@ -54,7 +65,8 @@ class Link:
         body = self._board.body(message.card, message.rest)
         del message  # it may be large
         order = self._decode_order(body)
-        self._suit, self._most_held, self._rings = order.suit, order.most_held, order.rings
+        self._suit, self._most_held = order.suit, order.most_held
+        self._rings, self.group = order.rings, order.group
         return order
 
     def finish(self, outcome: Outcome, page: Page) -> None:
@@ -84,7 +96,7 @@ class Link:
     def send(self, message: FromSlot) -> None:
         body = self._encode(message)
         with self.lock:
-            self._sent = (self._sent + (type(message) is not Ring)) % (1 << 32)
+            self._sent = (self._sent + (type(message) not in UNORDERED)) % (1 << 32)
             self._transfer(os.writev, len(body).to_bytes(4, "little") + body)
 
     def receive(self) -> ToSlot:

@@ -131,7 +131,8 @@ class Witness:
 
     def _send(self) -> None:
         if self._seconds:
-            self._link.send(observing.Sampled(self._seconds, *program.laps.current))
+            link, step = self._link, program.laps.current
+            link.send(observing.Sampled(self._seconds, *step, link.task or 0, link.group))
             self._seconds.clear()
 
 

@@ -124,7 +124,7 @@ class Task(Struct, gc=False, eq=False):
         order = Execute(run.key, run.payload, inputs, 0, offset, size, None, suit)
         order.logs, order.repeatable, order.fenced = run.logs, run.repeatable, run.fenced
         order.repeats, order.progress, order.own_files = run.repeats, run.progress, run.own_files
-        order.rings = run.urgent or run.depth > 0
+        order.group, order.rings = run.group, run.urgent or run.depth > 0
         return order
 
     def stage(self, store: Store, inputs: list[Input], keep_free: int = 0) -> int | None:
