@@ -13,7 +13,6 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
-from weakref import WeakValueDictionary
 
 from msgspec.msgpack import Decoder
 
@@ -33,7 +32,7 @@ from slackwater.protocol.base import Message, Output, Ping, Rejected
 from slackwater.protocol.plugins import LastWords
 from slackwater.protocol.tasks import Lease
 from slackwater.protocol.trunk import Setup
-from slackwater.runtime import StartError
+from slackwater.runtime import StartError, bulk
 from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.dismissing import dismiss_missing
 from slackwater.runtime.job_log import log_jobs
@@ -56,7 +55,7 @@ T = TypeVar("T")
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
-BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
+BULK_TASKS = 100  # in a frame, past which clients take turns, and so share one rest
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
@@ -103,7 +102,7 @@ class Scheduler:
         self._silence: dict[Channel, float] = {}  # of each client, in pings
         self._sessions: dict[Channel, int] = {}  # of each client
         self._given_up: set[Channel] = set()  # for their clients' silence
-        self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
+        self._turns = bulk.BulkTurns()
         self._pings: deque[tuple[float, Channel]] = deque()  # when each is next due
         self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
@@ -228,15 +227,14 @@ class Scheduler:
         try:
             await self._hear_client(channel, [hello])
             user = self._machine.user_of(channel)
-            turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
-                messages = await channel.receive(clients.FROM_CLIENT)
+                frame = await channel.receive(bulk.UnlessLarge())
                 if channel in self._given_up:
                     return channel.abort()  # it connects again, and repeats what it has said
-                tasks = sum(len(each.tasks) for each in messages if type(each) is clients.Submit)
                 self._silence[channel] = -inf  # its pings are not read while it waits its turn
-                async with turn if tasks > BULK_TASKS else contextlib.nullcontext():
-                    await self._hear_client(channel, messages)
+                size = _bulk_of(frame)
+                async with self._turns.turn(user, size) if size else contextlib.nullcontext():
+                    await self._hear_client(channel, bulk.decoded(frame))
         finally:
             self._silence.pop(channel, None)
             del self._sessions[channel]
@@ -381,6 +379,13 @@ class Scheduler:
                 self._handle(events.ClientBusy(self._sessions[channel]))
             else:
                 channel.abort()
+
+
+def _bulk_of(frame: list[clients.FromClient] | bytes) -> int:
+    if isinstance(frame, bytes):
+        return len(frame)
+    tasks = sum(len(each.tasks) for each in frame if type(each) is clients.Submit)
+    return bulk.LARGE_FRAME if tasks > BULK_TASKS else 0
 
 
 def _without(kind: type, mail: list[Message]) -> list[Message]:

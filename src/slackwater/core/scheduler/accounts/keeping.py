@@ -7,8 +7,6 @@ from collections.abc import Callable, Generator
 from functools import partial
 from itertools import islice, takewhile
 
-from msgspec.structs import replace
-
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.accounts.account import REPORTED, Account, Levels
 from slackwater.core.scheduler.accounts.closing import Closing
@@ -17,6 +15,7 @@ from slackwater.core.scheduler.accounts.reading import add_up, report_of
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.job_search import search
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import Shelf, StoredAccount
 from slackwater.protocol import questions
@@ -27,7 +26,8 @@ from slackwater.protocol.views import Report
 REMEMBERED_JOBS = 1_000  # with no tasks left, and as many again that failed
 LOST_SECONDS = 3_600.0  # for which a lost worker is shown
 # Between looks, for each of these: about 200 times what it adds to the cost of one.
-SECONDS_A_JOB, SECONDS_A_RUNNING_JOB, SECONDS_A_WORKER = 2e-5, 4e-4, 2e-5
+SECONDS_A_JOB, SECONDS_A_RUNNING_JOB, SECONDS_A_WORKER = 2e-5, 2e-3, 2e-5
+SECONDS_A_GROUP = 1e-3  # that had time to book
 OVERDUE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
 SAVE_SECONDS, SAVE_SHARE = 1.0, 0.01  # between saves: the longer of these, the latter of its age
@@ -69,19 +69,8 @@ class Accounts:
         """Whether any job was, at the last look."""
         return bool(self._running)
 
-    def spent(self, spent: Spent) -> None:
-        now = self._cluster.now
-        for each in spent.groups:
-            began, ended = now - each.began, now - each.ended
-            if (total := self._unbooked.get(each.group)) is None:
-                self._unbooked[each.group] = replace(each, began=began, ended=ended)
-                continue
-            total.began, total.ended = min(total.began, began), max(total.ended, ended)
-            total.running += each.running
-            total.memory += each.memory
-            total.disk += each.disk
-            total.copies += each.copies
-            total.starting += each.starting
+    @native
+    def spent(self, spent: Spent, /) -> None: ...
 
     def tick(self) -> None:
         self._resume()
@@ -239,11 +228,13 @@ class Accounts:
             self._count(paused)
             for job, wanted in wants.items():
                 self._accounts[job].charge(paused, wanted / max(demand, slots, 1))
+        booked = len(self._unbooked)
         self._book()
         self._looked = now
         self._next_look = now + (
             SECONDS_A_JOB * len(cluster.jobs)
             + SECONDS_A_RUNNING_JOB * len(running)
+            + SECONDS_A_GROUP * booked
             + SECONDS_A_WORKER * len(cluster.workers)
         )
 

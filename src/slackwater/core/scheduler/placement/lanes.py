@@ -190,10 +190,14 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                     self._backlogs.idle.pop(member, None)
         elif head is not None:
             part = worker.slots / cluster.slots
-            length = min(max(round(lane.foreseen(head) * part), 1), self.longest_run(head, worker))
+            # Among many users, each keeps to a few workers, and its hot inputs go to no others.
+            left_over = cluster.slots - self._shares.sent + share.user.sent
+            slots = max(self._shares.slots_due(share.user), left_over, worker.slots)
+            length = round(lane.foreseen(head) * (worker.slots / slots))
+            length = min(max(length, 1), self.longest_run(head, worker))
             lane.dealt += self._deal(lane, worker, length, int(RUN_ROOM * cluster.room * part))
             lane.served += worker.slots
-            if lane.served >= cluster.slots:
+            if lane.served >= slots:
                 lane.dealt = lane.served = 0
         if not lane:
             return self._close(lane)

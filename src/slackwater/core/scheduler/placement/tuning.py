@@ -67,6 +67,7 @@ SPILL_RATE = 50e6  # results that are made more slowly are spilled at no cost [s
 # A client may have one urgent task out for each slot beyond its share, within these bounds. A small
 # job then goes at once, and holds up others for about one task.
 LEAST_BURST, MOST_BURST = 8, 32
+BURSTING_JOB = 1_000  # active tasks. Larger ones have none, or with many users all would be urgent
 MOST_URGENT_SECONDS = 0.2  # of such work at one worker, as others wait behind it [many-users]
 
 # --- Stealing
@@ -97,5 +98,5 @@ HELD_UP_SECONDS, HELD_UP_TIMES = 2.0, 4
 
 # --- Turns
 
-WORKERS_AT_ONCE = 128  # filled in one turn of the scheduler
-WORKERS_WHEN_BEHIND = 8  # so few that their windows bring fewer reports than were just read
+WORKERS_AT_ONCE = 512  # filled in one turn of the scheduler
+WORKERS_WHEN_BEHIND = 16  # so few that their windows bring fewer reports than were just read

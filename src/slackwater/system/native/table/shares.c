@@ -21,7 +21,7 @@ bool is_owed_a_turn(Any shares, Any share, Task *task) {
     if (INT(shares, active) == (sent > 0)) return false;
     double slots = MAX(slots_due(shares, user), 1.0);
     i64 extra = MAX(INT(GET(shares, _cluster), slots), WHOLE(PLACING, LEAST_BURST));
-    extra = MIN(extra, WHOLE(PLACING, MOST_BURST));
+    extra = INT(job_of(task), active) > WHOLE(PLACING, BURSTING_JOB) ? 0 : MIN(extra, WHOLE(PLACING, MOST_BURST));
     return sent < (slots + extra) / clients && length(GET(user, urgent)) < slots + extra / clients;
 }
 
