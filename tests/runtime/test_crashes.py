@@ -6,6 +6,7 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.running.batches import Batches
 from slackwater.core.scheduler.running.intake import Intake
 from slackwater.protocol import clients, coordination, workers
 from slackwater.runtime import crashes
@@ -66,10 +67,22 @@ def test_nothing_is_refused_for_failures_that_are_far_apart(tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize("noted", [None, b"{not json"])
-def test_a_job_that_is_already_stored_fails_alone(tmp_path, monkeypatch, noted):
+@pytest.mark.parametrize("where", ["Python", "the table"])
+def test_a_job_that_is_already_stored_fails_alone(tmp_path, monkeypatch, noted, where):
     if noted:
         (tmp_path / "crashes-1").write_bytes(noted)
-    break_method(monkeypatch, Placement, "_route", lambda task: task.payload == b"bad")
+
+    def spoil(self, job, name, make=Batches._group):
+        group = make(self, job, f"{name} {job.number}")
+        if job.number == 1:
+            # Only the table reads this, as it packs a run.
+            group.needs = type("Spoilt", (), {"usual": property(lambda _: 1 / 0)})()
+        return group
+
+    if where == "Python":
+        break_method(monkeypatch, Placement, "_add_homeless", lambda it, *_: it.payload == b"bad")
+    else:
+        monkeypatch.setattr(Batches, "_group", spoil)
 
     def story(desk, ann):
         bad, good = ann.spec(payload=b"bad"), ann.spec()

@@ -3,8 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+import time
 from heapq import heappop, heappush
 from itertools import count
 
@@ -40,19 +39,20 @@ class BulkTurns:
         self._served = 0  # bytes of each user who has been waiting all along
         self._asked: dict[str, int] = {}  # on that scale, where each user's latest frame ends
 
-    @asynccontextmanager
-    async def turn(self, user: str, size: int) -> AsyncIterator[None]:
+    async def turn(self, user: str, size: int) -> None:
+        """It lasts for this turn of the loop, and the next comes after as long again."""
         ends = self._asked[user] = max(self._asked.get(user, 0), self._served) + size
-        given = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        given = loop.create_future()
         heappush(self._waiting, (ends, next(self._numbers), given))
         if not self._is_taken:
             self._pass_on()
         try:
             await given
-            yield
         finally:
             if given.done() and not given.cancelled():
-                self._pass_on()
+                began = time.thread_time()
+                loop.call_soon(lambda: loop.call_later(time.thread_time() - began, self._pass_on))
 
     def _pass_on(self) -> None:
         while self._waiting:

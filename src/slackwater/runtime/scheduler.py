@@ -13,6 +13,7 @@ from collections.abc import Callable
 from functools import partial
 from math import inf
 from typing import Any, TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec.msgpack import Decoder
 
@@ -55,7 +56,7 @@ T = TypeVar("T")
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
-BULK_TASKS = 100  # in a frame, past which clients take turns, and so share one rest
+BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
@@ -102,7 +103,8 @@ class Scheduler:
         self._silence: dict[Channel, float] = {}  # of each client, in pings
         self._sessions: dict[Channel, int] = {}  # of each client
         self._given_up: set[Channel] = set()  # for their clients' silence
-        self._turns = bulk.BulkTurns()
+        self._turns = WeakValueDictionary[str, asyncio.Lock]()  # by user
+        self._bulk = bulk.BulkTurns()
         self._pings: deque[tuple[float, Channel]] = deque()  # when each is next due
         self._schedulers: list[str] = []  # as peers have been told
         self._now = now()
@@ -227,13 +229,16 @@ class Scheduler:
         try:
             await self._hear_client(channel, [hello])
             user = self._machine.user_of(channel)
+            turn = self._turns.setdefault(user, asyncio.Lock())
             while not self._stopped.done():
                 frame = await channel.receive(bulk.UnlessLarge())
                 if channel in self._given_up:
                     return channel.abort()  # it connects again, and repeats what it has said
                 self._silence[channel] = -inf  # its pings are not read while it waits its turn
                 size = _bulk_of(frame)
-                async with self._turns.turn(user, size) if size else contextlib.nullcontext():
+                async with turn if size else contextlib.nullcontext():
+                    if size:
+                        await self._bulk.turn(user, size)
                     await self._hear_client(channel, bulk.decoded(frame))
         finally:
             self._silence.pop(channel, None)

@@ -22,6 +22,18 @@ static __attribute__((noinline)) Any attempt(Body *body, Any self, Any const *ar
     return new_reference(body(self, args));
 }
 
+/* A traceback has no frame for a NATIVE function. So the exception's `in_hand` lists what they all
+ * owned, innermost last, by which core/scheduler's `culprit_of` knows whose task it was. */
+static void note_in_hand(Frame *frame) {
+    Any kind, error, traceback;
+    PyErr_Fetch(&kind, &error, &traceback), PyErr_NormalizeException(&kind, &error, &traceback);
+    if (!error) return;
+    Any in_hand = PyObject_GetAttrString(error, "in_hand") ?: (PyErr_Clear(), PyList_New(0));
+    for (size_t at = 0; in_hand && at < frame->count; at++) PyList_Insert(in_hand, at, frame->owned[at]);
+    if (in_hand) PyObject_SetAttrString(error, "in_hand", in_hand);
+    Py_DecRef(in_hand), PyErr_Restore(kind, error, traceback);
+}
+
 Any enter(Body *body, ssize_t expected, Any self, Any const *args, ssize_t count) {
     if (count != expected)
         return PyErr_Format(PyExc_TypeError, "takes %zd arguments, not %zd", expected, count);
@@ -29,6 +41,7 @@ Any enter(Body *body, ssize_t expected, Any self, Any const *args, ssize_t count
     frame.owned = frame.few, frame.count = 0, frame.room = FEW_OWNED;
     current = &frame, calls += !outer;
     Any answer = attempt(body, self, args);
+    if (!answer) note_in_hand(&frame);
     scope_ends(&(size_t){0});
     if (frame.owned != frame.few) PyMem_Free(frame.owned);
     current = outer;

@@ -43,7 +43,7 @@ NATIVE(Lifecycle_added, 1) {
     if (IS(GET(self, _cluster), recovering)) return None;
     for (ssize_t at = 0; at < length(tasks); at++) {
         SCOPE;
-        activate(self, as_task(item(tasks, at)));
+        activate(self, as_task(pin(item(tasks, at))));
     }
     for (ssize_t at = 0; at < length(tasks); at++) {
         SCOPE;
@@ -85,7 +85,7 @@ NATIVE(Lifecycle__check, 1) {
     }
     for (ssize_t at = 0; at < length(ready); at++) {
         SCOPE;
-        Task *task = item(ready, at); /* it may be listed twice, or have failed meanwhile */
+        Task *task = pin(item(ready, at)); /* it may be listed twice, or have failed meanwhile */
         if (task->state == WAITING) queue_task(GET(self, _states), task);
     }
     return None;

@@ -40,7 +40,7 @@ NATIVE(Outcomes__start_all, 1) {
     for (ssize_t at = 0; at < length(assignments); at++) {
         SCOPE;
         Any each = pin(item(assignments, at));
-        start(self, as_task(item(each, 0)), item(each, 1), item(each, 2), overflows);
+        start(self, as_task(pin(item(each, 0))), item(each, 1), item(each, 2), overflows);
     }
     return None;
 }

@@ -30,7 +30,9 @@ void Py_IncRef(Any), Py_DecRef(Any), PyObject_GC_UnTrack(Any);
 void *PyObject_Calloc(size_t, size_t), PyObject_Free(void *);
 void *PyMem_Calloc(size_t, size_t), *PyMem_Realloc(void *, size_t), PyMem_Free(void *);
 Any PyErr_Occurred(void), PyErr_NoMemory(void), PyErr_Format(Any, const char *, ...);
-void PyErr_SetObject(Any, Any), PyErr_Clear(void);
+void PyErr_SetObject(Any, Any), PyErr_Clear(void), PyErr_Restore(Any, Any, Any);
+void PyErr_Fetch(Any *, Any *, Any *), PyErr_NormalizeException(Any *, Any *, Any *);
+int PyObject_SetAttrString(Any, const char *, Any);
 
 Any PyType_FromSpec(TypeSpec *), PyType_GenericAlloc(Any, ssize_t), PyObject_Init(Any, Any);
 void *PyType_GetSlot(Any, int);

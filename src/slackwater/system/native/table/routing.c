@@ -106,7 +106,7 @@ NATIVE(Placement__route_all, 1) {
     Task *last = NULL;
     for (ssize_t at = 0; at < length(tasks); at++) {
         SCOPE;
-        Task *task = as_task(item(tasks, at));
+        Task *task = as_task(pin(item(tasks, at)));
         if (task->state != QUEUED || task->worker != None) continue;
         if (lane != None && !any_diverted && are_alike(task, last))
             push(lane, task, false);
