@@ -103,7 +103,7 @@ class SlotDriver:
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
-        self._watchdog = Watchdog(settings.memory_limit)
+        self._watchdog = Watchdog(settings.memory_limit, slots=settings.slots)
         self._processes: dict[int, TaskProcess] = {}
         self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = self._has_worked = False

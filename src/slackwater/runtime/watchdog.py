@@ -14,6 +14,7 @@ from slackwater.system import cgroups
 from slackwater.system.linux import trim_heap, use_one_heap
 
 TRIM_BYTES = 4 * MIB  # of unexplained growth, after which the worker gives free heap back
+FILL_A_TICK = 8 * MIB  # by one thread, in ordinary pages
 TRIM_SECONDS = 1.0
 RETRIM_SECONDS = 5.0
 GUARD_BYTES = 3 * MIB // 2  # the guard's process, which measures 1.3 MiB
@@ -21,9 +22,11 @@ MEMBERSHIP_SECONDS = 5.0  # between looks at who else is in the worker's cgroup
 
 
 class Watchdog:
-    def __init__(self, cap: int, proc: Path = cgroups.PROC) -> None:
+    def __init__(self, cap: int, proc: Path = cgroups.PROC, slots: int = 1) -> None:
         use_one_heap()
-        self.slack = max(8 * MIB, cap // 64)  # for what is seen only at the next look or tick
+        # For what is seen only at the next look or tick, which all running tasks may fill at once.
+        others = min(slots, cgroups.usable_cores()) - 1
+        self.slack = max(FILL_A_TICK, cap // 64) + min(others * FILL_A_TICK, cap // 64)
         self._least = self._trimmed = anonymous_memory(os.getpid())
         self._next_trim = self._next_membership = 0.0
         self._proc, self._cgroup = proc, cgroups.memory_folder(proc)
