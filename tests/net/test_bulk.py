@@ -15,6 +15,11 @@ NUMBER = msgspec.msgpack.Decoder(int)
 SIZES = [0, 1, 4_096, 16_385, THREADED_BYTES - 1, THREADED_BYTES, 300_000, MIB + 1, 5 * MIB]
 
 
+@pytest.fixture(autouse=True)
+def busy_loop(monkeypatch):
+    monkeypatch.setattr("slackwater.net.bulk.BUSY_SHARE", -1)
+
+
 @pytest.mark.parametrize("threaded", ["sender", "receiver", "sender and receiver"])
 async def test_either_end_may_have_threads_while_bytes_go_both_ways(net, tls, threaded):
     near, far = await net.pair(tls)

@@ -17,7 +17,7 @@ from typing import Any, Protocol, TypeVar, cast
 import msgspec
 
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, STALL_SECONDS
-from slackwater.net.bulk import STEP_BYTES, THREADED_BYTES, Seen, Threads, Turn
+from slackwater.net.bulk import STEP_BYTES, Seen, Threads, Turn
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
@@ -153,7 +153,7 @@ class Channel(asyncio.BufferedProtocol):
         try:
             while parts:
                 await self.drain()
-                if self.threads is not None and sum(map(len, parts)) >= THREADED_BYTES:
+                if self.threads and self.threads.should_move(sum(map(len, parts)), self.encrypted):
                     left = await self.threads.sending.take_turn(
                         self.descriptor, self._tls, Turn.send, parts, self.count_sent
                     )
@@ -272,7 +272,8 @@ class Channel(asyncio.BufferedProtocol):
                 self._filled = 0
                 self._take_unread(target)
                 while left := len(target) - self._filled:
-                    threads = self.threads if left >= THREADED_BYTES else None
+                    if (threads := self.threads) and not threads.should_move(left, self.encrypted):
+                        threads = None
                     if threads:
                         await self._take_turn(threads, target, seen)
                     with target[

@@ -27,7 +27,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
-from slackwater.net.bulk import THREADED_BYTES
+from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
@@ -153,7 +153,9 @@ class Sections:
                 return
             if not pieces:
                 yield [memoryview(b"")]
-            async with contextlib.aclosing(self._read(pieces, request.checked)) as read:
+            async with contextlib.aclosing(
+                self._read(pieces, request.checked, channel.threads)
+            ) as read:
                 async for part in read:
                     yield part
 
@@ -172,14 +174,18 @@ class Sections:
         await self._visit_indexes(wanted, add)
         return pieces, sum([end - start for _, start, end, _ in pieces])
 
-    async def copy(self, pieces: list[Section], target: memoryview) -> None:
+    async def copy(self, pieces: list[Section], target: memoryview, threads: Threads) -> None:
         """Lays the pieces end to end, and checks them. Raises OSError."""
-        async with contextlib.aclosing(self._read(pieces, True, target)) as batches:
+        async with contextlib.aclosing(self._read(pieces, True, threads, target)) as batches:
             async for _ in batches:
                 pass
 
     async def _read(
-        self, pieces: list[Section], checked: bool, target: memoryview | None = None
+        self,
+        pieces: list[Section],
+        checked: bool,
+        threads: Threads | None,
+        target: memoryview | None = None,
     ) -> AsyncGenerator[list[memoryview], None]:
         """Yields the pieces' bytes, a buffer's worth at a time. Raises OSError."""
         digest, reached = xxh3_64(), (0, 0)
@@ -188,7 +194,7 @@ class Sections:
                 into, hashed = buffer if target is None else target, digest.copy()
                 batch, then = self._plan(buffer, into, pieces, *reached)
                 finish = partial(_finish, into, batch.spans, hashed if checked else None)
-                damaged = await self._carry_out(buffer, batch, finish)
+                damaged = await self._carry_out(buffer, batch, finish, threads)
                 if batch.has_moved():
                     continue
                 if damaged is not None:
@@ -196,6 +202,7 @@ class Sections:
                 digest, reached, edges = hashed, then, iter(batch.edges)
                 target = target and target[batch.edges[-1] :]
                 yield [into[start:end] for start, end in zip(edges, edges, strict=True)]
+            await asyncio.sleep(0)
 
     @contextlib.asynccontextmanager
     async def _buffer(self) -> AsyncIterator[memoryview]:
@@ -239,7 +246,11 @@ class Sections:
         return batch, (count, done)
 
     async def _carry_out(
-        self, buffer: memoryview, batch: _Batch, finish: Callable[[], Copy | None]
+        self,
+        buffer: memoryview,
+        batch: _Batch,
+        finish: Callable[[], Copy | None],
+        threads: Threads | None = None,
     ) -> Copy | None:
         """A read of the disk may hang. Once this has ended, it only ever fills the buffer."""
         leave = threading.Lock()  # to write anywhere else
@@ -257,7 +268,7 @@ class Sections:
             finally:
                 leave.release()
 
-        if not batch.from_disk and sum(batch.from_arena[1::3]) < THREADED_BYTES:
+        if not (batch.from_disk or (threads and threads.should_move(sum(batch.from_arena[1::3])))):
             return work()
         working = self._filling[id(buffer)] = self._readers.submit(work)
         try:
