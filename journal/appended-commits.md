@@ -51,3 +51,23 @@ While a job has over 100 tasks ready to run, and four for each slot, its finishe
 50 ms write. The first version applied that to `result()` too. But a result waits for its batch's
 latest checksum, so a loop over `as_completed` would have waited 50 ms for each. A request for
 results now always gets its write at once.
+
+## The result
+
+`python -m benchmarks.compare latency tiny-tasks` on a quiet 32-core virtual machine, three runs each,
+alternately. The later commit also has the native table, the board and a cheaper client, so little of
+the gain is the journal's.
+
+| | 55809a06 | e2d54353 | Frisky |
+|---|---|---|---|
+| One task, median ms | 3.67 to 4.26 | 3.19 to 3.48 | 0.65 to 0.83 |
+| 100,000 empty tasks, s | 6.35 to 6.86 | 2.22 to 2.34 | 4.33 to 4.70 |
+
+The aim of 1.2 ms is missed by far. In a trace of a 2.8 ms trip on a busy machine, the client took
+0.5 ms, the worker and its slot 0.65, the scheduler's three turns 0.6, and the commit with its two
+wakings 0.95. So a commit takes twice as long there as in the first table, and we did not find why.
+Even with a free commit the trip would take 1.8 ms.
+
+A restart is not bound by the store. With 2 million futures and an inventory of a million,
+`benchmarks/restart.py` takes 6.5 s of CPU and 1,050 MiB. Opening and reading the rows is 0.4 s of
+that, building the records 3.8, and ending recovery 2.3.

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator
 from itertools import repeat
 from operator import attrgetter
 
@@ -179,9 +179,17 @@ class Claims:
             unseen.ask(cluster, result)
             self._lifecycle.activate(result)
 
-    def postponed(self) -> Iterator[list[link.Made]]:
+    def unrecorded(self) -> Generator[None, None, list[link.Made]]:
+        """While recovering: the copies whose checksums are not on record."""
+        made, find = list[link.Made](), self._cluster.tasks.get
         for claims in pieces(self._postponed):
-            yield [(h.key, h.checksum, h.basis, h.meaning) for w, h in claims if w.alive]
+            yield from self._states.chores.spend(len(claims))
+            made += [
+                (held.key, held.checksum, held.basis, held.meaning)
+                for worker, held in claims
+                if not ((task := find(held.key)) and task.result.checksum) and worker.alive
+            ]
+        return made
 
     def running(self) -> set[int]:
         """While recovering: the keys that workers have come back with."""

@@ -212,11 +212,7 @@ class Recovery:
         """In the order of keys, so that each is checked against inputs that are already known."""
         running = self._claims.running()  # a later run may have taken an earlier one's file apart
         hints = [each for each in self.hints if each[0] not in running]
-        made, self.hints = list[link.Made](), []
-        for copies in self._claims.postponed():
-            yield from self._lifecycle.chores.spend(len(copies))
-            made += self._missed(copies)
-        made += hints
+        made, self.hints = (yield from self._claims.unrecorded()) + hints, []
         for key, checksum, basis, meaning in sorted(
             made + [(task.key, 0, 0, 0) for task in exchanges], key=itemgetter(0)
         ):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from operator import attrgetter
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, consume
@@ -10,6 +11,8 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
+
+_CHECKSUM = attrgetter("checksum")
 
 
 @laid_out()
@@ -43,7 +46,7 @@ class Forgetting:
         self._may_have_run |= {
             task
             for task in marked
-            if task.result.watched and not task.made and all(dep.checksum for dep in task.deps)
+            if not task.made and task.result.watched and all(map(_CHECKSUM, task.deps))
         }
 
     def drop(self, tasks: list[Task]) -> list[Task]:

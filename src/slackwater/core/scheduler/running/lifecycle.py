@@ -225,8 +225,9 @@ class Lifecycle:
         for task in marked:
             if task.failure is not None and task.state != FAILED:
                 self._states.fail(task)
-            for result in task.results:
-                result.refs = result.holds if result.cancelled is None else 0
+            for result in task.results if task.exchange else (task.result,):
+                if result.refs != (refs := result.holds if result.cancelled is None else 0):
+                    result.refs = refs
 
     def resume(self, failed: list[Result], pages: Iterable[list[Task]]) -> Chore:
         """After a restart. By its end, the tasks that are still running have been found needed."""
