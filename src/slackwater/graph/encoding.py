@@ -333,8 +333,9 @@ class Encoder:
             return (CONSTANT, value) if kind is tuple else value
         if kind is list and len(value) <= FEW_ITEMS and ATOMS.issuperset(map(type, value)):
             return LIST, *value
-        if kind is dict and not value:
-            return CALL, (), self.value(dict, scope)
+        if kind is dict and _are_keywords(value):  # Dask makes such a dict anew for each block
+            items = [self.value(each, scope) for each in (dict, *value.values())]
+            return CALL, tuple(value), *items
         if isinstance(value, Handle):
             return scope.take(value.id)
         if entry := self._large.get(id(value)):
@@ -499,6 +500,17 @@ def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expres
     if len(distinct) > len(parts):
         return tuple(call)
     return SUBGRAPH, [(-1, (CALL, keywords, (INPUT, 0), *inputs), ())], *distinct
+
+
+def _are_keywords(value: dict[Any, Any]) -> bool:
+    return len(value) <= FEW_ITEMS and all(
+        type(name) is str and is_plain(name) and (is_plain(each) or _is_named_class(each))
+        for name, each in value.items()
+    )
+
+
+def _is_named_class(value: Any) -> bool:
+    return type(value) is type and value.__module__ in ("builtins", "numpy")
 
 
 def _may_share(value: Any) -> bool:
