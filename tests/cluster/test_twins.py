@@ -1,11 +1,13 @@
 """Tasks that only read a result that can't be pickled run at once, and no change to it is lost."""
 
 import os
+import signal
 import sqlite3
 import threading
 import time
 import types
 
+import dask
 import numpy as np
 import pytest
 
@@ -94,6 +96,27 @@ def test_every_change_reaches_the_original_once(client, change, first):
     value = client.submit(database)
     client.gather(client.map(task, range(TASKS), value=value))
     assert client.submit(count, value).result() == 1 + TASKS - first
+
+
+def s3_client():
+    session = __import__("botocore.session").session.get_session()
+    keys = {"aws_access_key_id": "dummy", "aws_secret_access_key": "dummy"}
+    return session.create_client("s3", "us-east-1", endpoint_url="http://127.0.0.1", **keys)
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+def test_readers_finish_when_the_original_is_lost(client, tmp_path):
+    def task(i, value):
+        time.sleep(SECONDS)
+        if i == TASKS // 2 and value[1] != os.getpid() and not (tmp_path / "killed").exists():
+            (tmp_path / "killed").mkdir()  # a file would be an effect, which would have to stand
+            os.kill(value[1], signal.SIGKILL)
+        return value[0].meta.region_name
+
+    pytest.importorskip("botocore")
+    value = dask.delayed(lambda: (s3_client(), os.getpid()))()
+    seen = client.compute(dask.delayed([dask.delayed(task)(i, value) for i in range(TASKS)]))
+    assert seen.result(60) == ["us-east-1"] * TASKS and (tmp_path / "killed").exists()
 
 
 def test_readers_see_what_was_written_since_earlier_ones_ran(client):
