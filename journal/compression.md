@@ -1,4 +1,6 @@
-# Compression is a setting, and off
+# Compression was a setting, and off
+
+[The packed tier](packed-tier.md) has replaced it.
 
 ## The question
 

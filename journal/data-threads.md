@@ -1,0 +1,38 @@
+# Data links on threads
+
+## The problem
+
+A worker's event loop copied, hashed, encrypted and decrypted every byte that it moved. A relay in a
+broadcast needed 2.6 s of that one thread for each GiB.
+
+## The design
+
+A thread has a socket for a *turn* of up to 20 ms, and the loop does all longer waiting. So a slow
+peer keeps no thread, and stalls and signs of life work as before. The loop runs the same `Turn` for small sends.
+
+| Relaying 1 GiB under TLS; three processes on four busy cores | Seconds | The relay's loop | All its threads |
+|---|---|---|---|
+| Before | 2.9 | 2.6 | 2.6 |
+| On threads | 2.5 | 0.3 | 3.3 |
+| Sealing 64 KiB in one call | 2.3 | 0.3 | 2.8 |
+
+The last was dropped, as a `MemoryBIO` never shrinks, and a worker may have 1,500 links. Sending
+alone takes 1.2 s and receiving 1.4, which is the limit with cores to spare. `ssl` takes the GIL back
+for each record of 16 KiB. It has not been measured on many machines.
+
+## A wrong guess
+
+At first every transfer of 192 KiB went to a thread. With all 32 cores taken, each hand-over waits for
+one: half of `anomalies` waited 223 slot-seconds for sections against 112 with no threads, and took
+29.5 s against 27.1. Plain bytes now go to threads only from 32 MiB, or while the loop is 60% busy.
+
+## Touches of an exchanged byte
+
+A holder no longer hashes what it serves. It frames each section with the checksum from the index, and
+the reader checks it as it arrives. After a mismatch the reader asks again, and has the holder
+check. Large sections are sent from where the disk put them. So a spilled byte that crosses a socket has
+five copies and three hashes, for six and four. A worker's own sections go straight to their place.
+
+Sections in memory are still copied to a buffer, since their blocks aren't pinned. That uses `pread`:
+reading freed pages through the map would bring them back, outside the ledger. Cutting a block straight
+into the arena would save one more copy, and was not built.
