@@ -66,9 +66,11 @@ seconds and MiB written. Rows with the slow disk compare with the release, so in
 ## Loops and streams
 
 `nearly-full-loop` took 6.9 s to Dask's 19.9, but wrote 11.4 GiB and read none: each round was forecast
-to need both states. A worker now writes ahead only while what it stores is growing.
+to need both states. A worker now writes ahead only while what it stores is growing. It then
+wrote 128 and 192 MiB, in 4.9 and 5.8 s, with a floor of 3.7.
 
-`slow-storage` took 8.6 s to Dask's 9.9, with 32 slots on four busy cores. It wrote nothing. Before it,
+`slow-storage` took 8.6 s to Dask's 9.9, with 32 slots on four busy cores. Later, with the cores quieter,
+it took 4.9 and 5.4, with a floor of 3.2; Dask was not run again. It wrote nothing. Before it,
 importing in 16 slots and their base at once took 7 s.
 
 ## Not built
