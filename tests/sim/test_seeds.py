@@ -68,3 +68,8 @@ def test_a_bad_range_is_refused_by_name(text, capsys):
     with pytest.raises(SystemExit):
         main(["--seeds", text])
     assert repr(text) in capsys.readouterr().err
+
+
+def test_a_broadcast_ends_when_its_result_is_released_without_being_ready():
+    chaos.run(world := chaos.build(7_000_473))
+    assert world.work.finishes > 0

@@ -354,6 +354,8 @@ class Lifecycle:
             return
         if result.holders:
             self._cluster.strike_all(result)
+        if not result.ready:  # copies of it may have been on their way all the same
+            self._states.transfers.gone(result)
         if result.literal:
             self._states.transfers.gone(result)
         elif task.state == RUNNING and task.worker is not None:
