@@ -43,6 +43,33 @@ certainly not begun. `tests/runtime/test_board.py` checks that with racing proce
 
 On that night a slot now has a task for 99% of the time in which its worker has any.
 
+## On 32 cores
+
+Three alternating runs each. d937a25 also has the changes to the scheduler, the task process and the
+store, so these gains are not the board's alone. Other machines took cores from the first pair.
+
+| | 4f363ff | d937a25 | Goal |
+|---|---|---|---|
+| Empty task on 8 slots: worker + process, µs | 207 + 336, 176 + 247, 178 + 247 | 30 + 79, 29 + 82, 22 + 62 | 80 in all |
+| One task, submit to result, ms | 4.3, 2.8, 2.4 | 2.5, 2.4, 2.3 | 1.2 |
+| Night on 4 nodes of 8 slots, s | 38.8, 18.7, 17.9 | 15.0, 12.8, 11.2 | 2.2x; it is 1.5x |
+| Night on 64 nodes of 1 slot, s | 28.6, 26.0, 24.1 | 24.6, 24.1, 22.3 | 1.6x; it is 1.1x |
+
+No node passed its cap: the peaks were 246 of 256 MiB, and 3,827 of 4,096. No goal was met. One more
+run of each, with counters in the workers, shows what is left. These are one node's figures.
+
+| | 64 nodes | 4 of 8 slots |
+|---|---|---|
+| The run, s | 25.6 | 13.5 |
+| Task processes' CPU, times nodes over cores, s. The functions alone take 5.6 | 13.0 | 8.2 |
+| Likewise the worker's, with its threads and its start | 5.7 | 1.4 |
+| Slot time that waits for the disk or for copies | 17% | 6% |
+| Tasks taken from the board | 93% | 94% |
+
+With two nodes a core, the cores are the limit, and a node wakes about twice for each task. With 8
+slots the worker's loop is under 60% busy. But its processes were on a core, or waiting for one, for
+only 71% of the time in which it took them to be running. We have not found where the rest goes.
+
 ## Wrong guesses
 
 - **That a step costs what its Python does.** A task of the night cost the worker 700 µs on nodes of
@@ -56,7 +83,8 @@ On that night a slot now has a task for 99% of the time in which its worker has 
   and a tenth of the night's tasks were offered twice. It is now cleared once a second.
 - **That a standing grant was all that a task needs.** A task that can't start again was checked
   against what earlier ones had left in its process, and an offer is made before that is known. A
-  process now rests once it has gained 4 to 16 MiB.
+  process now rests once it has gained 4 to 16 MiB. One that is known to leak gets the least: with
+  16, tasks that leaked 8 MiB each made a cluster spill up to 0.16 GiB where it had spilled none.
 
 ## What it costs
 

@@ -154,7 +154,8 @@ class Slots(Pool):
                 self.twins.prepare(slot, task, order, self.queue)
             elif not slot.is_spent:
                 slot.suit = order.suit = self._suit_of(slot)
-                order.most_held = slot.held + max(self._bloat // 2, LEAST_LEFT_BEHIND)
+                leeway = 0 if slot.leak > LEAST_LEFT_BEHIND else self._bloat // 2
+                order.most_held = slot.held + max(leeway, LEAST_LEFT_BEHIND)
         self.tell(slot, order)
 
     def importing(self, slot: Process, module: str) -> None:
