@@ -73,5 +73,7 @@ taken for a constant, or a result's bytes would depend on earlier tasks.
 | Run its maker in each slot | Not built. That repeats the maker's effects |
 | **Fork its process, for tasks that are seen only to read** | Built |
 
+SQLAlchemy's engines had twins at first, and [lost their connections' settings](bugs/settings-are-lost-in-twins.md).
+
 Each twin first built its ONNX session with a thread for each core, and the job took 9.8 s. With one
 thread it took 2.8, where Dask's one session of many threads took 4.5.

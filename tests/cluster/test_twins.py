@@ -42,27 +42,17 @@ def predict(session):
     return 2 * session.run(None, {"x": np.zeros((3, 4, 5), "f4")})[0].max()
 
 
-def engine(path):
-    return __import__("sqlalchemy").create_engine(f"sqlite:///{path}")
-
-
-def select(engine):
-    with engine.connect() as connection:
-        return connection.exec_driver_sql("select 1").scalar()
-
-
 @pytest.mark.parametrize(
-    ("library", "make", "read"),
-    [("sqlite3", database, count), ("onnxruntime", model, predict), ("sqlalchemy", engine, select)],
+    ("library", "make", "read"), [("sqlite3", database, count), ("onnxruntime", model, predict)]
 )
-def test_readers_use_several_processes(client, library, make, read, tmp_path, monkeypatch):
+def test_readers_use_several_processes(client, library, make, read, monkeypatch):
     def task(i, value):
         time.sleep(SECONDS)
         return read(value), os.getpid(), np.random.random()
 
     monkeypatch.setenv("ORT_DISABLE_TELEMETRY", "1")
     pytest.importorskip(library)
-    value = client.submit(make, *[str(tmp_path / "db")] * (make is engine))
+    value = client.submit(make)
     seen = client.gather(client.map(task, range(TASKS), value=value))
     answers, pids, draws = map(set, zip(*seen, strict=True))
     assert answers == {1} and len(pids) > 1 and len(draws) == TASKS
@@ -137,3 +127,33 @@ def test_a_result_that_must_stay_is_made_beside_the_original(client):
     value = client.submit(database)
     made = client.map(task, range(TASKS), value=value)
     assert client.submit(lambda c, it: c.connection is it.connection, made[-1], value).result()
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+def test_a_setting_that_a_late_reader_makes_lasts(client):
+    def task(i, value):
+        time.sleep(SECONDS)
+        if i == TASKS - 1:
+            value.connection.create_function("abs", 1, lambda _: "mine")
+
+    value = client.submit(database)
+    client.gather(client.map(task, range(TASKS), value=value))
+    later = client.submit(lambda it: it.connection.execute("select abs(1)").fetchone(), value)
+    assert later.result() == ("mine",)
+
+
+def test_an_engine_keeps_its_connection(client, tmp_path):
+    def run(statement, engine):
+        time.sleep(SECONDS)
+        with engine.connect() as connection:
+            return connection.exec_driver_sql(statement).scalar()
+
+    def make():
+        engine = __import__("sqlalchemy").create_engine(f"sqlite:///{tmp_path}/db")
+        with engine.connect() as connection:
+            connection.exec_driver_sql("pragma case_sensitive_like = on")
+        return engine
+
+    pytest.importorskip("sqlalchemy")
+    statements = [f"select 'a{i}' like 'A%'" for i in range(4)]
+    assert client.gather(client.map(run, statements, engine=client.submit(make))) == [0] * 4

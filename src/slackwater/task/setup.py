@@ -17,7 +17,7 @@ from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied
 from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
-from slackwater.task import descriptors, file_systems, forking, inherited_files, scopes
+from slackwater.task import descriptors, file_systems, forking, inherited_files, model_files, scopes
 from slackwater.task import worker as current_worker
 from slackwater.task.arrow_datasets import claim_datasets
 from slackwater.task.code import Code
@@ -55,6 +55,7 @@ class SetUp:
         self._tell = tell
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
+        after_import("onnxruntime", model_files.note_sources, needed_by="onnxruntime")
         after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
         after_import("fsspec.spec", inherited_files.claim_remote_files, needed_by="fsspec")
         after_import("pyarrow._s3fs", inherited_files.claim_arrows_objects, needed_by="pyarrow.fs")

@@ -186,6 +186,7 @@ class Slot:
             if isinstance(outcome, Result) and not (keeps or outcome.had_effect):
                 has_rows = self._setup.plugins.hold_tasks_data()
                 outcome.may_have_twins = not has_rows and originals.may_have_twins()
+            originals.stop()
         elif keeps or not originals.are_unchanged():
             self._give_up(Stale(list(order.watched)))
 

@@ -12,7 +12,6 @@ from __future__ import annotations
 import gc
 import os
 import pickle
-import time
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
@@ -40,7 +39,6 @@ class _Kept(NamedTuple):
     is_repeatable: bool  # its user says that one such value is as good as another, used or not
     as_made: int | None  # its fingerprint, if it can be pickled
     takers: dict[int, str]  # the keys of the tasks that were given it, with how their runs failed
-    made_at: float
 
     @property
     def value(self) -> Any:
@@ -73,7 +71,7 @@ def store(order: Execute, name: str, holder: list[Any], stored: Serialized) -> S
 def _hold(order: Execute, name: str, parts: list[Any], as_made: int | None) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {}, time.time())
+    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {})
     return mark
 
 

@@ -3,8 +3,12 @@
 from __future__ import annotations
 
 import contextlib
+from typing import TYPE_CHECKING
 
 from slackwater.task import forking, staying
+
+if TYPE_CHECKING:
+    from slackwater.task.live.handles import Handle
 
 
 class Originals:
@@ -14,32 +18,30 @@ class Originals:
         from slackwater.task.live.watch import Watch  # few processes need it
 
         self._is_watched = False
+        self._handles: list[Handle] = []
         with contextlib.suppress(Exception):  # as with a handle that has been closed
             values = tuple(staying.kept[key].value for key in keys)
-            self._made_at = min(staying.kept[key].made_at for key in keys)
-            self._watch = Watch(values, takes_handles=True)
-            if is_new_fork and not self._get_ready():
-                return
-            for handle in self._watch.handles if is_new_fork else ():
-                handle.after_fork()
-            self._states = [each.state() for each in self._watch.handles]
+            self._watch = watch = Watch(values, takes_handles=True)
             # Without a handle it stays for some other reason. A lock's copy would guard nothing.
-            self._is_watched = (
-                self._watch.sees_all and bool(self._states) and not self._watch.has_lock()
-            )
+            if watch.sees_all and watch.handles and not watch.has_lock():
+                self._handles = watch.handles
+                for handle in self._handles:
+                    handle.start(is_new_fork)
+                self._is_watched = True
 
     def are_unchanged(self) -> bool:
         with contextlib.suppress(Exception):
             if self._is_watched and self._watch.is_intact():
-                return self._states == [each.state() for each in self._watch.handles]
+                return all(each.is_unchanged() for each in self._handles)
         return False
 
     def may_have_twins(self) -> bool:
         with contextlib.suppress(Exception):
-            if self.are_unchanged() and self._get_ready():
+            if self.are_unchanged() and all(each.get_ready() for each in self._handles):
                 return forking.can_fork_after_tasks(rebuilt=("onnxruntime",))
         return False
 
-    def _get_ready(self) -> bool:
-        handles = self._watch.handles
-        return all(each.get_ready(self._made_at, handles) for each in handles)
+    def stop(self) -> None:
+        for handle in self._handles:
+            with contextlib.suppress(Exception):
+                handle.stop()

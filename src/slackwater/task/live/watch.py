@@ -183,6 +183,7 @@ class Watch:
         elif isinstance(other, types.ModuleType):
             self.sees_all &= sys.modules.get(other.__name__) is other
         elif kind is types.BuiltinMethodType:
+            self.sees_all &= not handle_for(type(other.__self__))  # its calls would not be counted
             self._walk(other.__self__)
         elif kind is types.FunctionType:
             self._watch_function(other)
@@ -191,6 +192,7 @@ class Watch:
             self._walk(other.__getstate__())  # views of its own memory
         elif handle := handle_for(kind):
             self.handles.append(handle(other))
+            self._walk(*self.handles[-1].parts())
         elif is_shown_by_pickle(kind):
             self._opaque.append(other)
         else:
