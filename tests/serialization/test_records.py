@@ -118,6 +118,27 @@ def test_what_its_class_refers_to_stays_one_object():
     assert copies[1].state is state.item and list(everyone) == [copies[2]]
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_what_an_instance_shares_through_its_dict_stays_one_object(order):
+    boxes = [Box([]) for _ in range(1000)]
+    boxes, rows = copy_of([boxes, list(map(vars, boxes))][::order])[::order]
+    assert boxes[0].item is rows[0]["item"]
+
+
+@dataclasses.dataclass(frozen=True)
+class Player:
+    name: str
+    team: Box = dataclasses.field(compare=False)
+
+
+def test_a_loop_is_entered_where_pickle_would_enter_it():
+    team = Box(None)
+    team.item = frozenset(Player(name, team) for name in "abc")
+    team, _ = copy_of([team, [[n] for n in range(1000)]])
+    assert all(Player(name, None) in team.item for name in "abc")
+    assert all(each.team is team for each in team.item)
+
+
 def test_a_class_that_has_gained_a_setstate_is_given_the_state(monkeypatch):
     data = serialize([Box(n) for n in range(1000)]).tobytes()
     upgrade = lambda self, state: vars(self).update(state, extra=1)  # noqa: E731

@@ -9,6 +9,7 @@ An object that is in both is loaded as one object.
 from __future__ import annotations
 
 import copyreg
+import gc
 import sys
 from operator import methodcaller
 from typing import Any
@@ -42,7 +43,7 @@ class Records:
         self.data, self._pickled, self._written, self._offsets = data, pickled, written, offsets
         self.met: list[Any] = []
         self.kinds: list[type] = []
-        self.is_repeated = False  # much of it is in the pickle too
+        self.is_tangled = False  # with the pickle, so that it is better left to that
 
     @property
     def rest(self) -> Any:
@@ -51,8 +52,16 @@ class Records:
     def __reduce__(self) -> Any:
         """It comes last, and stands for the records that the pickle has turned out to hold too."""
         shared = native.shared_records((self._written, self._offsets, self.met))
-        self.is_repeated = len(shared) > MOST_SHARED * len(self._written)
+        is_repeated = len(shared) > MOST_SHARED * len(self._written)
+        self.is_tangled = is_repeated or self._may_loop([each for _, each in shared])
         return list, (shared,)
+
+    def _may_loop(self, shared: list[Any]) -> bool:
+        """Through both. Whether pickle can load a loop depends on where it enters it."""
+        dicts = [vars(each) for each in shared if type(each).__dictoffset__]
+        parts = gc.get_referents(*shared, *dicts)
+        held = {id(each) for each in parts if gc.is_tracked(each) and not isinstance(each, type)}
+        return bool(held) and not held.isdisjoint(map(id, self._pickled))
 
 
 def write(value: Any) -> Records | None:

@@ -144,7 +144,7 @@ def _as_records(value: Any, dense: bool) -> Serialized | None:
         output = dump(written.rest, start, True)
     finally:
         written.met.clear()  # which is in a cycle
-    if written.is_repeated:
+    if written.is_tangled:
         return None
     flags = _RECORDS | _SORTED_SETS * output.has_ids
     stream = [records.MARK, *chunks, written.data]

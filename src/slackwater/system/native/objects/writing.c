@@ -60,12 +60,16 @@ static int put_items(Writer *writer, Object *items, intptr_t count) {
     return 1;
 }
 
+/* A part with one reference recurs if its holder is written twice: an instance's dict that something
+ * else holds too, or the names that a class's instances share. So those are held once more. */
 static int put_entries(Writer *writer, Object *dict, intptr_t count, int key_tag) {
     Object *key, *entry;
+    int is_shared = dict->references > 2;
     for (intptr_t next = 0; PyDict_Next(dict, &next, &key, &entry); count--) {
-        Py_IncRef(entry);
-        int is_done = put_part(writer, key, key_tag) && put(writer, entry, TEXT);
-        if (Py_DecRef(entry), !is_done) return 0;
+        Py_IncRef(key), Py_IncRef(entry);
+        int is_done = (is_shared || key_tag == NAME ? put_part : put)(writer, key, key_tag) &&
+                      (is_shared ? put_part : put)(writer, entry, TEXT);
+        if (Py_DecRef(key), Py_DecRef(entry), !is_done) return 0;
     }
     return !count;
 }
