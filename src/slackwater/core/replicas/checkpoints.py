@@ -185,6 +185,7 @@ class Checkpoints:
 
     def _search(self, session: Session, cuts: _Cuts, cut: _Cut, made: list[Result]) -> list[Result]:
         """What is needed when the search ends was either found by it, or made meanwhile."""
+        results = list(made)
         while cut.unsearched and len(results) < tuning.SEARCHED_AT_ONCE + len(made):
             results += cut.unsearched.pop().held.values()
         cut.unsafe += [each for each in results if each.group.session is session]
