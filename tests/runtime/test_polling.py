@@ -15,7 +15,7 @@ def test_polling_begins_when_it_pays_and_always_ends(monkeypatch, cores, gap, po
     clock, yields = SimpleNamespace(now=100.0), []
     monkeypatch.setattr(polling, "usable_cores", lambda: cores)
     monkeypatch.setattr(polling, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    monkeypatch.setattr(polling, "os", SimpleNamespace(sched_yield=lambda: yields.append(1)))
+    monkeypatch.setattr(polling, "libc", SimpleNamespace(sched_yield=lambda: yields.append(1)))
 
     async def polls_in_ten_turns():
         yields.clear()

@@ -16,7 +16,7 @@ from slackwater.core.worker.tasks import Tasks
 
 
 def has_hint_for_a_freed_result(recovery):
-    held = {key for key, *_ in recovery._claims.postponed()}
+    held = {held.key for worker, held in recovery._claims._postponed if worker.alive}
     results = (recovery._cluster.result(key) for key, *_ in recovery.hints if key not in held)
     return any(result and not result.checksum for result in results)
 

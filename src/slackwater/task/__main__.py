@@ -29,6 +29,13 @@ def _keep_from_children(*descriptors: int) -> None:
     os.register_at_fork(after_in_child=replace)
 
 
+def _lowered(descriptor: str) -> int:
+    """A busy worker's may have the number that `code` reserves."""
+    lowest = os.dup(int(descriptor))
+    os.close(int(descriptor))
+    return lowest
+
+
 def main(
     link: str,
     gate: str,
@@ -46,7 +53,8 @@ def main(
         return
     adopt_orphans()  # so that all that a task starts stays in sight
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    _keep_from_children(int(link), int(arena))
+    own_link, own_arena = _lowered(link), _lowered(arena)
+    _keep_from_children(own_link, own_arena)
     for name in locks.MODULES:
         after_import(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
@@ -54,7 +62,7 @@ def main(
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
     class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none
-    Slot(int(link), gate, int(arena), int(arena_bytes), spill_path, files, board).serve()
+    Slot(own_link, gate, own_arena, int(arena_bytes), spill_path, files, board).serve()
 
 
 if __name__ == "__main__":
