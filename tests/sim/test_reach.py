@@ -25,7 +25,7 @@ MECHANISMS = {
     "a result written ahead": (
         Spilling,
         "written",
-        lambda spilling, copy, _: copy.key in spilling.ahead,
+        lambda spilling, copy, *_: copy.key in spilling.ahead,
     ),
     "a Run in outline": (Tasks, "accept", lambda _, run: run.bulk and not run.outline),
     "inputs read from disk": (Store, "put_on_disk", lambda *_: True),
