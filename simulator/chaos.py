@@ -11,6 +11,7 @@ from unittest.mock import patch
 from simulator.client import Client, Wait
 from simulator.faults import Faults
 from simulator.graphs import RandomUser, between
+from simulator.store import URL
 from simulator.world import Pace, World, default_policies
 from slackwater.config.limits import GIB, MIB
 from slackwater.config.settings import SchedulerSettings
@@ -36,6 +37,7 @@ MEDDLING_SECONDS = 30.0
 FIRST_THIN_SEED = 1_000_000  # from here on, small graphs take many of the scheduler's slices
 FIRST_MARKED_SEED = 2_000_000  # and from here on, some tasks are marked as writers or the like
 FIRST_PACKED_SEED = 7_000_000  # and from here on, results shrink
+FIRST_STORED_SEED = 20_000_000  # and from here on, there is a store
 FAULT_KINDS = 15
 RECOMPUTING_KINDS = [0, 2, 5, 6, 7, 9, 14]  # those after which two generations may meet
 
@@ -68,9 +70,10 @@ def build(seed: int) -> World:
 
     # In a gale, workers are soon given up and results seldom come out the same twice.
     gale = random.random() < 0.25
+    store = URL if seed >= FIRST_STORED_SEED else ""
     world = World(
         seed,
-        SchedulerSettings(worker_timeout=1.0) if gale else SchedulerSettings(),
+        SchedulerSettings(worker_timeout=1.0 if gale else 4.0, store=store),
         Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2),
         policies,
         disk_rate=between(random, 100e6, 3e9),
@@ -100,9 +103,29 @@ def build(seed: int) -> World:
         world.marks = random.choice([0.1, 0.5])
     if seed >= FIRST_PACKED_SEED:
         world.shrinking = random.choice([0.5, 1.0])
+    if store:
+        _try_store(world, Random(f"store {seed}"), span)
     if seed % 3 == 1:
         _sicken(world, Random(f"sickness {seed}"), span)
     return world
+
+
+def _try_store(world: World, random: Random, span: float) -> None:
+    """Whole pools stop, so that it has last copies, and then it has faults of its own."""
+    faults, store = Faults(world), world.store
+    for _ in range(random.randint(0, 4)):
+        at = random.uniform(0, span)
+        for name in world.workers:
+            world.after(at, faults.terminate, name)
+    for _ in range(random.choice([0, 1, 4])):
+        at, seconds = random.uniform(0, 1.5 * span), between(random, 0.1, 100)
+        match random.randrange(3):
+            case 0:
+                world.after(at, store.fail, seconds)
+            case 1:
+                world.after(at, store.slow, between(random, 2, 30), seconds)
+            case 2:
+                world.after(at, store.harm, random.choice([0.3, 1.0]), random.random() < 0.5)
 
 
 def _sicken(world: World, random: Random, span: float) -> None:
@@ -162,7 +185,7 @@ def _add_workers(world: World, random: Random) -> None:
     least_slots = 1
     if random.random() < 0.12:
         count, caps, least_slots, most_slots = min(count, 4), [random.choice([4, 16]) * GIB], 8, 32
-    limited = random.random() < 0.08
+    limited = random.random() < (0.5 if world.settings.store else 0.08)
     for index in range(count):
         cap = random.choice(caps)
         world.add_worker(

@@ -16,6 +16,7 @@ from slackwater.config.limits import STALL_SECONDS
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Busy, Copy
 from slackwater.core.worker.following import ALIVE_SECONDS, Lag
+from slackwater.protocol.store import IN_STORE, Errand, Object
 from slackwater.protocol.transfers import PIECE_BYTES
 
 if TYPE_CHECKING:
@@ -33,6 +34,9 @@ def arrival_of(worker: Worker, copy: Copy) -> Arrival:
 def fetch(worker: Worker, copy: Copy, address: str | None, done: Callable[[bool], None]) -> None:
     if copy.source is not None or address is None:
         arrival_of(worker, copy).follow(address, done)
+    elif address.startswith(IN_STORE):
+        stored = Object(address.removeprefix(IN_STORE), copy.key, copy.size, copy.checksum)
+        worker.world.store.run(worker, Errand("read", stored), lambda error, _: done(not error))
     else:
         Transfer(worker.world, worker, worker.host, copy.key, copy.checksum, done).start(address)
 

@@ -28,6 +28,8 @@ _SCHEDULER = [
     "cluster.retries_used",
     "cluster.stored",
     "cluster.waits",
+    "cluster.objects.by_key",
+    "engine.storing.deposits.writing",
     "cluster.begun",
     "cluster.progress",
     "cluster.finishing_runs",
@@ -88,6 +90,7 @@ def leaks(world: World) -> Iterator[str]:
     for worker in world.addresses.values():
         if worker.alive:
             yield from _leftovers(worker.name, worker, _WORKER)
+    yield from _leftovers("the store", world.store, ["objects"])
     for shelf, name in world.journal.shelves:
         if shelf in (Shelf.SESSION, Shelf.BATCH, Shelf.FACTS, Shelf.DATASET):
             yield f"journal: {Shelf(shelf).name} {name}"

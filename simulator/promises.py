@@ -213,7 +213,10 @@ class SchedulerWatch:
         real = worker.alive and self._heard[worker].get(result.key) == holders[worker]
         if result.refs and result.checksum and only_on_workers and real:
             others = (each for each in holders.items() if each[0] is not worker)
-            if not any(self._stands_in(result.key, *other) for other in others):
+            is_stored = self.processes[worker].world.store.stands_in(
+                self._cluster.objects.of(result)
+            )
+            if not (is_stored or any(self._stands_in(result.key, *other) for other in others)):
                 self._orphaned.append((result, result.checksum, worker))
         self._strike(result, worker)
 

@@ -23,6 +23,7 @@ from slackwater.core.state import records
 from slackwater.core.state.stored import Row
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Ping
+from slackwater.protocol.store import Errand
 
 if TYPE_CHECKING:
     from simulator.world import World
@@ -119,6 +120,11 @@ class Scheduler(Process):
         source = self.machine.source(transfer.key, transfer.checksum)
         if source is not None and (source.literal or source.data):
             self._send(transfer, source.size)
+        elif source is not None and source.stored:
+            errand = Errand("read", source.stored)
+            self.world.store.run(
+                self, errand, partial(self._read_for, transfer, source.size, errand)
+            )
         elif source is not None and source.holders:
             address = self.world.random.choice(source.holders)
             done = partial(self._relayed, transfer, address, source.size)
@@ -146,6 +152,8 @@ class Scheduler(Process):
             self._write(ready.write)
         for key, checksum in ready.to_save:
             self._save(key, checksum)
+        for errand in ready.store_errands:
+            world.store.run(self, errand, partial(self._store_answered, errand))
         if not self.machine.interlude.is_on:
             self.watch.check_record(has_chores=bool(self.machine.engine.lifecycle.chores.pending))
         self._awake = ready.again_in == 0
@@ -170,6 +178,18 @@ class Scheduler(Process):
             Transfer(self.world, self, self.host, key, checksum, copied).start(address)
         else:
             copied(source is not None and source.data is not None)
+
+    def _store_answered(self, errand: Errand, error: str, differs: bool) -> None:
+        self._handle(events.StoreAnswered(errand, error, differs))
+
+    def _read_for(
+        self, asker: Transfer, size: int, errand: Errand, error: str, differs: bool
+    ) -> None:
+        self._store_answered(errand, error, differs)
+        if error:
+            self.after(0.5, asker.sent, self, False)
+        else:
+            self._send(asker, size)
 
     def _step_down(self) -> None:
         self.crash()

@@ -18,6 +18,7 @@ from simulator.pleas import call
 from simulator.promises import WorkerWatch
 from simulator.slot import MESSAGE_SECONDS, Slot
 from simulator.space import Content, Space
+from simulator.store import Depositing
 from simulator.transfers import Transfer
 from simulator.work import checksum_of, key_of
 from slackwater.config.limits import MIB, STALL_SECONDS
@@ -31,6 +32,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
+from slackwater.protocol.store import Deposit
 from slackwater.runtime.senders import Senders
 from slackwater.system.packing import PIECE_BYTES
 
@@ -111,6 +113,8 @@ class Worker(Peer):
     def receive(self, messages: list[link.ToWorker]) -> None:
         for message in messages:
             self.watch.hears(message)
+            if isinstance(message, Deposit):
+                Depositing(self, message)
             self.report(message)
 
     def slot_said(self, index: int, message: FromSlot | Outcome | FromGate) -> None:
@@ -285,6 +289,8 @@ class Worker(Peer):
                 content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
                 done = partial(self._fetched, copy, copy.offset, address or "", content)
                 fetch(self, copy, address, done)
+            case effects.Send(Depositing() as depositing, lent):
+                depositing.lent(lent)
             case effects.Send(Stream() as stream, lent):
                 stream.lent(self, lent)
             case effects.Send(Transfer() as transfer, lent):

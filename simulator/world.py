@@ -30,6 +30,7 @@ from simulator.leaks import leaks
 from simulator.network import Network
 from simulator.originals import may_be_lost
 from simulator.scheduler import Journal, Scheduler
+from simulator.store import Store
 from simulator.work import Task, Work
 from simulator.worker import Worker
 from slackwater.config.limits import HEARTBEAT_SECONDS, INLINE_BYTES, MIB
@@ -98,6 +99,7 @@ class World:
         self.network = Network(self.clock, self.random)
         self.journal = Journal()
         self.work = Work()
+        self.store = Store(self)
         self.hosts: dict[str, Host] = {}
         self.workers: dict[str, Worker] = {}  # the latest life of each
         self.addresses: dict[str, Worker] = {}  # leaving out those that refuse connections

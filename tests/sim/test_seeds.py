@@ -9,7 +9,8 @@ from simulator.__main__ import main
 
 
 @pytest.mark.parametrize(
-    "first", [*range(0, 100, 20), chaos.FIRST_THIN_SEED, chaos.FIRST_PACKED_SEED]
+    "first",
+    [*range(0, 100, 20), chaos.FIRST_THIN_SEED, chaos.FIRST_PACKED_SEED, chaos.FIRST_STORED_SEED],
 )
 def test_random_clusters_keep_their_promises(first):
     finished = faults = 0

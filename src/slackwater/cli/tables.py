@@ -50,6 +50,10 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     if busy := totals.slot_seconds_running + sum(waits):
         shares = "Slot time waiting: {:.0%} for memory, {:.0%} for disk, {:.0%} for copies"
         _say(shares.format(*(wait / busy for wait in waits)))
+    if store := status.store:
+        coming = f"; {store.unstored:,} published are still to come" if store.unstored else ""
+        held = f"{count_text(store.results, 'result')}, {size_text(store.size)}"
+        _say(f"Store: {held} in {store.url}{coming}")
     if status.standbys and status.standbys.in_step:
         _say(f"Standbys in step: {', '.join(status.standbys.in_step)}")
     _say(f"Dashboard: {dashboard_link}")
@@ -169,6 +173,8 @@ def show_explanations(explanations: list[Explanation]) -> None:
             _say(f"Held by {len(holders)}: {', '.join(holders)}")
         else:
             _say("Held by no worker")
+        if each.stored_as:
+            _say(f"In the store as {each.stored_as}")
         waiters = ", ".join(each.waiters) + (", ..." * (each.waiter_count > len(each.waiters)))
         _say(f"Awaited by {each.waiter_count:,}: {waiters}" if waiters else "Awaited by no task")
         _table(["TIME", "ACTION", "WORKER", "REASON"], map(_decision_row, each.decisions))

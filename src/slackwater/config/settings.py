@@ -32,6 +32,19 @@ def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
             _require(settings, name, value <= 65535, "at most 65535")
 
 
+def _check_store(url: str) -> None:
+    """No message quotes it, and none with a secret gets as far as a log or a journal."""
+    if "://" in url and re.search(r"://[^/]*:.*@|\?", url):
+        raise SettingError(
+            "store must have no password or query in it: give credentials to the scheduler and "
+            "the workers in their environment, or in fsspec's configuration"
+        )
+    if "::" in url or url.startswith("memory:"):
+        raise SettingError("store must be a lasting place, not a chained URL or memory://")
+    if url and not re.match(r"/|(file|local):///|(?!file:|local:)[a-z][\w+-]*://.", url):
+        raise SettingError("store must be a URL such as s3://bucket/path, or an absolute path")
+
+
 @dataclass(frozen=True)
 class SchedulerSettings:
     host: str = _setting("127.0.0.1", "address to listen on")
@@ -59,6 +72,10 @@ class SchedulerSettings:
     cluster_name: str = _setting("default", "tells clusters apart in one etcd")
     give_up: int = _setting(1, "how many absent schedulers a new cluster_name may go on without")
     former_schedulers: int = _setting(0, "how many state folders from 0.3 a new etcd must wait for")
+    # With a store, published datasets outlast every worker, and full disks overflow into it. It is
+    # off since it needs a bucket or a shared folder, and some of each worker's memory. Turn it on
+    # where machines come and go. See journal/store.md.
+    store: str = _setting("", "fsspec URL of a bucket or shared folder that outlasts workers")
     contact_address: str = _setting(
         "", "HOST or HOST:PORT by which others reach it, if not as bound"
     )
@@ -75,6 +92,7 @@ class SchedulerSettings:
         distinct = self.dashboard_port != self.port or not self.port
         _require(self, "dashboard_port", distinct, "different from port")
         _require(self, "port", bool(self.port) or not self.etcd, "given when etcd is")
+        _check_store(self.store)
 
 
 @dataclass(frozen=True)

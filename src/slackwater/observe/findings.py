@@ -24,6 +24,9 @@ def problems(status: Status) -> list[str]:
     elif not status.workers:
         found.append("No worker is connected.")
     found += _silences(status) + _storage(status) + _standbys(status) + _obstacles(status)
+    if store := status.store:
+        found += [f"The store is failing: {store.error}."] if store.error else []
+        found += [f"{w} can't write to the store: {e}." for w, e in store.worker_errors.items()]
     if status.totals.policy_errors:
         failures = count_text(status.totals.policy_errors, "time")
         found.append(f"Policies have failed {failures}; see the scheduler's log.")

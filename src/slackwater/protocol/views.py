@@ -195,6 +195,15 @@ class PluginView(Struct):
     is_registered: bool
 
 
+class StoreView(Struct):
+    url: str
+    results: int
+    size: int
+    unstored: int  # published results that it does not have yet
+    error: str  # that the scheduler last had from it
+    worker_errors: dict[str, str]  # of a few, by name
+
+
 class Status(Struct):
     time: float
     started: float
@@ -217,6 +226,7 @@ class Status(Struct):
     wanted_workers: int = 0  # for its backlog, and the results that it keeps
     awaited: list[AwaitedWorker] = []
     plugins: list[PluginView] = []
+    store: StoreView | None = None
 
 
 class Holder(Struct):
@@ -238,6 +248,7 @@ class Explanation(Struct):
     decisions: list[Decision]
     exchanged: int = 0  # for an exchange, the bytes of all its outputs
     error: str = ""
+    stored_as: str = ""  # the name of its object in the store
 
 
 class SlotTime(Struct):

@@ -12,6 +12,7 @@ from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, 
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.store import Deposit, Deposited, UseStore
 from slackwater.protocol.tasks import Describe as Describe
 from slackwater.protocol.tasks import Done as Done
 from slackwater.protocol.tasks import Drawn as Drawn
@@ -239,8 +240,8 @@ FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | 
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
-OfHoldings = Inventory | Bequest | Inherited
+OfHoldings = Inventory | Bequest | Inherited | Deposited
 OfItself = Register | Health | Heeded | Fenced | Farewell
-ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence
+ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
 ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks

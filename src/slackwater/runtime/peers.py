@@ -21,6 +21,7 @@ from slackwater.net.channel import Channel
 from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
+from slackwater.protocol.store import IN_STORE
 from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.arena import Arena
@@ -102,13 +103,13 @@ class Peers:
                 channel.send(self._answer(request))
             elif isinstance(request, Follow):
                 send = partial(self._pass_on, channel, request.start, request.worth)
-                if not await self._lend(request.key, request.checksum, send, True):
+                if not await self.lend(request.key, request.checksum, send, True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
                 in_pieces = partial(self._pass_on, channel, 0, request.worth)
                 send = in_pieces if request.worth else partial(self._send, channel)
                 for key, checksum in request.wanted:
-                    if not await self._lend(key, checksum, send):
+                    if not await self.lend(key, checksum, send):
                         channel.send(Piece(ABSENT, 0, 0) if request.worth else Blob(ABSENT))
 
     def lent(self, send: Send) -> None:
@@ -117,7 +118,7 @@ class Peers:
     def _count_sent(self, size: int) -> None:
         self.sent += size
 
-    async def _lend(
+    async def lend(
         self,
         key: int,
         checksum: int,
@@ -182,6 +183,8 @@ class Peers:
         self._step()
 
     async def _receive(self, arrival: Arrival, address: str, fresh: bool = False) -> bool:
+        if address.startswith(IN_STORE):  # its broadcast has ended, so the scheduler will relay
+            return False
         reused, began, had = False, time.monotonic(), arrival.arrived
         try:
             async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:

@@ -30,6 +30,7 @@ from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import Mending, keep_checking
 from slackwater.runtime.saves import Saves
 from slackwater.runtime.serving import Errands
+from slackwater.runtime.store_keeper import StoreKeeper
 from slackwater.runtime.uploads import Uploads
 
 PIECE_BYTES = MIB
@@ -54,6 +55,7 @@ class Relay:
         self._leading = leading
         self._mending = Mending(journal.literals, self)
         self._errands = Errands()
+        self.store = StoreKeeper(machine.cluster.settings.store, handle)
         self.saves = Saves(machine.source, self._reading, journal.literals, self._uploads, handle)
 
     async def serve(self, channel: Channel) -> None:
@@ -161,7 +163,11 @@ class Relay:
     async def _from_holder(
         self, key: int, checksum: int, source: Source
     ) -> AsyncGenerator[memoryview, None]:
-        if source.holders:
+        if source.stored:
+            async with contextlib.aclosing(self.store.read(source.stored)) as pieces:
+                async for piece in pieces:
+                    yield piece
+        elif source.holders:
             async with self._reading(random.choice(source.holders), [key]) as holder:
                 holder.send(Get([(key, checksum)]))
                 if await is_coming(holder, source.size):

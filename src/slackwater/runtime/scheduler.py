@@ -47,6 +47,7 @@ from slackwater.runtime.recent import Recent
 from slackwater.runtime.relay import Relay
 from slackwater.runtime.serving import Errands, cannot_listen, end, listen_or_refuse
 from slackwater.runtime.sidecars import Sidecars
+from slackwater.runtime.store_keeper import adopt
 from slackwater.runtime.switchboard import PING_SECONDS
 from slackwater.runtime.worker_links import WorkerLinks
 
@@ -112,8 +113,9 @@ class Scheduler:
         self._alarm: asyncio.TimerHandle | None = None
         self._backlog = self._tick_took = 0.0
 
-    async def run(self, ready: Callable[[int, int], None]) -> None:
+    async def run(self, ready: Callable[[int, int], None], porter_bytes: int = 0) -> None:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
+        await adopt(settings.store, self._machine.cluster.objects)
         async with contextlib.AsyncExitStack() as stack:
             try:
                 pages = await serve_dashboard(
@@ -133,6 +135,7 @@ class Scheduler:
                     key,
                     bool(self._leading),
                     stack.enter_context(noting_crashes(settings.state_dir)),
+                    porter_bytes,
                 )
             )
             self._tick(now(), 0)
@@ -293,6 +296,8 @@ class Scheduler:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
         for key, checksum in ready.to_save:
             self._errands.start(self._relay.saves.save(key, checksum))
+        for errand in ready.store_errands:
+            self._errands.start(self._relay.store.run(errand))
         if ready.refused_bytes:
             self._journal.disk.refused(ready.refused_bytes)
         if ready.dead_literals:

@@ -25,6 +25,7 @@ from slackwater.runtime.scheduler import Scheduler, now
 from slackwater.runtime.serving import cannot_listen, end, stop_on_error
 from slackwater.runtime.standby import Standby
 from slackwater.runtime.standing import begin_alone
+from slackwater.runtime.store_keeper import load_library
 
 log = logging.getLogger(__name__)
 
@@ -48,10 +49,11 @@ def run_scheduler(
         journal.watch(partial(end, stopped))
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, end, stopped, None)
+        porter = await load_library(settings.store)
         if not settings.etcd:
             begin_alone(settings, journal)
             machine = build(journal.load())
-            return await Scheduler(settings, token, journal, machine, stopped).run(ready)
+            return await Scheduler(settings, token, journal, machine, stopped).run(ready, porter)
         _check_ports(settings)
         standby = Standby(settings, address, token, journal, build, now)
         winning: asyncio.Future[Any] = asyncio.create_task(standby.win(partial(end, stopped)))
@@ -60,7 +62,7 @@ def run_scheduler(
             return stopped.result()
         machine, leading = winning.result()
         with contextlib.closing(leading):
-            await Scheduler(settings, token, journal, machine, stopped, leading).run(ready)
+            await Scheduler(settings, token, journal, machine, stopped, leading).run(ready, porter)
 
     with contextlib.closing(_open_journal(settings)) as journal:
         uvloop.run(main(journal))

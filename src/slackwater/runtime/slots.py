@@ -96,6 +96,7 @@ class SlotDriver:
         self._step = step
         self._congested = congested
         self._sightings = sightings
+        self.porter_memory: Callable[[], int] = lambda: 0
         self._board = board
         self._gathering: asyncio.TimerHandle | None = None
         self._steps_seen = 0
@@ -278,6 +279,7 @@ class SlotDriver:
     def _measure(self) -> int:
         self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
         overhead = self._watchdog.overhead(self._measured_heap) + self._board.resident
+        overhead += self.porter_memory()
         self._report(events.Measured(overhead))
         return overhead
 

@@ -39,11 +39,13 @@ from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
+from slackwater.protocol.store import IN_STORE, Deposit, Deposited, UseStore
 from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.board import SharedBoard
+from slackwater.runtime.depositing import Depositing
 from slackwater.runtime.gathering import Gathering, count_links
 from slackwater.runtime.owners import take_successors_note
 from slackwater.runtime.peers import Peers
@@ -142,6 +144,10 @@ class Worker:
             self._pleas.answer,
             threads,
         )
+        self._depositing = Depositing(
+            machine.ledger, arena, spill, self._peers.lend, self._act_on, self._answer
+        )
+        self._slots.porter_memory = self._depositing.memory
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -175,6 +181,7 @@ class Worker:
         finally:
             self._spill.catalogue.recorders = self._machine.recorders
             self._spill.close()
+            self._depositing.close()
             await self._close_slots()
 
     async def _close_slots(self) -> None:
@@ -278,11 +285,15 @@ class Worker:
                     raise StartError(f"the scheduler refused this worker: {message.reason}")
                 log.warning("the scheduler put this worker off: %s", message.reason)
             elif isinstance(message, Probe):
-                self._slots.recorder.probe(message, self._answer_probe)
+                self._slots.recorder.probe(message, self._answer)
+            elif isinstance(message, UseStore):
+                self._depositing.use(message)
+            elif isinstance(message, Deposit):
+                self._depositing.deposit(message)
             self._machine.handle(message, now)
         self._step()
 
-    def _answer_probe(self, answer: Probed) -> None:
+    def _answer(self, answer: Probed | Deposited) -> None:
         self._unsent.append(answer)
         self._send()
 
@@ -386,6 +397,9 @@ class Worker:
                     if effect.copy.size > MOST_PACKED:
                         arena.claim(effect.copy.offset, effect.copy.size)
                     reads.append(effect.copy)
+                case effects.Fetch(copy, str(at)) if at.startswith(IN_STORE) and not copy.source:
+                    self._prepare(copy)
+                    self._depositing.fetch(copy, at)
                 case effects.Fetch():
                     self._prepare(effect.copy)
                     self._peers.fetch(effect.copy, effect.address)

@@ -52,7 +52,7 @@ def sample_of(cluster: Cluster, worker: Worker, session: Session) -> Sample:
         each: count
         for each, count in found.items()
         if each.group.session is session and each.refs and can_be_kept(each)
-        if not _survives(each, worker.host)
+        if not (_survives(each, worker.host) or cluster.objects.of(each))
     }
 
 

@@ -116,6 +116,11 @@ class Result:
         return _is_held(self._record)
 
     @property
+    def stored(self) -> bool:
+        """The store has it, so it would outlast every worker."""
+        return self._arbiter.cluster.objects.of(self._record) is not None
+
+    @property
     def checkpoint(self) -> str | None:
         """The reason for the checkpoint that it is in."""
         return self._arbiter.cluster.checkpointed.get(self._record) or None

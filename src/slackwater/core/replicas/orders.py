@@ -39,6 +39,12 @@ class Membership(Protocol):
     def may_be_joined(self) -> bool: ...
 
 
+class Store(Protocol):
+    def takes_from(self, worker: Worker) -> bool: ...
+
+    def take(self, result: Result, worker: Worker, reason: str) -> None: ...
+
+
 class OrderFailed(Exception):
     pass
 
@@ -98,10 +104,13 @@ class Orders:
         bequests: Bequests,
         membership: Membership,
         larger: Callable[[int, list[str]], StoredWorker | None],
+        store: Store,
     ) -> None:
         """`larger` finds an absent worker with more than this cap, and one of these names."""
         self.too_large: dict[Result, Worker | StoredWorker] = {}  # with whom each waits for
         self._larger = larger
+        self._store = store
+        self._refused: set[Worker] = set()  # retiring, and the others have stopped taking from them
         self._membership = membership
         self._cluster = cluster
         self._arbiter = arbiter
@@ -137,6 +146,7 @@ class Orders:
             elif result.refs and wanted > 1 and len(cluster.hosts) > 1:
                 self._spread(result, targets)
         self._stopped &= cluster.retiring.keys()
+        self._refused &= cluster.retiring.keys()
         self._progress = {w: p for w, p in self._progress.items() if w in cluster.retiring}
         for worker in list(cluster.retiring):
             self._drain(worker, targets)
@@ -290,12 +300,16 @@ class Orders:
 
     def _drain(self, worker: Worker, targets: _Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
+        if cluster.now - self._progress.get(worker, (0, cluster.now))[1] > PAUSE_SECONDS:
+            self._refused.add(worker)
         for result in self._next_to_drain(worker):
             if result.key in cluster.requested_copies:
                 self._short[result.key] = result  # too few may be staying for all its copies
             wanted = max(min(cluster.requested_copies.get(result.key, 1), cluster.staying), 1)
             if self._top_up(result, wanted, targets, reason):
                 self._arbiter.drop(result, worker, reason)
+            if (worker in self._refused or not cluster.staying) and result.key in worker.held:
+                self._store.take(result, worker, reason)
         drained = self._bequests.settle(worker) and not (worker.held or worker.sending)
         if self._membership.is_needed(worker):
             return
@@ -313,6 +327,7 @@ class Orders:
         cluster = self._cluster
         all_back = cluster.now - cluster.started > cluster.settings.worker_timeout
         is_alone = all_back and not (cluster.staying or self._membership.may_be_joined())
+        is_alone = is_alone and not self._store.takes_from(worker)
         return worker.health.draining and is_alone and not self._awaits_heir(worker)
 
     def _awaits_heir(self, worker: Worker) -> bool:
@@ -336,6 +351,8 @@ class Orders:
         remaining = len(worker.held) - self._bequests.moved(worker)
         if left != remaining or works or worker.sending:
             self._progress[worker] = remaining, now
+            return False
+        if self._store.takes_from(worker):
             return False
         is_alone = not (self._cluster.staying or self._bequests.is_asked(worker))
         return now - since > ORDER_SECONDS or is_alone

@@ -118,7 +118,7 @@ class Safeguard(Policy):
         roomy: deque[Node] | None = None
         for result in list(islice(self._unsafe, GUARDED_AT_ONCE)):
             del self._unsafe[result]
-            is_alone = result.copies and not _on_several_machines(result)
+            is_alone = result.copies and not (_on_several_machines(result) or result.stored)
             if not (is_alone and (reason := _stake(result, view))):
                 continue
             self._unsafe[result] = None

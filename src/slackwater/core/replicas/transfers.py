@@ -21,6 +21,7 @@ from slackwater.core.replicas.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
+from slackwater.protocol.store import IN_STORE
 from slackwater.protocol.transfers import PIECE_BYTES
 from slackwater.protocol.workers import Source
 
@@ -114,6 +115,8 @@ class Transfers:
         tree, cluster = self._trees.get(result.key), self._cluster
         if self._followed[worker] >= MOST_FOLLOWED and not (tree and worker in tree.turns):
             return None
+        if tree is None and not result.holders and cluster.objects.of(result):
+            return None
         wanted = max(result.refs, cluster.requested_copies.get(result.key, 0))
         if tree is None and result.size >= TREE_BYTES and (result.hot or wanted > RECEIVERS):
             # A chain takes one copy's time and all its hops; a tree takes two copies' time.
@@ -188,4 +191,7 @@ class Transfers:
         if sender is not None:
             sender.sending += 1
         address = sender.address if sender else SCHEDULER
+        if not (sender or turn or result.data) and (stored := self._cluster.objects.of(result)):
+            is_tried = IN_STORE + stored.name in self._tried.get((receiver, result.key), ())
+            address = SCHEDULER if is_tried else IN_STORE + stored.name
         self._cluster.tell(receiver, Source(result.key, address, turn, rate))

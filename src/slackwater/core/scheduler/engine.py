@@ -43,6 +43,7 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.serving.delivery import Delivery
 from slackwater.core.scheduler.serving.probes import Probes
 from slackwater.core.scheduler.serving.quota import Quota
+from slackwater.core.scheduler.storing import Storing
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.native import laid_out, native
@@ -53,6 +54,7 @@ from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
+from slackwater.protocol.store import Deposited
 from slackwater.protocol.tasks import Renew
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
@@ -104,6 +106,7 @@ class Engine:
         self.claims = claims = Claims(
             cluster, states, lifecycle, failures, generations, transfers, keeping.precedence
         )
+        self.storing = storing = Storing(cluster, arbiter, claims, failures.absences)
         self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
             cluster,
@@ -125,13 +128,22 @@ class Engine:
             claims,
             placement,
             states.strays,
-            [arbiter.left, transfers.left, self.exchanges.left, bequests.left, checkpoints.left],
+            [
+                arbiter.left,
+                transfers.left,
+                self.exchanges.left,
+                bequests.left,
+                checkpoints.left,
+                storing.deposits.left,
+            ],
         )
         self.accounts = Accounts(
             cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
-        self.orders = Orders(cluster, arbiter, bequests, members, failures.absences.larger_worker)
+        self.orders = Orders(
+            cluster, arbiter, bequests, members, failures.absences.larger_worker, storing
+        )
         self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations)
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(
@@ -173,6 +185,7 @@ class Engine:
             workers.Locate: self._locate,
             workers.Offer: manager.offered,
             workers.Vouched: arbiter.vouched,
+            Deposited: storing.deposits.answered,
             workers.Health: members.heartbeat,
             Spent: lambda _, spent: self.accounts.spent(spent),
             workers.Awaited: members.heard_of,
@@ -266,6 +279,8 @@ class Engine:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
             self.saving.tick()
+            if self.storing.is_on:
+                self.storing.tick()
             self.capacity.tick()
             cluster.send_frees()
             keys = list(islice(cluster.weakened, WEAKENED_AT_ONCE))
@@ -293,6 +308,8 @@ class Engine:
         self.generations.tick()
         self.retries.tick()
         self.misfits.tick()
+        if self.storing.is_on:
+            self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
         self.placement.tick()
         remake_awaited(cluster, self.lifecycle)

@@ -13,6 +13,7 @@ from slackwater.protocol.base import Message
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.plugins import LastWords
+from slackwater.protocol.store import Errand, Object
 from slackwater.protocol.views import Standbys
 
 T = TypeVar("T")
@@ -44,6 +45,7 @@ class Lead(Event[None]):
     dashboard_key: str = ""
     replicated: bool = False  # it has, or may have, standbys
     refused: list[str] = field(default_factory=list)  # see `culprits`
+    porter_bytes: int = 0  # see UseStore
 
 
 @dataclass(slots=True)
@@ -114,6 +116,7 @@ class Source:
     data: bytes | None
     literal: bool
     holders: Sequence[str]  # addresses
+    stored: Object | None = None
 
 
 @dataclass(slots=True)
@@ -151,6 +154,15 @@ class Copied(Event[None]):
 
 
 @dataclass(slots=True)
+class StoreAnswered(Event[None]):
+    """Answers one of `Ready.store_errands`, or tells of a "read" for someone else."""
+
+    errand: Errand
+    error: str = ""
+    differs: bool = False  # the store works, but lacks those bytes or has a later stamp
+
+
+@dataclass(slots=True)
 class LiteralDamaged(Event[None]):
     key: int
 
@@ -173,6 +185,7 @@ class Ready:
     write: Write | None = None
     dead_literals: Sequence[int] = ()  # their files can go
     to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
+    store_errands: Sequence[Errand] = ()
     refused_bytes: int = 0  # that the state folder's disk had no room for
     warnings: Sequence[str] = ()  # for the log
     job_news: Sequence[tuple[str, JobRecord]] = ()  # likewise

@@ -93,6 +93,7 @@ def _check_result(cluster: Cluster, result: Result) -> None:
     assert result.data is not None or not result.kept, f"{result} is kept, and has no bytes"
     if result.ready:
         kept = result.holders or result.data is not None or result.literal
+        kept = kept or cluster.objects.of(result) is not None
         assert result.checksum and (kept or task.exchange is not None), f"{result} is nowhere"
     elif result.holders:
         assert task.active, f"{result} has copies, and is neither ready nor being made again"

@@ -19,6 +19,7 @@ from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
 from slackwater.protocol.compatibility import python_mismatch
+from slackwater.protocol.store import UseStore
 from slackwater.protocol.viewers import key_for
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
@@ -171,6 +172,7 @@ class Links:
         self._names.compare_newest(hello.heard)
         if self._names.times_old > times_old:
             self._engine.states.once.folder_is_old()
+            self._engine.storing.folder_is_old()
         identity, strangers = self.identity, self._names.strangers(hello.met)
         worker, joining = self._engine.worker_joins(hello)
         self._joining = newcomer.worker = worker
@@ -180,6 +182,8 @@ class Links:
         plugins = self._durable.files.plugins()
         welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)
         self._greetings.append((link, [welcome]))
+        if url := self._cluster.settings.store:
+            self._greetings.append((link, [UseStore(url, identity.porter_bytes)]))
         self.workers[link], self._link_of[worker] = worker, link
         if strangers:
             self._engine.bequests.may_have(worker)

@@ -59,6 +59,7 @@ class SchedulerMachine:
         self.engine = engine = Engine(cluster, policies, guard)
         self.durable = durable = Durable(engine)
         self.names = names = Names(cluster, durable)
+        engine.storing.may_be_old = lambda: names.awaits_witnesses
         self.reports = reports = Reports(engine, durable)
         self.questions = questions = Questions(engine, durable, names, reports)
         intake = Intake(engine, durable, names)
@@ -85,6 +86,7 @@ class SchedulerMachine:
             events.ProcessEnded: lambda event: self.clients.process_ended(event.process),
             events.Dismissed: lambda event: engine.leases.dismissed(event.missing),
             events.HolderUnreadable: self._holder_unreadable,
+            events.StoreAnswered: self._store_answered,
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
         }
@@ -123,6 +125,9 @@ class SchedulerMachine:
         ready.job_news = engine.accounts.take_news()
         ready.to_save = engine.saving.take_due()
         ready.refused_bytes, engine.quota.refused = engine.quota.refused, 0
+        if errands := engine.storing.upkeep.errands:
+            ready.store_errands = errands.copy()
+            errands.clear()
         if self._dead_literals:
             ready.dead_literals, self._dead_literals = self._dead_literals, []
         if cluster.warnings:
@@ -143,7 +148,9 @@ class SchedulerMachine:
         holders = [] if data else list(result.holders or ())
         reachable = [worker for worker in holders if not worker.unreachable] or holders
         addresses = [worker.address for worker in reachable]
-        return events.Source(result.size, data or None, result.literal, addresses)
+        is_out_of_reach = all(worker.unreachable for worker in reachable)
+        stored = self.cluster.objects.of(result) if is_out_of_reach else None
+        return events.Source(result.size, data or None, result.literal, addresses, stored)
 
     def orphans(self, uploads: list[int]) -> list[int]:
         """Those that no task refers to, and no client is about to."""
@@ -218,6 +225,7 @@ class SchedulerMachine:
         cluster.last_run = max(event.instance, cluster.last_run)
         self.durable.end_replay()
         self.names.lead(event.instance)
+        self.engine.storing.lead(event.instance)
         self.coordination.witnesses.lead(event.instance)
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
@@ -278,6 +286,11 @@ class SchedulerMachine:
     def _holder_unreadable(self, event: events.HolderUnreadable) -> None:
         if worker := self.cluster.addresses.get(event.address):
             self.engine.reachability.unreadable(worker, event.key)
+
+    def _store_answered(self, event: events.StoreAnswered) -> None:
+        if event.error and event.errand.verb == "read":
+            self.engine.reachability.excuse_fetchers()
+        self.engine.storing.answered(event.errand, event.error, event.differs)
 
     def _copied(self, event: events.Copied) -> None:
         if result := self.engine.saving.copied(event.key, event.whole):

@@ -12,6 +12,7 @@ from slackwater.core.state.attempts import ON_STOP
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.native import laid_out, native
+from slackwater.core.state.objects import Objects
 from slackwater.core.state.past_jobs import PastJobs
 from slackwater.core.state.plugins import PluginRecords
 from slackwater.core.state.records import (
@@ -89,6 +90,7 @@ class Cluster:
         # Where other users have raised that count: what each session asked for, and as 0 the owner.
         self.guest_copies: dict[int, dict[int, int]] = {}
         self.weakened: dict[int, Result] = {}  # results that lost a holder
+        self.objects = Objects()
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too

@@ -2,7 +2,7 @@
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
 stored as arrays, so a field may only be added at the end, with a default. Any other change needs
-a step in `former.state`. Where results are is never written.
+a step in `former.state`. Which workers hold a result is never written.
 """
 
 from __future__ import annotations
@@ -19,6 +19,7 @@ from slackwater.protocol.clients import Refused, Submit
 from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.store import Object
 from slackwater.protocol.views import GroupReport, JobError
 
 Row = tuple[int, int, bytes | None]
@@ -46,6 +47,8 @@ class Shelf(IntEnum):
     # 20 was format 4's: see `former.state`
     DRAW = 21  # name: a hash of a session and a mark; the first step that drew those numbers
     STAKE = 22  # name: a hash of its plugin, worker and process
+    STORE = 23
+    OBJECT = 24  # name: a number of its own; what is, or may be, in the store
     JURIES = 30  # those whose truces may be extending a lease
 
 
@@ -146,6 +149,21 @@ class StoredStake(Struct, array_like=True):
     loss: str
 
 
+class StoredStore(Struct, array_like=True):
+    url: str = ""
+    folder: int = 0  # names this folder and its copies there
+    stamp: int = 0  # of the latest change to its datasets
+
+
+class StoredObject(Struct, array_like=True, gc=False):
+    object: Object
+    is_whole: bool = False  # when it was last read
+    writers: int = 0  # that were asked, and are not known to have finished
+    is_doomed: bool = False  # it will never be used again
+    doomed_at: float = 0.0
+    is_unclaimed: bool = False  # a later copy of this folder may need it, so it is not deleted
+
+
 class StoredJury(Struct, array_like=True):
     number: int
     processes: list[int]  # of its jurors
@@ -222,6 +240,8 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.JURIES: Decoder(list[StoredJury]),
     Shelf.STAKE: Decoder(StoredStake),
     Shelf.DRAW: Decoder(str),
+    Shelf.STORE: Decoder(StoredStore),
+    Shelf.OBJECT: Decoder(StoredObject),
     Shelf.USER: Decoder(StoredUser),
     Shelf.FOLDER: Decoder(StoredFolder),
     Shelf.HEAD: Decoder(Head),

@@ -90,6 +90,11 @@ class Reruns:
         self._originals[task], self._needless = None, None
         return True
 
+    def is_clear(self, task: Task) -> bool:
+        """Whether a copy that no worker made could stand for it at once."""
+        is_held_up = task in self._sent or task in self._behind_runs()
+        return task.state in (MISSING, FAILED) or not is_held_up
+
     def puts_off(self, task: Task) -> bool:
         """Whether it would begin a needless second run. If so, it is listed until `resumed`."""
         if is_needless := bool(self._originals) and task in self._only_for_originals():

@@ -110,6 +110,10 @@ class Durable:
                 self._engine.failures.absences.apply(name, value)
             case Shelf.STAKE:
                 self._cluster.plugins.apply(name, value)
+            case Shelf.STORE:
+                self._cluster.objects.store = value
+            case Shelf.OBJECT:
+                self._cluster.objects.apply(name, value)
             case Shelf.DRAW:
                 self._engine.draws.apply(name, value)
             case Shelf.JURIES:
@@ -129,6 +133,8 @@ class Durable:
             Shelf.FILE: self.files.versions,
             Shelf.FOLDER: {0: self.folder},
             Shelf.JURIES: {0: self._engine.leases.juries.stored},
+            Shelf.STORE: {0: self._cluster.objects.store},
+            Shelf.OBJECT: self._cluster.objects.rows,
             Shelf.ITEM: self.shared.items,
             Shelf.RECEIPT: self.shared.receipts.get(session_of(name), {}),
         }
@@ -195,6 +201,7 @@ class Durable:
             self._published[row], self.datasets[dataset.name] = dataset.name, (row, dataset)
             self._quota.charge(Shelf.DATASET, row, dataset.user, len(dataset.description))
         self.holds.hold_for_row(Shelf.DATASET, row, dataset.keys if dataset else ())
+        self._engine.storing.publish(row, dataset.keys if dataset else ())
 
     def _set_file(self, version: int, file: StoredFile | None) -> None:
         self.files.apply(version, file)

@@ -64,6 +64,12 @@ class Demand:
         return seconds
 
     def _kept_bytes(self) -> int:
+        cluster = self._cluster
+        if cluster.objects.count and not self._progress:  # at rest, the store can keep its own
+            return max(min(self._single_copies(), cluster.stored - cluster.objects.also_held), 0)
+        return self._single_copies()
+
+    def _single_copies(self) -> int:
         """Without further copies of shared results, which would grow with every new worker."""
         cluster = self._cluster
         keys = {*islice(reversed(cluster.hot), SAMPLED_HOT)}

@@ -77,12 +77,15 @@ class Reachability:
         self._membership.shun(worker)
         return True
 
+    def excuse_fetchers(self) -> None:
+        """A source that fails fails a fetcher's whole request, so for a while none is blamed."""
+        self._holders_suspect_until = self._cluster.now + STALL_SECONDS
+        self._unfetched.clear()
+
     def unreadable(self, worker: Worker, key: int) -> None:
         """The scheduler could not read a copy from a worker that is otherwise alive."""
         now = self._cluster.now
-        # One such holder fails a fetcher's whole request, so meanwhile no fetcher is blamed.
-        self._holders_suspect_until = now + STALL_SECONDS
-        self._unfetched.clear()
+        self.excuse_fetchers()
         if (result := worker.held.get(key)) is None:
             return
         patience = 0.0 if worker.unreachable else FAILED_RELAY_SECONDS
@@ -95,7 +98,7 @@ class Reachability:
         if now >= failing.next_attempt:
             failing.next_attempt = now + max(now - failing.first, FAILED_RELAY_SECONDS)
             self._work_around(worker, result)
-        elif worker in self._given_up and result.ready:
+        elif worker in self._given_up and result.ready and not self._cluster.objects.of(result):
             self._fail_readers(result, worker)
 
     def awaited(self) -> dict[Worker, list[Result]]:
@@ -141,7 +144,7 @@ class Reachability:
                 continue
             if not _is_out_of_reach(each):
                 self._arbiter.drop(each, worker, "it can't be read there")
-            else:
+            elif not self._cluster.objects.of(each):
                 self._cluster.note("recompute", each, worker, "its copy is kept, but can't be read")
                 self._lifecycle.remake(each)
 

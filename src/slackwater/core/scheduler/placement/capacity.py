@@ -75,6 +75,10 @@ class Capacity:
             if task.state == QUEUED and self._is_limited(task) and quota.free_on(worker) < 0:
                 self._hold(task)
 
+    @property
+    def holds_any_back(self) -> bool:
+        return any(map(Queue.first, self._held_back.values()))
+
     def held_back(self, job: Job) -> int:
         """About how many of its tasks wait for room."""
         return len(self._held_back.get(job, ()))
@@ -82,7 +86,8 @@ class Capacity:
     def may_retry(self, task: Task, worker: Worker) -> bool:
         """A worker had no room for a task. If it may try again, it is steered to the others."""
         shortage, timeout = self._shortage(task.group), self._cluster.settings.full_timeout
-        refusers, is_overdue = shortage.refusers, self._cluster.now - shortage.began > timeout
+        began = max(shortage.began, self._cluster.objects.relieved_at)
+        refusers, is_overdue = shortage.refusers, self._cluster.now - began > timeout
         if worker.name in refusers and is_overdue:
             return False  # it keeps coming back, so the untried workers have no room either
         refusers.add(worker.name)
@@ -108,7 +113,7 @@ class Capacity:
         all_stuck = bool(workers) and all(map(_is_stuck, workers))
         overdue: dict[Job, None] = {}
         for group, relieved in self._short_of_room(all_stuck).items():
-            if relieved:
+            if relieved or now - cluster.objects.relieved_at < RELIEF_SECONDS:
                 self._shortage(group).waiting_since = now
             elif self._shortage(group).waiting_since < lately:
                 overdue[group.job] = None

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Generator
-from itertools import repeat
+from itertools import islice, repeat
 from operator import attrgetter
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
@@ -170,7 +170,14 @@ class Claims:
         cluster.strike(result, worker)
         if result.hot or result.holders or result.key in cluster.requested_copies:
             cluster.weakened[result.key] = result
+        self.check_left(result, worker, reason)
+
+    def check_left(self, result: Result, worker: Worker | None, reason: str) -> None:
+        """Has a result made again if it is nowhere."""
+        cluster = self._cluster
         if result.holders is not None or result.data is not None or result.literal:
+            return
+        if result.ready and cluster.objects.of(result):
             return
         if result.ready:
             self._states.idle(result.task)
@@ -178,6 +185,23 @@ class Claims:
             cluster.note("recompute", result, worker, reason)
             unseen.ask(cluster, result)
             self._lifecycle.activate(result)
+
+    def found_in_store(self, result: Result) -> None:
+        """As `_judge`, for a result that no worker has. A block is of no use there."""
+        task, stored = result.task, self._cluster.objects.of(result)
+        if stored is None or result.ready or result.holders:
+            return
+        held = link.Held(result.key, 0, stored.size, stored.checksum, -1, False)
+        is_block = any(each.sections for each in islice(result.dependents or (), 8))
+        if is_block or not (_is_current(task, held) and self._states.reruns.is_clear(task)):
+            return
+        if task.state in (MISSING, FAILED):
+            self._cluster.note("keep", result, None, "the store has the original")
+            self._failures.clear(task)
+        self._states.recall(task, stop=False)
+        result.size = stored.size
+        task.group.size = task.group.size or stored.size
+        self._states.finish(task)
 
     def unrecorded(self) -> Generator[None, None, list[link.Made]]:
         """While recovering: the copies whose checksums are not on record."""
@@ -223,6 +247,10 @@ class Claims:
                 # Any that a user holds may have lost a copy unseen.
                 found = cluster.results([held.key for _, held in claims])
                 cluster.weakened |= {each.key: each for each in found if each.holds}
+            for keys in pieces(sorted(cluster.objects.by_key)):
+                yield from spend(len(keys))
+                for result in cluster.results(keys):
+                    self.found_in_store(result)
 
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}

@@ -308,6 +308,9 @@ class Lifecycle:
     def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:
         if task.key in self._cluster.waits:
             return  # it rests, and is checked again afterwards
+        for dep in task.deps if self._cluster.objects.rows else ():
+            if dep.ready and not dep.holders:  # it was stored before it was known to be a block
+                self.remake(dep)
         if all(dep.ready for dep in task.deps):
             self._states.run_exchange(task)
         else:  # one was lost after it had been checked

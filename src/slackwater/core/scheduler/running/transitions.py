@@ -96,6 +96,7 @@ class Transitions:
         self._reservations = reservations
         self.transfers = transfers  # is told when a result that is being broadcast has `gone`
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
+        cluster.objects.blocks = self._exchanges_of
         self.chores = Chores()
         self.waits = Waits(cluster, self._check_again)
         self.once = Once(cluster)

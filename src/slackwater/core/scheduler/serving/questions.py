@@ -211,9 +211,9 @@ class Questions:
             case q.GiveUp(names):
                 return self._give_up(names)
             case q.Unclaimed():
-                return unclaimed_bytes(cluster)
+                return unclaimed_bytes(cluster) | self._engine.storing.unclaimed()
             case q.DeleteUnclaimed():
-                return delete_unclaimed(cluster)
+                return self._delete_unclaimed()
             case q.CancelJob(job):
                 return self._cancel_job(asker, job)
             case q.Users():
@@ -221,6 +221,10 @@ class Questions:
             case q.SetUser():
                 return self._set_user(question)
         raise NotImplementedError(question)
+
+    def _delete_unclaimed(self) -> Order:
+        stored = self._engine.storing.unclaimed(delete=True)
+        return (yield from delete_unclaimed(self._cluster)) | stored
 
     def _who_has(self, keys: list[int]) -> Order:
         chores, found = self._engine.lifecycle.chores, list[list[str]]()

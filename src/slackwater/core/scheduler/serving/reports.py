@@ -21,6 +21,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.fleet.demand import Demand
 from slackwater.core.scheduler.naming import plugins
+from slackwater.core.state.objects import Objects
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.core.state.stored import StoredWorker
 from slackwater.protocol import views
@@ -76,6 +77,7 @@ class Reports:
             self.demand.wanted_workers(),
             self._awaited(),
             plugins.views(self._durable.files, cluster),
+            self._engine.storing.view(),
         )
 
     def _awaited(self) -> list[views.AwaitedWorker]:
@@ -212,7 +214,7 @@ class Reports:
         if partial and not (found or forgotten):
             found = [each for each in near if each[0].key in known]
             forgotten = list(filter(search.is_in, decided))
-        return [_explanation(*each, decided) for each in found] or [
+        return [_explanation(*each, decided, self._cluster.objects) for each in found] or [
             views.Explanation(each, "", "", "forgotten", 0, [], 0, [], decided[each])
             for each in forgotten[-SHOWN:]
         ]
@@ -324,7 +326,7 @@ def _has(text: str, pieces: list[str]) -> bool:
 
 
 def _explanation(
-    task: Task, name: str, decided: dict[str, list[views.Decision]]
+    task: Task, name: str, decided: dict[str, list[views.Decision]], objects: Objects
 ) -> views.Explanation:
     results = task.results
     waiter_count = sum(result.waiter_count for result in results)
@@ -346,4 +348,5 @@ def _explanation(
         decisions,
         size if task.exchange is not None else 0,
         f"{error.task}: {error.text}" if error else "",
+        stored.name if (stored := objects.of(task.result)) else "",
     )

@@ -1,0 +1,181 @@
+"""The store as one more holder: see docs/store.md and journal/store.md.
+
+Nothing here is on a task's path. It goes round the published results and the store's objects,
+a slice at a tick, and puts right whatever differs from what should be.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator, Sequence
+from itertools import islice
+
+from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.scheduler.recovering.absences import Absences
+from slackwater.core.scheduler.recovering.claims import Claims
+from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
+from slackwater.core.scheduler.storing.rows import Rows
+from slackwater.core.scheduler.storing.upkeep import Upkeep
+from slackwater.core.scheduler.storing.witness import Witness
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Result, Worker
+from slackwater.protocol.store import Errand
+from slackwater.protocol.views import StoreView
+
+SLICE = 1_000
+REST_SECONDS, REST_SECONDS_A_STEP = 0.2, 1e-4  # between rounds that found nothing to do
+# Of a worker's memory and disk, past which results move to the store. The second is below any share
+# at which tasks are held back, and applies while some are.
+FULL, FULL_WHEN_PRESSED = 0.75, 0.5
+LEAST_MOVED = 4_096  # bytes
+
+
+class Storing:
+    def __init__(
+        self, cluster: Cluster, arbiter: Arbiter, claims: Claims, absences: Absences
+    ) -> None:
+        self.is_on = bool(cluster.settings.store)
+        self.rows = Rows(cluster)
+        self.deposits = Deposits(cluster, self.rows, arbiter)
+        self.upkeep = Upkeep(cluster, self.rows, claims, absences)
+        self._witness = Witness(cluster, self.upkeep.errands, self.folder_is_old)
+        self._fullness = FULL
+        self.may_be_old: Callable[[], bool] = lambda: False  # the state folder: see Names
+        self._cluster = cluster
+        self._objects = cluster.objects
+        self._arbiter = arbiter
+        self._published: dict[int, Sequence[int]] = {}  # keys, by their dataset's row
+        self._round: Iterator[None] | None = None
+        self._rests_until = 0.0
+        self._unstored = 0  # published results, as of the last round
+        self._full: list[Worker] = []
+
+    def lead(self, instance: int) -> None:
+        self.rows.lead(instance)
+        self._witness.lead()
+
+    def answered(self, errand: Errand, error: str, differs: bool) -> None:
+        self.upkeep.answered(errand, error, differs)
+        if errand.stamp:
+            self._witness.answered(errand, error, differs)
+
+    def publish(self, row: int, keys: Sequence[int]) -> None:
+        self._published.pop(row, None)
+        if keys and self.is_on:
+            self._published[row], self._round, self._rests_until = keys, None, 0.0
+            self._unstored += len(keys)
+            self.rows.stamp()
+
+    def takes_from(self, worker: Worker) -> bool:
+        """Whether a worker that is leaving has more to give it."""
+        if not (self.is_on and self.deposits.is_working(worker)):
+            return False
+        some = islice(worker.held.values(), SLICE)
+        is_last = not self._cluster.staying
+        return any(can_be_stored(r) or (is_last and (r.literal or r.kept)) for r in some)
+
+    def take(self, result: Result, worker: Worker, reason: str) -> None:
+        """No other worker takes this from one that is leaving."""
+        if not self.is_on:
+            return
+        if not (result.literal or result.kept):
+            self.deposits.begin(result, worker, reason, drops=True)
+        elif not self._cluster.staying:
+            self._arbiter.commit(result, worker, f"{reason}; the state folder has it")
+
+    def folder_is_old(self) -> None:
+        """A later folder may need what this one would delete."""
+        if self._objects.rows:
+            text = "its objects in the store stay until `slackwater unclaimed --delete`"
+            self._cluster.note("old-folder", None, None, f"the state folder is an old copy: {text}")
+        for row in [row for row in self._objects.rows if row < self.rows.first]:
+            self.rows.change(row, is_unclaimed=True)
+
+    def unclaimed(self, delete: bool = False) -> dict[str, int]:
+        found = {row: each for row, each in self._objects.rows.items() if each.is_unclaimed}
+        for row in found if delete else ():
+            self.rows.change(row, is_unclaimed=False)
+        if delete and self.is_on:  # so this is the right folder from now on
+            self._witness.has_answered = True
+            self.rows.stamp()
+        size = sum(each.object.size for each in found.values() if each.is_doomed)
+        return {"the store": size} if size else {}
+
+    def view(self) -> StoreView | None:
+        objects, errors = self._objects, dict(islice(self.deposits.errors().items(), 8))
+        if not self.is_on:
+            return None
+        counts = objects.count, objects.size, self._unstored
+        return StoreView(objects.store.url, *counts, self.upkeep.error, errors)
+
+    def tick(self) -> None:
+        if self._round is None and self._cluster.now >= self._rests_until:
+            self._round = self._go_round()
+        if self._round is not None and sum(1 for _ in islice(self._round, SLICE)) < SLICE:
+            self._round = None
+        self._full = list(filter(self._relieve, self._full))
+
+    def cycle(self, are_tasks_held_back: bool) -> None:
+        self._fullness = FULL_WHEN_PRESSED if are_tasks_held_back else FULL
+        self._witness.cycle()
+        self.deposits.cycle()
+        self._full = [each for each in self._cluster.workers.values() if self._excess(each) > 0]
+        if self.upkeep.error or self.deposits.errors():
+            self.upkeep.prepare()
+
+    def _go_round(self) -> Iterator[None]:
+        cluster, objects = self._cluster, self._objects
+        steps = unstored = also_held = 0
+        is_settled = True
+        for keys in list(self._published.values()):
+            steps += len(keys)
+            for key in keys:
+                yield
+                if (result := cluster.result(key)) and not (objects.of(result) or result.error):
+                    unstored += not result.ready or can_be_stored(result)
+                    is_settled &= not self._secure(result)
+        self._unstored = unstored
+        may_be_old = self.may_be_old() or not self._witness.has_answered
+        for row in list(objects.rows):
+            yield
+            if row in objects.rows and row not in self.deposits.writing:
+                steps += 1
+                is_settled &= self.upkeep.look_at(row, row >= self.rows.first or not may_be_old)
+                if (result := self.rows.result_of(row)) and objects.of(result):
+                    also_held += result.size * len(result.holders or ())
+        objects.also_held = also_held
+        if is_settled and not (unstored and self.deposits.writing):
+            self._rests_until = cluster.now + REST_SECONDS + REST_SECONDS_A_STEP * steps
+
+    def _secure(self, result: Result) -> bool:
+        """Starts to store a published result, from a holder that can."""
+        deposits = self.deposits
+        holders = sorted(islice(result.holders or (), 8), key=deposits.is_working, reverse=True)
+        return any(deposits.begin(result, each, "it is published", False) for each in holders)
+
+    def _excess(self, worker: Worker) -> int:
+        if not worker.capacity or worker.retiring:
+            return 0
+        if self._arbiter.cannot_spill(worker):
+            room = 0 if worker.health.out_of_room else worker.health.room
+            return worker.in_memory - int(self._fullness * room)
+        return worker.stored - int(self._fullness * worker.capacity)
+
+    def _relieve(self, worker: Worker) -> bool:
+        """Moves its oldest results that no task there takes. False if there are none to move."""
+        cluster, deposits = self._cluster, self.deposits
+        excess = self._excess(worker) - deposits.leaving(worker)
+        if excess > 0 and deposits.has_turn(worker):
+            tasks = worker.assigned.values()
+            taken = {dep for task in tasks for dep in task.deps[:SLICE]}
+            large = (each for each in worker.held.values() if each.size >= LEAST_MOVED)
+            for result in islice(large, SLICE):
+                if excess <= 0 or not deposits.has_turn(worker):
+                    break
+                is_tied = result in taken or result.key in cluster.requested_copies
+                if is_tied or result.group.session.principal.kept_quota:
+                    continue
+                if deposits.begin(result, worker, "that worker is nearly full", drops=True):
+                    excess -= result.size
+        if deposits.makes_room(worker):
+            self._objects.relieved_at = cluster.now
+        return deposits.leaving(worker) > 0

@@ -1,0 +1,44 @@
+"""Has the store remember when datasets last changed, as workers do, since none may be left.
+
+An old copy of the state folder could otherwise delete an object that a later one has published.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from functools import partial
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.protocol.store import Errand, Stamp
+
+RETRY_SECONDS = 1.0
+
+
+class Witness:
+    def __init__(self, cluster: Cluster, errands: list[Errand], is_old: Callable[[], None]) -> None:
+        self.has_answered = False
+        self._cluster = cluster
+        self._errands = errands
+        self._is_old = is_old
+        self._found = self._told = 0
+        self._due = 0.0
+
+    def lead(self) -> None:
+        self._found = self._cluster.objects.store.stamp
+
+    def cycle(self) -> None:
+        cluster, store = self._cluster, self._cluster.objects.store
+        if cluster.now < self._due or (self.has_answered and store.stamp == self._told):
+            return
+        verb, stamp = ("stamp", store.stamp) if self.has_answered else ("compare", self._found)
+        self._due, errand = float("inf"), Errand(verb, stamp=Stamp(store.folder, stamp))
+        cluster.history.after_disk(partial(self._errands.append, errand))
+
+    def answered(self, errand: Errand, error: str, is_later: bool) -> None:
+        self._due = self._cluster.now + (RETRY_SECONDS if error else 0.0)
+        if is_later and not self.has_answered:
+            self._is_old()
+            self._told = self._found  # so the later stamp stays
+        self.has_answered |= is_later or not error
+        if errand.stamp and errand.verb == "stamp" and not error:
+            self._told = errand.stamp.value

@@ -1,0 +1,53 @@
+"""The store: a bucket or a shared folder that outlasts workers. See docs/store.md."""
+
+from __future__ import annotations
+
+from slackwater.protocol.base import Message, Record
+
+IN_STORE = "store:"  # followed by an object's name, in place of a holder's address
+
+
+class Object(Record):
+    """One result's bytes in the store. No name is ever used for other bytes."""
+
+    name: str
+    key: int
+    size: int
+    checksum: int
+
+
+class Stamp(Record):
+    """When a state folder's datasets last changed."""
+
+    folder: int
+    value: int
+
+
+class Errand(Record):
+    """For a porter: to write, read, check or delete an object; to "stamp" the store or "compare"
+    with its stamp; or to "load" its library, or "create" or "prepare" its folder."""
+
+    verb: str
+    object: Object | None = None
+    stamp: Stamp | None = None
+
+
+class UseStore(Message):
+    """Follows a worker's welcome."""
+
+    url: str
+    porter_bytes: int  # what the store's library took in the scheduler's own porter
+
+
+class Deposit(Message):
+    """Asks a holder to vouch for an object by reading it, after writing it if need be."""
+
+    number: int
+    object: Object
+    may_be_there: bool
+
+
+class Deposited(Message):
+    number: int
+    name: str
+    error: str = ""  # with none, the object has just been read whole

@@ -1,0 +1,138 @@
+"""A worker's dealings with the store: it writes its copies there, and fetches from there."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import xxhash
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.events import Event, Measured, Received
+from slackwater.core.worker.ledger import Ledger
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.store import IN_STORE, Deposit, Deposited, Errand, Object, UseStore
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.porter import Porter, StoreError, reason
+from slackwater.runtime.porter_process import PART_BYTES
+from slackwater.runtime.serving import Errands
+from slackwater.runtime.spill import SpillFile
+
+log = logging.getLogger(__name__)
+
+LANE_BYTES = 4 * PART_BYTES  # a library may hold a part several times over
+CAP_A_LANE = 512 * MIB
+MOST_LANES = 8
+
+Lend = Callable[[int, int, Callable[[Copy], Awaitable[None]]], Awaitable[bool]]
+
+
+class Depositing:
+    """The porter's memory is set aside from the start: it is most needed when none is free."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        arena: Arena,
+        spill: SpillFile,
+        lend: Lend,
+        act_on: Callable[[Event], None],
+        answer: Callable[[Deposited], None],
+    ) -> None:
+        self._ledger = ledger
+        self._arena = arena
+        self._spill = spill
+        self._lend = lend
+        self._act_on = act_on
+        self._answer = answer
+        self._errands = Errands()
+        self._porter = Porter("", 1)
+        self._reserved = 0
+        self._refusal = self._said = ""
+
+    def memory(self) -> int:
+        """What counts as overhead."""
+        return self._reserved and max(self._reserved, self._porter.resident)
+
+    def use(self, store: UseStore) -> None:
+        if store.url == self._porter.url:
+            return
+        self._porter.close()
+        lanes, before = min(1 + self._ledger.cap // CAP_A_LANE, MOST_LANES), self._reserved
+        self._porter, self._refusal = Porter(store.url, lanes), ""
+        self._reserved = store.porter_bytes + lanes * LANE_BYTES
+        if 2 * self._reserved > self._ledger.cap:
+            self._refusal = f"using it takes a memory limit of {2 * self._reserved // MIB + 1} MiB"
+            self._reserved = 0
+            log.warning("this worker can't write to the store: %s", self._refusal)
+        self._act_on(Measured(self._ledger.overhead + self._reserved - before))
+
+    def deposit(self, deposit: Deposit) -> None:
+        self._errands.start(self._deposit(deposit))
+
+    def fetch(self, copy: Copy, address: str) -> None:
+        self._errands.start(self._fetch(copy, address))
+
+    def close(self) -> None:
+        self._porter.close()
+
+    def _check_room(self) -> None:
+        if self._refusal:
+            raise StoreError(self._refusal)
+        if self._ledger.available < 0 and not self._porter.resident:
+            raise StoreError("there is no memory for its library yet")
+
+    async def _deposit(self, deposit: Deposit) -> None:
+        wanted, error = deposit.object, ""
+        try:
+            async with self._porter.turns:
+                self._check_room()
+                if not (deposit.may_be_there and await self._is_there(wanted)):
+                    if await self._lend(wanted.key, wanted.checksum, partial(self._write, wanted)):
+                        await self._porter.do(Errand("check", wanted))
+                    else:
+                        error = "the copy has gone"
+        except OSError as failure:
+            error = reason(failure)
+        self._answer(Deposited(deposit.number, wanted.name, error))
+
+    async def _is_there(self, wanted: Object) -> bool:
+        try:
+            await self._porter.do(Errand("check", wanted))
+        except StoreError as error:
+            if not error.differs:
+                raise
+            return False
+        return True
+
+    async def _write(self, wanted: Object, copy: Copy) -> None:
+        async with self._porter.request(Errand("write", wanted)) as lane:
+            if copy.ready:
+                await lane.send(memoryview(copy.data or self._arena.view(copy.offset, copy.size)))
+            else:
+                async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
+                    async for piece in pieces:
+                        await lane.send(piece)
+            await lane.reply()
+
+    async def _fetch(self, copy: Copy, address: str) -> None:
+        wanted = Object(address.removeprefix(IN_STORE), copy.true_key, copy.size, copy.checksum)
+        view, digest = self._arena.view(copy.offset, copy.size), xxhash.xxh3_64()
+        try:
+            self._check_room()
+            async with self._porter.turns, self._porter.request(Errand("read", wanted)) as lane:
+                while size := await lane.reply():
+                    await lane.fill(view[:size])
+                    digest.update(view[:size])
+                    view = view[size:]
+                    await asyncio.sleep(0)
+        except OSError as error:
+            if self._said != reason(error):
+                self._said = reason(error)
+                log.warning("can't read from the store, so the scheduler will: %s", self._said)
+        intact = not view and as_checksum(digest.intdigest()) == copy.checksum
+        self._act_on(Received(copy, address, intact))
