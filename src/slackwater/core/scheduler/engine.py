@@ -187,7 +187,7 @@ class Engine:
             workers.Vouched: arbiter.vouched,
             Deposited: storing.deposits.answered,
             workers.Health: members.heartbeat,
-            Spent: lambda _, spent: self.accounts.spent(spent),
+            Spent: self.accounts.spent,
             workers.Awaited: members.heard_of,
             SectionSizes: self.exchanges.measured,
             Seen: lambda worker, seen: note_seen(cluster, worker, seen),

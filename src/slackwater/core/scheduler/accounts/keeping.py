@@ -70,7 +70,7 @@ class Accounts:
         return bool(self._running)
 
     @native
-    def spent(self, spent: Spent, /) -> None: ...
+    def spent(self, worker: Worker, spent: Spent, /) -> None: ...
 
     def tick(self) -> None:
         self._resume()

@@ -3,8 +3,8 @@
 
 #define ADD_UP(name) if (REAL(each, name)) SET_REAL(total, name, REAL(total, name) + REAL(each, name))
 
-NATIVE(Accounts_spent, 1) {
-    Any groups = GET(args[0], groups), unbooked = GET(self, _unbooked);
+NATIVE(Accounts_spent, 2) {
+    Any groups = GET(args[1], groups), unbooked = GET(self, _unbooked);
     double now = REAL(GET(self, _cluster), now);
     for (ssize_t at = 0; at < length(groups); at++) {
         SCOPE;

@@ -22,10 +22,12 @@ typedef struct {
 
 static Any map_type, cursor_type;
 
+/* Neighbours stay in one line of the cache. */
+static uint32_t first_try(i64 key) { return (((uint64_t)key >> 3) * 0x9e3779b97f4a7c15u >> 32) + (key & 7); }
+
 static uint32_t *place_of(ByKey *map, i64 key) {
     uint32_t *places = (uint32_t *)(map->pairs + map->room), mask = 2 * map->room - 1;
-    /* Neighbours stay in one line of the cache. */
-    uint32_t at = (((uint64_t)key >> 3) * 0x9e3779b97f4a7c15u >> 32) + (key & 7);
+    uint32_t at = first_try(key);
     while (places[at & mask] && map->pairs[places[at & mask] - 1].key != key) at++;
     return &places[at & mask];
 }
@@ -75,6 +77,13 @@ static Any extract(ByKey *map, i64 key) {
 static ByKey *as_map(Any object) {
     if (type_of(object) != map_type) throw(PyExc_TypeError, "not a ByKey");
     return object;
+}
+
+void fetch_place(Any object, i64 key) {
+    ByKey *map = as_map(object);
+    if (!map->room) return;
+    __builtin_prefetch((uint32_t *)(map->pairs + map->room) + (first_try(key) & (2 * map->room - 1)));
+    __builtin_prefetch(map->pairs + map->first), __builtin_prefetch(map->pairs + map->used);
 }
 
 ssize_t count_listed(Any map) { return as_map(map)->count; }

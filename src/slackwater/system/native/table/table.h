@@ -72,6 +72,7 @@ Any missing(Any key), refuse_new(Any type, Any args, Any named); /* each returns
 void define_by_key(Any types), enlist(Any map, i64 key, Any value);
 Any listed(Any map, i64 key), delist(Any map, i64 key), next_listed(Any map, ssize_t *at); /* or NULL */
 ssize_t count_listed(Any map);
+void fetch_place(Any map, i64 key); /* into the cache */
 
 /* records.c */
 void define_records(Any types);
