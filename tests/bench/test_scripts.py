@@ -33,7 +33,11 @@ TINY = {
     "plot": ("", ""),
     "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
     "restart": ("--tasks 3000", ""),
-    "scheduler_alone": ("--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0", ""),
+    "scheduler_alone": (
+        "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0; "
+        "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0 --users 2 --all-first",
+        "",
+    ),
     "scheduler_stalls": ("--tasks 100", "WORKERS = 4"),
     "soak": (
         "--minutes 0.01 --slots 2 --mib-a-slot 512 --workers 1 --users 1",

@@ -351,3 +351,36 @@ def test_workers_are_filled_in_the_order_that_they_asked_when_there_are_too_many
     for asking in ([0, many - 1], []):
         served += turns.admit(dict.fromkeys(asking), 1.0, behind=False)
     assert served == [*range(many), 0] and not turns
+
+
+def crowded_scene(users=40):
+    """Every slot and window is taken by users with large jobs."""
+    scene = Scene(workers=0)
+    for number in range(users):
+        client = scene.client(f"user-{number}")
+        scene.ready(*(scene.task(client=client) for _ in range(tuning.BURSTING_JOB + 1)))
+    scene.workers = [scene.join("m0", 2) for _ in range(users)]
+    scene.dispatch()
+    return scene
+
+
+def finish_one_on_each(scene):
+    for worker in scene.workers:
+        scene.finish(sent(worker)[0])
+
+
+def test_among_many_users_a_large_job_has_no_burst_and_keeps_to_a_few_workers():
+    scene = crowded_scene()
+    tasks = scene.ready(*(scene.task() for _ in range(tuning.BURSTING_JOB + 1)))
+    assert len(scene.urgent) == 2  # its share of 80 slots
+    for _ in range(4):
+        finish_one_on_each(scene)
+    queued = [task.worker for task in tasks if task.worker and task.state == records.QUEUED]
+    assert len(queued) > 0.9 * tuning.LONGEST_RUN * len(set(queued)) > 0
+
+
+def test_a_new_user_is_in_the_next_sample_of_lanes_however_many_wait():
+    scene = crowded_scene()
+    lanes, task = scene.placement._lanes, scene.task()
+    lanes.add(task, share := scene.placement._shares.of(task))
+    assert share in lanes.next_in_turn()

@@ -244,3 +244,22 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
         assert (paged.get(key), key in paged) == (plain.get(key), key in plain)
         assert (dict(paged), len(paged), bool(paged)) == (plain, len(plain), bool(plain))
         assert sorted(each for page in paged.pages() for each in page) == sorted(plain.values())
+
+
+@pytest.mark.parametrize("shape", [STAR, FLAT])
+def test_the_table_moves_only_a_few_slices_of_tasks_in_a_turn(small_slices, shape):
+    """Its loops run no lines of Python for `Driver` to count."""
+    driver = Driver(*shape)
+    tasks, turn, moved = list(driver.machine.cluster.tasks.values()), driver.turn, []
+
+    def counted_turn():
+        before = [task.state for task in tasks]
+        is_busy = turn()
+        moved.append(sum(task.state != state for task, state in zip(tasks, before, strict=True)))
+        return is_busy
+
+    driver.turn, first = counted_turn, driver.runs[0].key
+    driver.machine.handle(WorkerSpoke(driver.worker, [workers.Done(first, 1, MIB, 7, 0, 1.0)]), 0.0)
+    driver.settle()
+    driver.check_tidy()
+    assert sum(moved) >= TASKS and max(moved) <= 4 * SLICE

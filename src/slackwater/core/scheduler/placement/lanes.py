@@ -5,6 +5,7 @@ Workers keep to the lanes whose inputs they hold [models], and take runs of neig
 
 from __future__ import annotations
 
+from collections import OrderedDict
 from heapq import nsmallest
 from itertools import islice
 
@@ -63,7 +64,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         self.crowded = False  # see Settling, which sets it
         self.grown: dict[Lane, None] = {}  # since they were offered to idle workers
         # The clients that have lanes: of each user, the longest unserved first; and at each depth.
-        self._turns: dict[UserShare, dict[Share, None]] = {}
+        self._turns = OrderedDict[UserShare, dict[Share, None]]()
         self._in_turn: list[Share] = []  # the last sample, until those change
         self._nested: dict[int, dict[Share, None]] = {}
 
@@ -72,6 +73,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if (lanes := self.get(share)) is None:
             lanes = self[share] = {}
             self._turns.setdefault(share.user, {})[share] = None
+            if len(self._turns) > SAMPLE and share.user.sent < self._shares.slots_due(share.user):
+                self._turns.move_to_end(share.user, last=False)  # or it would wait for hundreds
             self._in_turn = []
             self._nested.setdefault(share.depth, {})[share] = None
         if (lane := lanes.get(hot)) is None:
