@@ -1,7 +1,7 @@
 /* The scheduler's table of tasks, and the steps that every task takes through it.
  *
- * Each file here has the bodies of the `@native` functions of the Python module of the same name,
- * which says what they do. Whatever is rare, or a choice, is handed back to Python there.
+ * These files have the bodies of the `@native` functions in core/, whose declarations
+ * say what they do. Whatever is rare, or a choice, is handed back to Python there.
  */
 #include "bridge.h"
 
