@@ -373,7 +373,7 @@ def test_among_many_users_a_large_job_has_no_burst_and_keeps_to_a_few_workers():
     scene = crowded_scene()
     tasks = scene.ready(*(scene.task() for _ in range(tuning.BURSTING_JOB + 1)))
     assert 0 < len(scene.urgent) < tuning.LEAST_BURST  # only its share of the slots
-    for _ in range(4):
+    for _ in range(12):
         finish_one_on_each(scene)
     queued = [task.worker for task in tasks if task.worker and task.state == records.QUEUED]
     assert len(queued) > 0.9 * tuning.LONGEST_RUN * len(set(queued)) > 0

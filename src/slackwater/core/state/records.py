@@ -489,9 +489,12 @@ class Worker:
         return self.stray_slots >= self.all_slots
 
     @property
-    @native
     def load(self) -> float:
         """The share of its room for results that is taken or promised."""
+        return self._load()  # from Python 3.14, a slotted dataclass's property must be Python
+
+    @native
+    def _load(self) -> float: ...
 
     @property
     def worth_waiting_for(self) -> bool:

@@ -25,8 +25,13 @@ class Backlog:
     urgent: dict[int, float] = field(default_factory=dict)  # slots' seconds, of those sent as such
 
     @property
+    def queued_and_sent(self) -> int:
+        return (
+            self._queued_and_sent()
+        )  # from Python 3.14, a slotted dataclass's property must be Python
+
     @native
-    def queued_and_sent(self) -> int: ...
+    def _queued_and_sent(self) -> int: ...
 
 
 @laid_out()

@@ -24,7 +24,7 @@ void add_to_backlog(Any backlogs, Task *task, Any share, Any worker, bool hurrie
 
 NATIVE(Backlogs_add, 3) { return add_to_backlog(self, as_task(args[0]), args[1], args[2], false), None; }
 
-NATIVE(Backlog_queued_and_sent, 0) {
+NATIVE(Backlog__queued_and_sent, 0) {
     ssize_t count = count_listed(GET(GET(self, worker), assigned));
     EACH_ENTRY(share, queue, GET(self, queues)) count += length(queue);
     return integer(count);
@@ -35,7 +35,7 @@ static double load_of(Any worker) {
     return (INT(worker, in_memory) + INT(worker, asked_bytes)) / (room ?: INT(worker, memory_limit));
 }
 
-NATIVE(Worker_load, 0) { return real(load_of(self)); }
+NATIVE(Worker__load, 0) { return real(load_of(self)); }
 
 static bool is_filling(Any worker) { return load_of(worker) > NUMBER(PLACING, FILLING); }
 
