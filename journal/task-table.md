@@ -65,6 +65,9 @@ task long, and its table went to every worker. And the burst of 32 urgent tasks,
 was more than a user's whole share. Now a run is sized by the slots that its user can get, a job of over
 1,000 tasks has no burst, and large frames are read in turn (`runtime/bulk.py`). With the steps above
 that gave 21 µs, a seventh of the copies for each task, and a longest stall of 0.44 s in place of 2.1.
+Long runs made turns at the lanes so rare that a user with nothing out went unserved, so each cycle
+now puts the neediest first. Small jobs still took 1.7 to 2.6 s at the 99th percentile, against a goal of
+0.5. The stand-ins shared three busy cores, and we have not told their delay from the scheduler's.
 It costs something in `benchmarks.placement`: `many-users` copies 156 MiB and not 4, in the same time.
 
 ## What limits it now

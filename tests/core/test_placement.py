@@ -375,6 +375,7 @@ def test_among_many_users_a_large_job_has_no_burst_and_keeps_to_a_few_workers():
     assert 0 < len(scene.urgent) < tuning.LEAST_BURST  # only its share of the slots
     for _ in range(12):
         finish_one_on_each(scene)
+        scene.placement.tick()
     queued = [task.worker for task in tasks if task.worker and task.state == records.QUEUED]
     assert len(queued) > 0.9 * tuning.LONGEST_RUN * len(set(queued)) > 0
 

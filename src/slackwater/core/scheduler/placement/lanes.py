@@ -87,6 +87,10 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         """Has lanes offered again, since one that was not worth joining may be by now."""
         for lanes in self.values():
             self.grown.update(dict.fromkeys(islice(lanes.values(), SAMPLE)))
+        if len(turns := self._turns) > SAMPLE:  # runs are long, so turns alone come round slowly
+            for user in reversed(nsmallest(SAMPLE, turns, key=lambda it: it.sent / it.weight)):
+                turns.move_to_end(user, last=False)
+            self._in_turn = []
 
     def deepest(self) -> list[Share]:
         """One of the clients that are nested deepest in other tasks."""
