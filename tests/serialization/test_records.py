@@ -137,6 +137,9 @@ def test_a_loop_is_entered_where_pickle_would_enter_it():
     team, _ = copy_of([team, [[n] for n in range(1000)]])
     assert all(Player(name, None) in team.item for name in "abc")
     assert all(each.team is team for each in team.item)
+    team.item = team
+    team, *_ = copy_of([team, Slotted(vars(team)), [[n] for n in range(1000)]])
+    assert team.item is team
 
 
 def test_a_class_that_has_gained_a_setstate_is_given_the_state(monkeypatch):

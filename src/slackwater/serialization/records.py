@@ -59,6 +59,9 @@ class Records:
     def _may_loop(self, shared: list[Any]) -> bool:
         """Through both. Whether pickle can load a loop depends on where it enters it."""
         dicts = [vars(each) for each in shared if type(each).__dictoffset__]
+        states = set(map(id, dicts))
+        if states and sum(map(states.__contains__, map(id, self.met))) > sum(map(bool, dicts)):
+            return True  # it has met one by itself too
         parts = gc.get_referents(*shared, *dicts)
         held = {id(each) for each in parts if gc.is_tracked(each) and not isinstance(each, type)}
         return bool(held) and not held.isdisjoint(map(id, self._pickled))
