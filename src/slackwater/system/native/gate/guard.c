@@ -295,8 +295,9 @@ __attribute__((constructor)) static void keep_guard(void) {
             }
             tree->page->dozing = is_quiet; /* the worker sets `in_task` and then reads this */
             if (look(tree, now) || tree->page->in_task) active_at = now;
-            if (active_at == now || !is_quiet)
-                wait = MIN(wait, MIN(awake, LOOK_MS * MAX(tree->crowding, 1)));
+            /* Only the root's is known. A program that it has just started may get a whole core. */
+            int crowding = tree->family.living.count > 1 ? 1 : MAX(tree->crowding, 1);
+            if (active_at == now || !is_quiet) wait = MIN(wait, MIN(awake, LOOK_MS * crowding));
             if (is_wide(tree)) wait = MIN(wait, awake / LOOK_MS * CLOSE_MS);
             if (now < tree->grew_at + CALM_US) wait = CLOSE_MS;
             link = &tree->next;
