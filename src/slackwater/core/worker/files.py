@@ -113,7 +113,10 @@ class Files:
 
     def is_for(self, plugin: str, user: int) -> bool:
         """Whether this user's tasks must not run without it. Preloads are for everyone."""
-        return plugin not in self._uploads or self._uploads[plugin].user == user
+        if (upload := self.upload_of(plugin)) is None:
+            return True
+        newest = self._plugins.get(upload.name)
+        return upload.user == user and not (newest and not newest.path)  # unless it is withdrawn
 
     def is_awaited(self, plugin: str) -> bool:
         """Whether tasks must wait while it is set up or torn down.
