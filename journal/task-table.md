@@ -1,13 +1,13 @@
 # A native table of tasks
 
 Without tiles, the deciding process bounded the nightly job: 45 µs and 519 bytes for each of the
-user's tasks. The goal was 7 µs and 200 bytes. **It was missed.** A task costs about half of what it
-did, and a third with many users.
+user's tasks. The goal was 7 µs and 200 bytes. **It was missed.** A task takes a little over a third of
+the time that it did, and half the memory.
 
 Unless said otherwise, figures are CPU time for each of the user's tasks (2.4 make a scheduled one),
 from `benchmarks/scheduler_alone.py` with 1,000 stand-ins of 8 slots. They ran on four cores of a
 machine whose other 28 were busy, with a Python 3.11 built without optimisation. Most are single runs,
-which differ by a fifth. From the second row on, the night has a million tasks and not 600,000, and the
+which differ by a fifth. In the third and fourth rows, the night has a million tasks and not 600,000, and the
 deciding thread has a core of its own, so some of that step's gain is not its own.
 
 | Step | µs | Bytes |
@@ -16,6 +16,7 @@ deciding thread has a core of its own, so some of that step's gain is not its ow
 | Records and transitions in C | 21.3 | 511 |
 | Routing and windows in C, and payloads abridged | 17.0 | 326 |
 | Maps and counters unboxed, facts packed, huge pages | 14.5 | 329 |
+| All that follows too, measured as the first row was | 11.0 | 335 |
 
 ## The form of the records
 
