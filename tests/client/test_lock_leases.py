@@ -2,13 +2,15 @@
 
 import contextlib
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from slackwater import Lock, Semaphore, get_worker, wait
-from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
+from slackwater import Event, Lock, Semaphore, get_client, get_worker, wait
+from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS, SUSPECT_SECONDS
+from tests.cluster.fleet import given_up
 
 
 @pytest.mark.parametrize("first_raises", [False, True])
@@ -72,3 +74,32 @@ def test_no_lease_is_left(fleet, is_shared):
     finally:
         sys.setswitchinterval(interval)
     assert shared.get_value() == 0
+
+
+def test_a_thread_that_outlives_its_task_keeps_its_locks_while_its_worker_is_frozen(fleet):
+    """No lease stops such a thread. It has one lock when its task ends, and waits for the other."""
+    client = fleet.start(workers=2)
+
+    def start():
+        early, late = Lock("early", get_client()), Lock("late", get_client())
+        got = threading.Semaphore(0)
+
+        def hold():
+            for lock in early, late:
+                lock.acquire()
+                got.release()
+            Event("both", late.client).set()
+            threading.Event().wait()
+
+        threading.Thread(target=hold, daemon=True).start()
+        got.acquire()
+        early.locked()
+        return get_worker().name
+
+    with Lock("late", client):
+        name = client.submit(start).result(60)
+    assert Event("both", client).wait(60)
+    fleet.freeze(name)
+    given_up(client, name)
+    assert not Lock("early", client).acquire(timeout=SUSPECT_SECONDS)
+    assert Lock("late", client).locked()

@@ -113,11 +113,11 @@ class _Shared:
             when_returned(lambda claimed: result.settle(undo=self._takes_back and not claimed))
         return result
 
-    def _keep(self, receipt: int) -> bool:
+    def _keep(self, receipt: int, outlasts_task: bool = False) -> bool:
         """Has no time limit, as only the scheduler knows whose the values are."""
         while True:
             try:
-                return self._do(steps.Keep(receipt)).done
+                return self._do(steps.Keep(receipt, outlasts_task)).done
             except SessionLost:
                 self.client.link.session.check()  # the next session can ask, unless there is none
 
@@ -151,6 +151,7 @@ class _Result:
         self.done, self.count = False, 0
         self.values: list[Any] = []
         self.went_back = False  # its values or lease, since this client fell silent meanwhile
+        self.in_task = False  # so its lease passes on once that task has been fenced
 
     def settle(self, undo: bool, wait: bool = False) -> None:
         """If the session is lost first, the next one's greeting leaves the receipt out."""
@@ -179,6 +180,19 @@ def _abandon(lease: _Result) -> None:
     lease.settle(undo=True)
 
 
+def _outlast_task(lease: _Result) -> bool:
+    """Nothing stops a thread whose task has ended. False if the lease has passed on already."""
+    if held := lease.client.link.session.leases.get(lease.receipt):
+        held.process = msgspec.structs.replace(held.process, worker="")
+    lease.in_task = False
+    return Lock("", lease.client)._keep(lease.receipt, outlasts_task=True)
+
+
+def _task_ends() -> None:
+    for lease in [each for each in list(_held) if each.in_task and each.client.status != "closed"]:
+        _outlast_task(lease)
+
+
 class _Leased(_Shared):
     """Is held until it is released, its client is closed, or its process is seen to have ended."""
 
@@ -193,13 +207,17 @@ class _Leased(_Shared):
     def _acquire(self, needed: int, limit: int, blocking: bool, timeout: Timeout) -> bool:
         if not blocking and timeout is not None:
             raise ValueError("can't specify a timeout for a non-blocking call")
-        process = this_process(
-            self.client.link.host, worker.current.name if worker.task and worker.current else ""
-        )
-        step = steps.Acquire(self._labels, needed, limit, process)
+        name = worker.current.name if (task := worker.task) and worker.current else ""
+        step = steps.Acquire(self._labels, needed, limit, this_process(self.client.link.host, name))
         lease = self._do_until_kept(step, timeout, blocking)
         if lease.done:
+            lease.in_task = bool(name)
             _held[lease] = threading.current_thread()  # before another thread can release it
+            if task and _task_ends not in task.at_end:
+                task.at_end.insert(0, _task_ends)  # so it is called last
+            if task and task.is_ending and not _outlast_task(lease):
+                _abandon(lease)
+                return self._acquire(needed, limit, blocking, timeout)
             self._leases.append(lease)
             when_returned(lambda claimed: None if claimed else self._give_up(lease))
         return lease.done

@@ -128,6 +128,7 @@ class Keep(Message):
     """
 
     receipt: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+    outlasts_task: bool = False  # so its worker's lease no longer fences it
 
 
 class Count(Message):

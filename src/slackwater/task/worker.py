@@ -84,6 +84,7 @@ class Task:
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
         self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
+        self.is_ending = False  # so `at_end` may have been called already
         self._link = link
         self._seceded = self._blocked = 0  # threads
 
@@ -107,6 +108,7 @@ class Task:
                 self._link.send(Secede(waits, modules, is_blocked))
 
     def end(self) -> None:
+        self.is_ending = True
         while task is self and self.at_end:
             with contextlib.suppress(Exception):  # its client has lost the scheduler
                 self.at_end.pop()()

@@ -325,7 +325,7 @@ class Coordination:
         if isinstance(step, steps.List):
             return Outcome(listed=[*map(self._in_use, sorted({*shared.lists, *shared.leases}))])
         if isinstance(step, steps.Keep):
-            return self._keep(step.receipt)
+            return self._keep(step.receipt, step.outlasts_task)
         rows = shared.lists.get(step.name, ())
         if waiter.lines and not self._is_first(waiter, step.name):
             return None
@@ -389,7 +389,7 @@ class Coordination:
         first = next(iter(self._lines.get((name, steps.Take), ())), None)
         return first.step.count if first and isinstance(first.step, steps.Take) else 0
 
-    def _keep(self, number: int) -> Outcome:
+    def _keep(self, number: int, outlasts_task: bool) -> Outcome:
         receipt = self._shared.receipt(number)
         if receipt is not None and receipt.tentative:
             if receipt.taken:
@@ -398,6 +398,9 @@ class Coordination:
             if receipt.leased:
                 self._names.leased()
             self._commit(number, replace(receipt, tentative=False))
+        elif receipt is not None and outlasts_task and receipt.process:
+            self._names.leased()
+            self._commit(number, replace(receipt, process=replace(receipt.process, worker="")))
         return Outcome(done=receipt is not None)
 
     def _in_use(self, name: str) -> steps.InUse:
