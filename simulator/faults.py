@@ -116,11 +116,8 @@ class Faults:
 
     def _block(self, worker: Worker, change: int) -> None:
         worker.blocked += change
-        spans, now = self._world.blocked_spans.setdefault(worker, []), self._world.clock.now
-        if not worker.blocked:
-            spans[-1] = spans[-1][0], now
-        elif worker.blocked == change:
-            spans.append((now, float("inf")))
+        if worker.blocked == change:
+            self._world.blockades.began(worker)
 
     def _process(self, name: str) -> Peer | Scheduler:
         world = self._world

@@ -10,6 +10,7 @@ from simulator.work import Task, Work
 from slackwater.protocol import clients as link
 
 if TYPE_CHECKING:
+    from simulator.worker import Worker
     from simulator.world import World
 
 
@@ -59,6 +60,34 @@ class Pins:
     def _unpin(self, keys: Iterable[int]) -> None:
         for key in keys:
             self._pinned.pop(key, None)
+
+
+class Blockades:
+    """The results that no readable worker had, while one that did was blocked past its timeout."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._since: dict[Worker, float] = {}
+        self._overdue: set[int] = set()
+
+    def began(self, worker: Worker) -> None:
+        since = self._since[worker] = self._world.clock.now
+        self._world.after(self._world.settings.holder_timeout, self._look, worker, since)
+
+    def excuse(self, tasks: Iterable[Task]) -> bool:
+        stack = list(tasks)
+        reached = set(stack)
+        while stack:
+            stack += (new := set(stack.pop().deps) - reached)
+            reached |= new
+        return any(each.key in self._overdue for each in reached)
+
+    def _look(self, worker: Worker, since: float) -> None:
+        if worker.alive and worker.blocked and self._since[worker] == since:
+            readable = (e for e in self._world.workers.values() if e.alive and not e.blocked)
+            elsewhere = (each.watch.on_record for each in readable)
+            self._overdue |= set(worker.watch.on_record).difference(*elsewhere)
+            self._world.after(self._world.pace.heartbeat, self._look, worker, since)
 
 
 def may_be_lost(world: World, tasks: Iterable[Task], is_unique: Callable[[Task], bool]) -> bool:

@@ -28,7 +28,7 @@ from simulator.clock import Action, Clock, Pipe, Violation
 from simulator.following import Arrival
 from simulator.leaks import leaks
 from simulator.network import Network
-from simulator.originals import may_be_lost
+from simulator.originals import Blockades, may_be_lost
 from simulator.scheduler import Journal, Scheduler
 from simulator.store import Store
 from simulator.work import Task, Work
@@ -106,7 +106,7 @@ class World:
         self.arrivals: dict[Worker, dict[Copy, Arrival]] = {}
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
-        self.blocked_spans: dict[Worker, list[tuple[float, float]]] = {}  # nobody could read it
+        self.blockades = Blockades(self)
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
@@ -191,10 +191,7 @@ class World:
             return is_rewritten or may_be_lost(self, tasks, lambda task: task.has_differed)
         if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
             return True
-        spans = (
-            min(b, self.clock.now) - a for each in self.blocked_spans.values() for a, b in each
-        )
-        if cause is Cause.LOST and max(spans, default=0.0) > self.settings.holder_timeout:
+        if cause is Cause.LOST and self.blockades.excuse(tasks):
             return True
         return (cause is Cause.NO_ROOM and self.short_of_room) or self.work.may_fail(tasks, cause)
 

@@ -188,8 +188,11 @@ def test_no_task_is_kept_for_a_worker_that_has_stalled_on_a_slow_disk(monkeypatc
     assert stage.run_until(lambda: client.completed, within=5.0)
 
 
-def test_a_slow_disk_is_named_while_the_only_task_waits_for_it(monkeypatch):
-    monkeypatch.setattr(policies, "LEAST_RISK", 0.0)  # or such costly parts have second copies
+@pytest.mark.parametrize("checkpointed", [False, True])
+def test_a_slow_disk_is_named_while_the_only_task_waits_for_it(monkeypatch, checkpointed):
+    """By default such costly parts have second copies, and then it must not wait at all."""
+    if not checkpointed:
+        monkeypatch.setattr(policies, "LEAST_RISK", 0.0)
     stage = warmed(4)
 
     def program(client):
@@ -201,7 +204,10 @@ def test_a_slow_disk_is_named_while_the_only_task_waits_for_it(monkeypatch):
         last = client.task("total", [each for each in parts if each.key in stranded][:8])
         client.submit([last], [last])
         yield from client.sleep(15.0)
-        assert slow_names(stage) == {"w3"} and last.key not in client.ended
+        if checkpointed:
+            assert len(last.deps) == 8 and client.ended[last.key] is None
+        else:
+            assert slow_names(stage) == {"w3"} and last.key not in client.ended
 
     stage.add_client(program)
     stage.run(within=3000.0)
