@@ -88,7 +88,8 @@ def run_all(rig, results, fails):
 
 
 def shunned(rig):
-    return {each.name for each in rig.cluster.workers.values() if each.shunned}
+    """Or avoided by some user."""
+    return {w.name for w in rig.cluster.workers.values() if w.shunned or w in rig.cluster.avoided}
 
 
 def test_one_retry_is_enough_to_get_past_a_bad_worker_which_is_then_named_and_avoided():
@@ -114,3 +115,48 @@ def test_no_worker_is_blamed_for_tasks_whose_first_try_fails_anywhere():
     results = [rig.submit(retries=1) for _ in range(60)]
     run_all(rig, results, lambda task: task.key not in rig.cluster.retries_used)
     assert all(each.ready for each in results) and not shunned(rig)
+
+
+def spurned_by(rig, session, **options):
+    results = [rig.submit(retries=1, session=session, **options) for _ in range(60)]
+    run_all(rig, results, lambda task: task.worker.name == "a")
+    rig.release(*results)
+
+
+def workers_used(rig, *inputs, **options):
+    used = set()
+    results = [rig.submit(*inputs, **options) for _ in range(12)]
+    run_all(rig, results, lambda task: used.add(task.worker.name))
+    return used
+
+
+@pytest.mark.parametrize("options", [{}, {"resources": {"gpu": 1}}])
+def test_one_users_failures_keep_only_that_users_tasks_off_a_worker(options):
+    rig = Rig()
+    for name in "abcd":
+        rig.join(name, gpu=1)
+    bob, part = rig.client("bob"), rig.made(on="a", group="part")
+    spurned_by(rig, rig.session, **options)
+    assert "a" not in workers_used(rig, **options) | workers_used(rig, part, **options)
+    assert "a" in workers_used(rig, session=bob, **options)
+    assert workers_used(rig, on="a", **options) == {"a"}
+    rig.pass_time(31)
+    assert "a" in workers_used(rig, **options)
+
+
+def test_a_worker_that_fails_two_users_is_shunned_by_all():
+    rig = Rig(*"abcd")
+    spurned_by(rig, rig.session)
+    spurned_by(rig, rig.client("bob"))
+    assert "a" not in workers_used(rig, session=rig.client("cat"))
+
+
+def test_an_avoided_worker_is_used_once_it_is_the_only_one():
+    rig = Rig(*"abcd")
+    spurned_by(rig, rig.session)
+    for name in "bcd":
+        rig.kill(name)
+    results = [rig.submit() for _ in range(20)]
+    since = rig.cluster.now
+    run_all(rig, results, lambda _: False)
+    assert rig.cluster.now < since + 10

@@ -91,6 +91,7 @@ class Cluster:
         self.guest_copies: dict[int, dict[int, int]] = {}
         self.weakened: dict[int, Result] = {}  # results that lost a holder
         self.objects = Objects()
+        self.avoided: dict[Worker, dict[str, str]] = {}  # by these users, and why: see Misfits
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too
@@ -231,6 +232,12 @@ class Cluster:
     def copies_asked(self, key: int) -> dict[int, int]:
         return self.guest_copies.get(key) or {0: self.requested_copies.get(key, 0)}
 
+    def copies_due(self, result: Result) -> int:
+        """How many are restored if lost. A held literal has no lineage, so the state folder's copy
+        must not stay its only one."""
+        is_at_stake = result.literal and result.data is None and is_held_by_user(result)
+        return self.requested_copies.get(result.key, int(is_at_stake))
+
     def weaken_replicated(self) -> None:
         """Has every count of copies that a user asked for looked at again."""
         for result in self.results(self.requested_copies):
@@ -256,3 +263,8 @@ class Cluster:
             kept = nlargest(TRACKED_LARGEST, self.largest.values(), key=lambda each: each.size)
             self.largest = {each.key: each for each in kept}
             self._least_large = kept[-1].size
+
+
+def is_held_by_user(result: Result) -> bool:
+    """By a future or a name. After a restart, no client watches one that is only published."""
+    return result.holds > 0 and (result.watched or result.key not in result.group.session.held)

@@ -223,7 +223,11 @@ class Membership:
             cluster.recall(worker, list(worker.assigned))
         cluster.slots += slots - worker.slots
         worker.slots = slots
-        self._update_open(worker, may_open=False)  # so that placement looks at it afresh
+        self.review(worker)
+
+    def review(self, worker: Worker) -> None:
+        """Has placement look at it afresh."""
+        self._update_open(worker, may_open=False)
         self._update_open(worker)
 
     def _update_open(self, worker: Worker, may_open: bool = True) -> None:

@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from slackwater.core.scheduler.fleet.membership import Membership
-from slackwater.core.scheduler.placement.constraints import eligible, tied_to
+from slackwater.core.scheduler.placement.constraints import avoids, eligible, tied_to
+from slackwater.core.scheduler.tuning import MOST_DOUBLINGS, SHUN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import FORGOTTEN, Group, Task, Worker
 from slackwater.core.state.speeds import MOST_NAMED
@@ -42,13 +43,15 @@ class _Tries:
 
 class Misfits:
     """A failed task's next try goes to the machines where it has failed least. A worker that has
-    only failed a group's tasks, which the other machines run, is shunned."""
+    only failed a group's tasks, which the other machines run, is avoided by that user's tasks.
+    It may only lack what that user needs, so it takes a second user to have it shunned by all."""
 
     def __init__(self, cluster: Cluster, membership: Membership) -> None:
         self._cluster = cluster
         self._membership = membership
         self._tries: dict[Task, _Tries] = {}
         self._records: dict[tuple[str, str], dict[Worker, _Record]] = {}
+        self._verdicts: dict[tuple[Worker, str], tuple[int, float]] = {}  # how many, and until when
         self._turn = 0
 
     def failed(self, task: Task, worker: Worker, failure: Failure) -> None:
@@ -93,6 +96,19 @@ class Misfits:
             self._judge(records)
             if not records:
                 del self._records[kind]
+        if self._verdicts:
+            self._end_avoiding()
+
+    def _end_avoiding(self) -> None:
+        cluster, avoided = self._cluster, self._cluster.avoided
+        for worker, user in [(worker, user) for worker, users in avoided.items() for user in users]:
+            others = (each for each in cluster.workers.values() if each.worth_waiting_for)
+            is_needed = all(user in avoided.get(each, ()) for each in others)
+            if is_needed or not worker.alive or self._verdicts[worker, user][1] < cluster.now:
+                del avoided[worker][user]
+                self._membership.review(worker)
+        cluster.avoided = {worker: users for worker, users in avoided.items() if users}
+        self._verdicts = {key: each for key, each in self._verdicts.items() if key[0].alive}
 
     def _forget(self, task: Task) -> None:
         self._unsteer(task, self._tries.pop(task))
@@ -107,11 +123,11 @@ class Misfits:
         cluster, hosts = self._cluster, Counter(each.host for each in failed_on)
         pool = cluster.find_workers(tied_to(task)) or list(cluster.workers.values())
         turn = self._turn = (self._turn + CHOICES) % max(len(pool), 1)
-        best: dict[tuple[int, int], list[str]] = {}
+        best: dict[tuple[int, int, bool], list[str]] = {}
         for each in pool[turn:] + pool[:turn]:
             is_other = each.worth_waiting_for and each is not failed_on[-1]
             if is_other and each.memory_limit >= tries.least_cap and eligible(cluster, task, each):
-                rank = hosts[each.host], failed_on.count(each)
+                rank = hosts[each.host], failed_on.count(each), avoids(cluster, task, each)
                 best.setdefault(rank, []).append(each.name)
                 if not any(rank) and len(best[rank]) == CHOICES:
                     break
@@ -119,7 +135,8 @@ class Misfits:
 
     def _judge(self, records: dict[Worker, _Record]) -> None:
         for worker, record in list(records.items()):
-            least = LEAST_PROVEN if worker.times_shunned else LEAST_UNTRIED
+            is_known = worker.times_shunned or (worker, record.group.session.user) in self._verdicts
+            least = LEAST_PROVEN if is_known or worker in self._cluster.avoided else LEAST_UNTRIED
             others_succeed = record.group.report.runs > 1
             if not worker.alive or record.at < self._cluster.now - REMEMBERED_SECONDS:
                 del records[worker]
@@ -128,7 +145,7 @@ class Misfits:
             ):
                 record.proven, record.excused = 0, record.failed
                 if self._stands_out(worker, records) and not _has_lately_made(worker, record.group):
-                    self._shun(worker, records.pop(worker))
+                    self._avoid(worker, records.pop(worker))
 
     def _stands_out(self, worker: Worker, records: dict[Worker, _Record]) -> bool:
         cluster, least = self._cluster, records[worker].failed / LEAST_PROVEN
@@ -137,10 +154,18 @@ class Misfits:
             return len({each.host for each in alike}) - 1 <= MOST_FAILING * (len(cluster.hosts) - 1)
         return len(alike) - 1 <= MOST_FAILING * (len(cluster.workers) - 1)
 
-    def _shun(self, worker: Worker, record: _Record) -> None:
-        group = record.group
+    def _avoid(self, worker: Worker, record: _Record) -> None:
+        cluster, group, user = self._cluster, record.group, record.group.session.user
         reason = f"{group.report.name} tasks fail there that succeed elsewhere ({record.error})"
-        self._membership.shun(worker, reason)
+        if user not in (users := cluster.avoided.setdefault(worker, {})):
+            times = min(self._verdicts.get((worker, user), (0,))[0], MOST_DOUBLINGS)
+            self._verdicts[worker, user] = times + 1, cluster.now + SHUN_SECONDS * 2**times
+            users[user] = f"for {user}, as {reason}"
+            cluster.note("pause", None, worker, users[user])
+            sent = worker.assigned.values()
+            cluster.recall(worker, [each.key for each in sent if avoids(cluster, each, worker)])
+            if len(users) > 1:
+                self._membership.shun(worker, reason)
         if len(named := group.job.slowed_by) < MOST_NAMED:
             named[worker.host] = f"{worker.name} on {worker.host}: {reason}"
 

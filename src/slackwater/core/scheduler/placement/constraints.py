@@ -45,7 +45,14 @@ def preferred(cluster: Cluster, task: Task) -> list[Worker]:
     return [worker for worker in named if worker.open] or named
 
 
+def avoids(cluster: Cluster, task: Task, worker: Worker) -> bool:
+    """Whether its user's tasks have lately failed there, and succeeded elsewhere."""
+    return worker in cluster.avoided and task.group.session.user in cluster.avoided[worker]
+
+
 def may_move(cluster: Cluster, task: Task, source: Worker, target: Worker) -> bool:
+    if cluster.avoided and avoids(cluster, task, target):
+        return False
     if task.options is None and not (cluster.steered or cluster.any_stays):
         return True
     wished = preferred(cluster, task)

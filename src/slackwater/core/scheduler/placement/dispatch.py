@@ -7,7 +7,7 @@ from typing import Literal
 
 from slackwater.core.scheduler.placement import locality
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
-from slackwater.core.scheduler.placement.constraints import preferred, tied_to
+from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
@@ -130,6 +130,8 @@ class Placement:
         self._stirred |= bool(workers)
         self._fill_windows(workers)
         assignments, self._assignments = self._assignments, []
+        if self._cluster.avoided:
+            return [each for each in assignments if not self._diverts(each[0], each[1])]
         return assignments
 
     def steal(self) -> None:
@@ -178,6 +180,18 @@ class Placement:
             self._parked.append(task)
             return True
         return worker
+
+    def _diverts(self, task: Task, worker: Worker) -> bool:
+        """Passes a task on from a worker that its user avoids, if another may run it."""
+        cluster, backlogs = self._cluster, self._backlogs
+        if not avoids(cluster, task, worker):
+            return False
+        others = preferred(cluster, task) or backlogs.sample(2 * SAMPLE)
+        able = (each for each in others if each.open and may_move(cluster, task, worker, each))
+        if other := backlogs.soonest(task, able):
+            self.remove(task)
+            backlogs.add(task, self._shares.of(task), other)
+        return other is not None
 
     def _goes_ahead(self, task: Task, share: Share, worker: Worker | None) -> bool:
         """It is urgent, or its client is owed a turn. Returns whether it is sent at once."""
@@ -228,10 +242,12 @@ class Placement:
             backlogs.arrange_idle(by_machine=True)  # runs then meet on no link [wide-night]
         idle, holders = backlogs.idle, (lane.hot and lane.hot[0].holders) or {}
         fewer, more = sorted((holders.keys(), idle.keys()), key=len)
-        first = list(islice((w for w in fewer if w in more), len(lane)))[::-1]  # [dear-table]
-        while lane and idle:
-            worker = first.pop() if (is_holder := bool(first)) else next(iter(idle))
-            if not (is_holder or self._lanes.is_worth_joining(lane, worker)):
+        near = (w for w in fewer if w in more and not avoids(cluster, head, w))
+        first = list(islice(near, len(lane)))[::-1]  # [dear-table]
+        while lane:
+            welcome = (w for w in idle if not avoids(cluster, head, w))
+            worker = first.pop() if (is_holder := bool(first)) else next(welcome, None)
+            if worker is None or not (is_holder or self._lanes.is_worth_joining(lane, worker)):
                 break
             self._lanes.take_run(lane, worker)
             self._fill_from_backlog(worker)

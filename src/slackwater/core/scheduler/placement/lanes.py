@@ -10,6 +10,7 @@ from heapq import nsmallest
 from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
+from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
@@ -121,7 +122,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         for lane in self._compared(share, worker):
             if (head := lane.first()) is None:
                 self._close(lane)
-            else:
+            elif not avoids(self._cluster, head, worker):
                 heads.append((lane, head))
         if len(heads) > 1:
             heads.sort(key=lambda each: rank(each[1]))

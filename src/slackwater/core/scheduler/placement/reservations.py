@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.placement import Placement
 from slackwater.core.scheduler.placement.constraints import (
+    avoids,
     candidates,
     eligible,
     has_resources,
@@ -238,6 +239,11 @@ class Reservations:
         return None
 
     def _takes(self, task: Task, worker: Worker) -> bool:
+        cluster = self._cluster
+        if avoids(cluster, task, worker):
+            others = (each for each in candidates(cluster, task) if each.worth_waiting_for)
+            if not all(avoids(cluster, task, each) for each in others):
+                return False
         # One that keeps an input is the only choice, and can't retire until the input is used.
         is_open = worker.open or (worker in keepers(task) and not worker.health.paused)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))

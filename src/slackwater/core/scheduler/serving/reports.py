@@ -261,7 +261,8 @@ class Reports:
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:
         health = worker.health
-        paused = health.paused or (worker.shunned_for if worker.shunned else "")
+        avoided = next(iter(self._cluster.avoided.get(worker, {}).values()), "")
+        paused = health.paused or (worker.shunned_for if worker.shunned else avoided)
         state = "retiring" if worker.retiring else "paused" if paused else "running"
         if (silent := self._engine.membership.silence(worker)) < SILENT_SECONDS:
             silent = 0.0
