@@ -3,7 +3,8 @@
 from slackwater.config.limits import GIB, MIB
 from slackwater.core.replicas import orders
 from slackwater.core.replicas.policies import DropOnDemand, Safeguard
-from slackwater.protocol import workers
+from slackwater.protocol import clients, workers
+from tests.core.desk import Desk
 from tests.core.graph_rig import Rig, holders, sent
 
 
@@ -127,3 +128,35 @@ def test_a_held_copy_that_cannot_be_spilled_moves_to_another_worker():
     rig.pass_time(1)
     answer_acquires(rig, model)
     assert holders(model) == {"a", "c"}
+
+
+def test_a_saved_result_that_a_user_holds_is_never_left_in_the_state_folder_alone():
+    rig, model = rig_with(*"abc", waits=True)
+    rig.engine.lifecycle.save(model, model.size)
+    for _ in range(2):
+        rig.kill(*holders(model))
+        rig.pass_time(1)
+        answer_acquires(rig, model)
+        assert len(holders(model)) == 1
+
+
+def test_a_published_literal_whose_holder_was_lost_during_a_restart_gets_another():
+    ann = (desk := Desk()).client(1)
+    key = ann.submit(literal=clients.Literal(MIB, 7))
+    ann.change(clients.Publish, "model", [key], b"")
+    ann.change(clients.Release, [key])
+    desk.wait(1)
+    (desk := desk.restarted()).worker("new")
+    desk.wait(15)
+    assert [each.key for each in desk.heard("new", workers.Acquire)] == [key]
+
+
+def test_a_result_that_is_only_published_keeps_two_copies_after_a_restart():
+    rig, model = rig_with(*"abc")  # which no client watches
+    rig.engine.lifecycle.hold(model)
+    rig.release(model)
+    give_copy(rig, model, rig.cluster.workers["b"])
+    rig.kill("a")
+    rig.pass_time(1)
+    answer_acquires(rig, model)
+    assert holders(model) == {"b", "c"}

@@ -12,7 +12,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
 from slackwater.core.replicas.exposure import Exposure
 from slackwater.core.state import records
-from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.cluster import Cluster, is_held_by_user
 from slackwater.core.state.records import Worker
 
 
@@ -88,7 +88,7 @@ class Node:
 
 def _is_held(record: records.Result) -> bool:
     is_elsewhere = record.data is not None or record.literal or record.stays
-    return record.holds > 0 and record.watched and not is_elsewhere
+    return not is_elsewhere and is_held_by_user(record)
 
 
 @dataclass(frozen=True, slots=True)

@@ -124,7 +124,7 @@ class Orders:
     def tick(self, weakened: Iterable[Result]) -> None:
         """Restores lost copies that users asked for, and drains retiring workers."""
         cluster = self._cluster
-        self._short.update((t.key, t) for t in weakened if t.key in cluster.requested_copies)
+        self._short.update((t.key, t) for t in weakened if cluster.copies_due(t))
         if len(cluster.workers) > self._workers:
             self._short.update((each.key, each) for each in cluster.results(self._everywhere))
             self._everywhere.clear()
@@ -137,8 +137,8 @@ class Orders:
         targets = _Targets(cluster.workers.values(), cluster.now)
         for result in list(islice(self._short.values(), ORDERED_AT_ONCE)):
             del self._short[result.key]
-            wanted = cluster.requested_copies.get(result.key, 0)
-            if len(cluster.workers) <= len(result.holders or ()) < wanted:
+            wanted = cluster.copies_due(result)
+            if 0 < len(cluster.workers) <= len(result.holders or ()) < wanted:
                 self._everywhere.add(result.key)
             elif result.refs and len(result.holders or ()) < wanted:
                 self._short[result.key] = result

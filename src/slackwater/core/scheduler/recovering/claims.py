@@ -168,7 +168,7 @@ class Claims:
         cluster = self._cluster
         self._transfers.lost(result, worker)
         cluster.strike(result, worker)
-        if result.hot or result.holders or result.key in cluster.requested_copies:
+        if result.hot or result.holders or cluster.copies_due(result):
             cluster.weakened[result.key] = result
         self.check_left(result, worker, reason)
 

@@ -165,6 +165,7 @@ class Recovery:
         for tasks in pieces(marked):
             yield from spend(len(tasks))
             self._keeping.resume([task for task in tasks if task.has_effect])
+            cluster.weakened |= {task.key: task.result for task in tasks if task.result.literal}
             odd = (each for each in tasks if each.failure or each.result.cancelled or each.exchange)
             failed += [result for task in odd for result in task.results if result.error]
         yield from lifecycle.resume(failed, self._pages())
