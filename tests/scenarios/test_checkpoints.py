@@ -4,9 +4,11 @@ from functools import partial
 
 import pytest
 from core.graph_rig import Rig, holders, state
+from scenarios.stage import Stage
 
 from benchmarks.churn import Churn, kept_shuffle, shuffles, stencil
 from simulator import chaos
+from simulator.workloads import persist
 from slackwater.config.limits import MIB
 from slackwater.core.replicas import policies, tuning
 from slackwater.protocol import workers
@@ -28,6 +30,22 @@ def test_a_loss_sends_a_deep_job_back_only_to_its_last_checkpoint(churn):
 def test_a_loss_after_an_exchange_has_ended_makes_few_of_its_spilled_blocks_again():
     job = partial(kept_shuffle, parts=80, size=64 * MIB)
     assert 0 < Churn(job, 18.0, 4, times=1).run().redone < 0.2
+
+
+def test_a_past_checkpoints_copies_leave_room_for_a_job_that_would_fit_without_them():
+    stage = Stage(0)
+    for name in "abcd":
+        stage.add_worker(name, "", 256 * MIB, spill_limit=512 * MIB)
+
+    def program(client):
+        costly = [client.task("costly", size=8 * MIB, seconds=10.0) for _ in range(80)]
+        yield from persist(client, costly)
+        yield from client.sleep(3.0)
+        assert sum(len(stage.holders(each)) > 1 for each in costly) > 40
+        yield from persist(client, [client.task("part", size=8 * MIB) for _ in range(256)])
+        assert not any(client.ended.values())
+
+    stage.play(program)
 
 
 def checkpointed_input():

@@ -82,7 +82,7 @@ class Checkpoints:
 
     def begin(self, found: Exposure, reason: str) -> None:
         cluster, cuts = self._cluster, self._cuts.get(found._session)
-        if cuts is not None and cuts.coming is None and self._has_room(2 * found.size):
+        if cuts is not None and cuts.coming is None and self.has_room(2 * found.size):
             workers = list(cluster.workers.values())
             most = tuning.TIMES_ESTIMATE * found.size
             cuts.coming = _Cut(cluster.now, reason, found._without, most, unsearched=workers)
@@ -96,7 +96,7 @@ class Checkpoints:
             if (
                 now > cuts.active_at + tuning.BETWEEN_JOBS_SECONDS
                 or now > cuts.useful_at + tuning.USELESS_SECONDS
-                or not self._has_room(0)
+                or not self.has_room(0)
             ):
                 self.release(session)
             elif cuts.coming is not None and cuts.coming.unsearched:
@@ -118,7 +118,7 @@ class Checkpoints:
         """Any lost output needs every block. So those that are on disk anyway stay there, with no
         second copy, until a later exchange ends. Only the lost ones are then made again."""
         now, cuts = self._cluster.now, self._cuts.get(task.group.session)
-        if cuts is None or not self._has_room(0):
+        if cuts is None or not self.has_room(0):
             return
         spilled = (e for e in task.deps if all(e.key in w.on_disk for w in e.holders or ()))
         if blocks := list(filter(exposure.can_be_kept, spilled)):
@@ -138,7 +138,7 @@ class Checkpoints:
                 cluster.lingering[result] = 0
                 result.mentions += 1
 
-    def _has_room(self, size: int) -> bool:
+    def has_room(self, size: int) -> bool:
         return self._cluster.stored + size < tuning.CHECKPOINT_ROOM * self._cluster.capacity
 
     def _in_turn(self) -> Iterator[tuple[Worker, Session, _Cuts]]:

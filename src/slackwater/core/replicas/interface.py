@@ -187,6 +187,11 @@ class View:
         """How often a second workers have lately been lost. Those that went together count once."""
         return self._checkpoints.loss_rate()
 
+    @property
+    def has_room(self) -> bool:
+        """For checkpoints: less than half of the cluster's memory and disks is taken."""
+        return self._checkpoints.has_room(0)
+
     def exposures(self) -> Iterator[Exposure]:
         """The checkpoints that one client could have, fullest first. Clients take turns."""
         return self._checkpoints.exposures()

@@ -11,6 +11,7 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.core.replicas.interface import (
     Add,
     Checkpoint,
+    Drop,
     Move,
     Node,
     Policy,
@@ -92,9 +93,20 @@ class Safeguard(Policy):
 
     def __init__(self) -> None:
         self._unsafe: dict[Result, None] = {}  # not yet seen on two machines
+        self._doubled: dict[Result, Node] = {}  # for a checkpoint, which may be over
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
-        return chain(self._copies(view), islice(self._checkpoints(view), 1))
+        return chain(self._spares(view), self._copies(view), islice(self._checkpoints(view), 1))
+
+    def _spares(self, view: View) -> Iterator[Suggestion]:
+        """A past checkpoint's copies go well before disks are full, as each drop takes a read."""
+        for result, node in list(islice(self._doubled.items(), GUARDED_AT_ONCE)):
+            del self._doubled[result]
+            if node.holds(result):
+                self._doubled[result] = node
+                must_go = (node.disk_full or not view.has_room) and result.copies > 1
+                if must_go and not (_stake(result, view) or node.needs(result)):
+                    yield Drop(result, node, "its checkpoint is over, and space is running short")
 
     def _checkpoints(self, view: View) -> Iterator[Suggestion]:
         """Young's rule: one is due when the loss expected since the last has reached its cost."""
@@ -129,6 +141,8 @@ class Safeguard(Policy):
             for _ in range(len(roomy)):
                 roomy.rotate(-1)
                 if roomy[-1].machine != home and result.size < roomy[-1].room:
+                    if result.checkpoint:
+                        self._doubled[result] = roomy[-1]
                     yield Add(result, roomy[-1], reason, to_disk=True)
                     break
 
