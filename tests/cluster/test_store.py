@@ -3,6 +3,8 @@
 import os
 import shutil
 import signal
+import subprocess
+import sys
 import zlib
 
 import pytest
@@ -99,6 +101,20 @@ def test_a_damaged_or_emptied_store_costs_only_time(folder):
         shutil.rmtree(f"{folder.root}/slackwater-store-1")
         rig.cluster.scale(0)  # its worker finds that out before it gives up its copies
         assert rig.client.gather(futures) == [chores.block(seed, MIB) for seed in range(3)]
+    assert not folder.parts()
+
+
+def test_a_temporary_clusters_objects_go_when_its_owner_is_killed(folder):
+    script = f"""
+import os
+from slackwater import Client, LocalCluster
+from tests.cluster.test_store import publish
+cluster = LocalCluster(n_workers=1, threads_per_worker=1, store={folder.root!r})
+publish(Client(cluster), sizes=[5_000])
+os.kill(os.getpid(), 9)
+"""
+    assert subprocess.run([sys.executable, "-c", script]).returncode == -signal.SIGKILL
+    eventually(lambda: not folder.parts())
 
 
 def test_an_old_state_folder_deletes_nothing_that_a_later_one_published(folder, tmp_path):

@@ -106,6 +106,8 @@ class LocalCluster:
         try:
             if scheduler.state_dir == os.devnull:
                 scheduler = replace(scheduler, state_dir=str(self._supervisor.folder / "state"))
+                if scheduler.store:
+                    self._supervisor.clear_store_afterwards(scheduler.state_dir, self._environment)
             self._start_scheduler(scheduler)
             self.scale(count)
         except BaseException:

@@ -2,6 +2,7 @@
 
 Runs as a script with only the standard library: `janitor.py SUPERVISOR_PID`. It reads lines:
 "+PID" and "-PID" add and remove a process group, and a JSON list holds arguments for `remove`.
+A JSON object holds arguments for `subprocess.run`, which comes before any removal.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ import os
 import select
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator
@@ -78,14 +80,20 @@ def main(supervisor: int) -> None:
         signal.signal(number, signal.SIG_IGN)
     groups: set[int] = set()
     paths: list[tuple[str, str | None]] = []
+    commands: list[bytes] = []
     for line in _lines_until_death(supervisor):
         if line.startswith(b"+"):
             groups.add(int(line))
         elif line.startswith(b"-"):
             groups.discard(-int(line))
+        elif line.startswith(b"{"):
+            commands.append(line)
         else:
             paths.append(json.loads(line))
     end_groups(groups, lambda group: not signal_group(group, 0))
+    for command in commands:
+        with contextlib.suppress(OSError):
+            subprocess.run(**json.loads(command))
     for _ in range(2):  # a killed process may finish one last write
         for path, content in paths:
             remove(path, content)

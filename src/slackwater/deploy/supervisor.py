@@ -133,6 +133,12 @@ class Supervisor:
         self._tell_janitor(json.dumps([str(path), if_holds]))
         self._cleanup.callback(janitor.remove, str(path), if_holds)
 
+    def clear_store_afterwards(self, state_dir: str, environment: Mapping[str, str]) -> None:
+        """For a temporary state folder. No child may have started, as they share this pipe."""
+        command = [sys.executable, "-P", "-m", "slackwater.runtime.store_clearing", state_dir]
+        self._tell_janitor(json.dumps({"args": command, "env": dict(environment)}))
+        self._cleanup.callback(subprocess.run, command, env=environment)
+
     def close(self) -> None:
         if os.getpid() != self._owner:  # a fork inherits exit handlers, but not the cluster
             return

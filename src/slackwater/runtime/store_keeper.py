@@ -37,9 +37,10 @@ async def adopt(url: str, objects: Objects) -> None:
     """A store that is new to this state folder must work. One that it knows may be down."""
     if url == objects.store.url:
         return
-    sample = next((each.object for each in objects.rows.values() if each.is_whole), None)
+    needed = [objects.rows[row] for row in objects.by_key.values()]
+    sample = max(needed, key=lambda each: each.is_whole).object if needed else None
     left_behind = (
-        f"this state folder has {objects.count:,} results in the store {objects.store.url}: "
+        f"this state folder has {len(needed):,} results in the store {objects.store.url}: "
         "start with that store, or with a copy of it"
     )
     if sample and not url:

@@ -1,0 +1,103 @@
+"""The store's faults, on a fake clock. The published result differs in every run."""
+
+import pytest
+
+from simulator.faults import Faults
+from simulator.store import URL
+from simulator.work import Habits
+from simulator.world import Pace, World
+from slackwater.config.limits import MIB
+from slackwater.config.settings import SchedulerSettings
+from slackwater.protocol.base import Cause
+from slackwater.protocol.clients import Publish, Unpublish
+
+
+def run(program):
+    world = World(1, SchedulerSettings(store=URL), Pace(scheduler_tick=0.125))
+    world.add_worker("a")
+
+    def user(client):
+        task = client.task("draw", size=40 * MIB, habits=Habits(unstable=True))
+        client.submit([task], want=[task])
+        yield from client.collect([task])
+        client.change(Publish(0, "draw", [task.key], b"", True))
+        yield from program(world, client, task)
+        client.change(Unpublish(0, "draw"))
+
+    world.add_client(user)
+    world.run()
+    world.settle()
+    return world
+
+
+def until(client, condition):
+    while not condition():
+        yield from client.sleep(0.02)
+
+
+def replace_worker(world, client):
+    yield from until(client, lambda: world.scheduler.machine.cluster.objects.count)
+    yield from client.sleep(1)
+    assert world.scheduler.machine.reports.demand.wanted_workers() == 0
+    Faults(world).crash("a", 0.1)
+    yield from client.sleep(1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_outage_costs_only_time(restarts):
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        world.store.fail(100)
+        if restarts:
+            world.after(50, Faults(world).crash, "scheduler", 1)
+        client.submit([total := client.task("sum", [task])], want=[total])
+        assert (yield from client.collect([total])) is None
+
+    run(program)
+
+
+def test_a_long_outage_is_named_and_its_failure_is_taken_back():
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        world.store.fail(300)
+        assert "the store" in (yield from client.collect([task])).text
+        yield from client.sleep(150)
+        assert (yield from client.collect([task])) is None
+
+    run(program)
+
+
+def test_an_emptied_store_is_not_waited_for():
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        world.store.harm(1.0, removes=True)
+        assert (yield from client.collect([task])).cause is Cause.DIVERGED
+        assert world.clock.now < 10
+
+    run(program)
+
+
+def test_a_failing_store_takes_no_last_copy():
+    def program(world, client, task):
+        yield from until(client, lambda: world.scheduler.machine.cluster.objects.count)
+        world.store.fail(60)
+        assert (yield from client.ask("retire", workers=["a"])).error
+        assert task.key in world.workers["a"].machine.store.copies
+
+    run(program)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_what_a_thawed_worker_writes_late_is_deleted_again(restarts):
+    def program(world, client, task):
+        yield from until(client, lambda: world.store.objects)
+        world.add_worker("b")  # or no silence would count
+        Faults(world).freeze("a", 45)
+        client.change(Unpublish(0, "draw"))
+        client.release([task])
+        yield from until(client, lambda: not world.store.objects)
+        if restarts:
+            Faults(world).crash("scheduler", 1)
+        yield from until(client, lambda: world.store.objects)
+
+    assert not run(program).store.objects
