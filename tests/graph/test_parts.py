@@ -98,6 +98,14 @@ def test_a_large_block_is_split_where_it_is_made():
     assert all(task.options.team == made[task.deps[0]] for task in pieces)
 
 
+def test_a_merge_of_more_small_blocks_than_a_run_has_is_made_in_one_place():
+    blocks = da.ones((32 * 1280, 1280), chunks=128).map_blocks(np.negative)
+    tasks = compiled(lambda: blocks.rechunk(1280).sum())
+    made = {task.key: task.options and task.options.team for task in tasks}
+    merges = [{made[dep] for dep in task.deps} for task in tasks if len(task.deps) == 100]
+    assert [merges.count({(worker, 4)}) for worker in range(4)] == [8] * 4
+
+
 def test_an_exchanges_last_section_is_the_last_to_be_used():
     tasks = compiled(lambda: field(2).rechunk((-1, 4, -1), threshold=1).sum(), workers=1)
     user = {dep: task.key for task in tasks for dep in task.deps}

@@ -27,6 +27,8 @@ MAX_SIDECAR_BYTES = 32 * MIB  # of a call or a result, for `run_on_scheduler`
 MIN_MEMORY_LIMIT = 96 * MIB
 
 LEAST_TIMED_BYTES = 256 * KIB  # of a copy or a write; timing a smaller one measures latency
+# Of neighbouring tasks that go to one worker. A graph that pairs them copies about one in fifty.
+LONGEST_RUN = 48
 MOST_CRASHES = 2  # after which a task starts again: three runs in all, as in Dask
 HEARTBEAT_SECONDS = 0.5
 HOLD_SECONDS = 0.4  # past its lease, after which a run is killed: just before a second may start

@@ -10,13 +10,14 @@ from collections.abc import Callable
 
 import numpy as np
 
+from slackwater.config.limits import LONGEST_RUN
 from slackwater.graph.edges import Edges, Numbers
 from slackwater.graph.grids import Survey, Team
 from slackwater.graph.ordering import Sizes
 from slackwater.graph.parts import Flags, Parts, find
 
 FITTING = 0.6  # of a worker's memory; tasks need the rest
-NOTICEABLE = 1 / 8  # of it; a part that needs less, with no exchange or split, fits in a lane's run
+NOTICEABLE = 1 / 8  # of it; a lane's run has room for a part that needs less
 STAGES = 8  # times that a path may enter parts that run side by side, through halos or a model
 MOST_MACHINES = 2  # that a part needs; a larger one is as well off on the whole cluster
 
@@ -43,7 +44,7 @@ def homes(
 def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, Team]:
     """Where each root should run, or nothing if that would not pay. `memory` is one worker's."""
     count, need = len(parts.needs), float(np.median(parts.needs))
-    if workers < 2 or (need < NOTICEABLE * memory and (parts.feeder[parts.roots] < 0).all()):
+    if workers < 2 or _fit_in_runs(parts, memory):
         return {}
     together = workers // machines
     fitting, to_use_all = min(need / (FITTING * memory), workers), workers / count
@@ -67,6 +68,15 @@ def deal(parts: Parts, workers: int, machines: int, memory: float) -> dict[int, 
         for root, member in zip(own.tolist(), _members(parts, own, members), strict=True):
             teams[root] = team * members + member, sharing * members
     return teams
+
+
+def _fit_in_runs(parts: Parts, memory: float) -> bool:
+    """Whether the scheduler's runs of neighbours would keep most of each part together."""
+    return bool(
+        np.median(parts.needs) < NOTICEABLE * memory
+        and len(parts.roots) <= LONGEST_RUN * len(parts.needs)
+        and (parts.feeder[parts.roots] < 0).all()
+    )
 
 
 def _members(parts: Parts, roots: Numbers, count: int) -> list[int]:

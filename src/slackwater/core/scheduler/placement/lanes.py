@@ -9,6 +9,7 @@ from collections import OrderedDict
 from heapq import nsmallest
 from itertools import islice
 
+from slackwater.config.limits import LONGEST_RUN
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
@@ -18,7 +19,6 @@ from slackwater.core.scheduler.placement.teams import Teams, group_made, has_tea
 from slackwater.core.scheduler.placement.tuning import (
     CROWDED_RUN_SECONDS,
     LANE_INPUT,
-    LONGEST_RUN,
     MOST_LANES_SEARCHED,
     RUN_ROOM,
     SAMPLE,

@@ -32,7 +32,6 @@ MEMBERS_COMPARED = 4  # for each task, in rotation, so that the rest are reached
 # --- Lanes
 
 LANE_INPUT = 256 * KIB  # a smaller hot input costs any worker about one message to fetch
-LONGEST_RUN = 48  # a graph that pairs neighbours then copies about one part in fifty
 CROWDED_RUN_SECONDS = 0.5  # of work in one, while clients must settle on workers
 MOST_LANES_SEARCHED = 256  # for one whose inputs a worker has, as it takes a run
 TASKS_A_ROOT = 16  # assumed of the part of a graph that has not arrived yet
