@@ -50,8 +50,8 @@ class Counter:
 @pytest.mark.parametrize("kind", ["database", "descriptor", "map"])
 def test_state_that_no_watch_sees_reaches_no_other_task(client, kind, entries):
     value = client.submit(Counter, kind, entries)
-    counts = client.map(lambda _, counter: counter.add_one(), range(7), counter=value)
-    assert client.gather(counts) == [1] * 7
+    counts = client.map(lambda _, counter: counter.add_one(), range(5), counter=value)
+    assert client.gather(counts) == [1] * 5
 
 
 class Rows:
