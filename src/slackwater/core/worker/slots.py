@@ -115,6 +115,8 @@ class Slots(Pool):
             return None
         values = self.sharing.values_of(task) if task.reused else []
         holder = self.sharing.holder_for(task, values) if values else None
+        if values and not holder and self.sharing.caches.wants_holder(values):
+            return None  # only a process that is at rest can be asked to become one
         able = [each for each in self.all if each.suit in self.suits and each.line == line.number]
         if not (able := [each for each in able if self._is_of(each, holder, line)]):
             return None

@@ -52,6 +52,11 @@ class Caches:
         if self._known and self.of(task) and _STAND_IN not in task.reused:
             task.reused.append(_STAND_IN)
 
+    def wants_holder(self, values: list[Value]) -> bool:
+        return any(
+            each.key == CACHE_KEY and not (each.is_apart or each.is_cheap) for each in values
+        )
+
     def of(self, task: Task) -> list[Value]:
         """A client's other tasks may want it too, but are not expected to make it."""
         value, group = self._known.get(session_of(task.run.key), (None, None))
