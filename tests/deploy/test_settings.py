@@ -148,3 +148,7 @@ def test_a_folder_that_cannot_be_made_is_named(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(StartError, match="file/spill"):
         scratch.scratch_folder(str(tmp_path / "file/spill")).__enter__()
+
+
+def test_a_worker_still_takes_the_compress_setting_of_version_0_4():
+    assert load(WorkerSettings, {"compress": "links,spill", "slots": "2"}).slots == 2
