@@ -26,15 +26,16 @@ class Owner(Protocol):
         """Stores a copy from any standby or worker that has a whole one."""
 
 
-async def keep_checking(check: Callable[[], Awaitable[None]], due: asyncio.Event) -> None:
-    """Checks now and then, and whenever `due` is set."""
+async def keep_checking(check: Callable[[], Awaitable[object]], due: asyncio.Event) -> None:
+    """Checks now and then, and whenever `due` is set. It is sooner if `check` returns some that are
+    left, since after a start their holders join only after the first check."""
     while True:
         due.clear()
-        began = time.monotonic()
+        began, pause = time.monotonic(), CHECK_SECONDS
         with contextlib.suppress(OSError):  # the next check will do
-            await check()
+            pause = RETRY_SECONDS if await check() else CHECK_SECONDS
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(CHECK_SECONDS + (time.monotonic() - began) / CHECK_SHARE):
+            async with asyncio.timeout(pause + (time.monotonic() - began) / CHECK_SHARE):
                 await due.wait()
 
 
@@ -44,10 +45,10 @@ class Mending:
         self._owner = owner
         self._copying: dict[int, asyncio.Task[bool]] = {}
 
-    async def check(self) -> None:
+    async def check(self) -> list[int]:
+        """Returns the keys that could not be mended."""
         faulty = await asyncio.to_thread(self._literals.faulty, self._owner.expected())
-        for key, checksum in faulty.items():
-            await self.mend(key, checksum)
+        return [key for key, checksum in faulty.items() if not await self.mend(key, checksum)]
 
     async def mend(self, key: int, checksum: int, seconds: float = 0.0) -> bool:
         """Tries for this long, since a standby may be about to join."""
