@@ -2,6 +2,7 @@
 
 import pytest
 
+from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.naming.coordination import SILENT_SECONDS
 from slackwater.protocol import coordination as steps
@@ -160,3 +161,11 @@ def test_an_avoided_worker_is_used_once_it_is_the_only_one():
     since = rig.cluster.now
     run_all(rig, results, lambda _: False)
     assert rig.cluster.now < since + 10
+
+
+def test_no_task_is_left_to_the_avoided_worker_that_has_its_table():
+    rig = Rig(*"abcd")
+    rig.finish(table := rig.submit(on="a", group="table"), size=500 * MIB)
+    rig.cluster.mark_hot(table)
+    spurned_by(rig, rig.session)
+    assert state(rig.submit(table)) == "running"

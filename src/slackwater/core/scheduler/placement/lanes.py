@@ -154,7 +154,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             return True
         cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
         here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
-        rivals = (each for each in islice(holders, SAMPLE) if each.open)
+        rivals = (w for w in islice(holders, SAMPLE) if w.open and not avoids(cluster, head, w))
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     @native
