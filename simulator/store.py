@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from simulator.clock import Pipe, Process, Violation
 from slackwater.core.worker import events
 from slackwater.core.worker.effects import Copy
-from slackwater.protocol.store import Deposit, Deposited, Errand, Object
+from slackwater.protocol.store import COPY_GONE, Deposit, Deposited, Errand, Object
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -93,7 +93,7 @@ class Depositing:
 
     def lent(self, copy: Copy | None) -> None:
         if copy is None:
-            return self._end("the copy has gone")
+            return self._end(COPY_GONE)
 
         def written(error: str, is_damaged: bool = False) -> None:
             self._worker.report(events.Sent(copy, is_damaged))

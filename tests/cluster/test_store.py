@@ -98,10 +98,20 @@ def test_a_damaged_or_emptied_store_costs_only_time(folder):
         assert rig.total("tasks_recomputed") == 3
 
         eventually(lambda: rig.status()["store"]["results"] == 3)
-        shutil.rmtree(f"{folder.root}/slackwater-store-1")
+        folder.files.rm(folder.parts())
         rig.cluster.scale(0)  # its worker finds that out before it gives up its copies
         assert rig.client.gather(futures) == [chores.block(seed, MIB) for seed in range(3)]
     assert not folder.parts()
+
+
+def test_nothing_is_written_to_a_bare_mount_point(folder):
+    with Rig(1, **folder.settings) as rig:
+        os.rename(folder.root, away := f"{folder.root}-away")
+        os.mkdir(folder.root)
+        rig.client.publish_dataset(noise=rig.client.submit(os.urandom, MIB))
+        assert "mount it" in eventually(lambda: rig.status()["store"]["error"])
+        os.rename(away, folder.root)  # which fails unless that is empty
+        eventually(lambda: rig.status()["store"]["results"])
 
 
 def test_a_temporary_clusters_objects_go_when_its_owner_is_killed(folder):

@@ -77,6 +77,19 @@ def test_an_emptied_store_is_not_waited_for():
     run(program)
 
 
+def test_an_object_stays_while_its_result_waits_to_be_released():
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        machine = world.scheduler.machine
+        result, objects = machine.cluster.result(task.key), machine.cluster.objects
+        refs, result.refs = result.refs, 0
+        machine.engine.storing.upkeep.look_at(objects.by_key[task.key], may_delete=True)
+        result.refs = refs
+        assert objects.of(result)
+
+    run(program)
+
+
 def test_a_failing_store_takes_no_last_copy():
     def program(world, client, task):
         yield from until(client, lambda: world.scheduler.machine.cluster.objects.count)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from slackwater.protocol.base import Message, Record
 
 IN_STORE = "store:"  # followed by an object's name, in place of a holder's address
+COPY_GONE = "the copy has gone"  # a Deposited's error that is no fault of the store's
 
 
 class Object(Record):
@@ -17,7 +18,7 @@ class Object(Record):
 
 
 class Stamp(Record):
-    """When a state folder's datasets last changed."""
+    """How far a state folder has come."""
 
     folder: int
     value: int

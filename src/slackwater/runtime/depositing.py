@@ -15,7 +15,15 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.events import Event, Measured, Received
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.store import IN_STORE, Deposit, Deposited, Errand, Object, UseStore
+from slackwater.protocol.store import (
+    COPY_GONE,
+    IN_STORE,
+    Deposit,
+    Deposited,
+    Errand,
+    Object,
+    UseStore,
+)
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.porter import Porter, StoreError, reason
 from slackwater.runtime.porter_process import PART_BYTES
@@ -95,7 +103,7 @@ class Depositing:
                     if await self._lend(wanted.key, wanted.checksum, partial(self._write, wanted)):
                         await self._porter.do(Errand("check", wanted))
                     else:
-                        error = "the copy has gone"
+                        error = COPY_GONE
         except OSError as failure:
             error = reason(failure)
         self._answer(Deposited(deposit.number, wanted.name, error))

@@ -72,15 +72,17 @@ class _Store:
         asking.join(LOADING_SECONDS)
 
     def prepare(self, is_new: bool) -> None:
-        """Only a scheduler makes the folder, so a worker without the mount can write nothing."""
-        if self._is_local:
-            if is_new:
-                os.makedirs(self._root, exist_ok=True)
-            with contextlib.suppress(FileExistsError):
-                os.mkdir(self._folder)
+        """A folder is made only once, so nothing is ever written to a bare mount point."""
+        if self._is_local and is_new:
+            os.makedirs(self._folder, exist_ok=True)
             _sync(self._root)
         self._put(f"{self._folder}/format", b"1\n")
         self._files.cat_file(f"{self._folder}/format")
+
+    def check_mounted(self) -> None:
+        """Or else every object would seem to be gone."""
+        if self._is_local and not os.path.isdir(self._folder):
+            raise _Fault(f"{self._folder} is not there: mount it, or make it if it was removed")
 
     def stamp(self, stamp: Stamp) -> None:
         self._put(f"{self._folder}/stamp-{stamp.folder:016x}", b"%020d\n" % stamp.value)
@@ -119,8 +121,6 @@ class _Store:
             yield data
 
     def delete(self, wanted: Object) -> Iterator[bytes]:
-        if self._is_local:
-            os.stat(self._folder)  # without its mount, every file would seem to be gone
         for path, _ in self._parts(wanted):
             with contextlib.suppress(FileNotFoundError):
                 self._files.rm_file(path)
@@ -167,6 +167,8 @@ _opened, _opening = cache(_Store), threading.Lock()
 
 def _carry_out(store: _Store, request: Errand, link: BufferedRWPair) -> None:
     verb, wanted = request.verb, request.object
+    if verb not in ("load", "create"):
+        store.check_mounted()
     if verb == "load":
         store.connect()
     elif request.stamp:

@@ -451,6 +451,7 @@ class Worker:
     incoming: dict[int, Worker | None] = field(default_factory=dict)  # the sender, once chosen
     asked: dict[int, int] = field(default_factory=dict)  # sizes of Acquires not yet answered
     asked_bytes: int = 0
+    refused_at: float = float("-inf")  # a task, for lack of room
     declined_at: float = float("-inf")
     disk_failed_at: float = float("-inf")  # as its latest such Offer said
     sending: int = 0

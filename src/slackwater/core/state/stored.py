@@ -152,7 +152,7 @@ class StoredStake(Struct, array_like=True):
 class StoredStore(Struct, array_like=True):
     url: str = ""
     folder: int = 0  # names this folder and its copies there
-    stamp: int = 0  # of the latest change to its datasets
+    stamp: int = 0  # rises with each dataset, and with time
 
 
 class StoredObject(Struct, array_like=True, gc=False):

@@ -86,6 +86,7 @@ class Capacity:
     def may_retry(self, task: Task, worker: Worker) -> bool:
         """A worker had no room for a task. If it may try again, it is steered to the others."""
         shortage, timeout = self._shortage(task.group), self._cluster.settings.full_timeout
+        worker.refused_at = self._cluster.now
         began = max(shortage.began, self._cluster.objects.relieved_at)
         refusers, is_overdue = shortage.refusers, self._cluster.now - began > timeout
         if worker.name in refusers and is_overdue:

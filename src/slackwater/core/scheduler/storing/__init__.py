@@ -26,6 +26,7 @@ REST_SECONDS, REST_SECONDS_A_STEP = 0.2, 1e-4  # between rounds that found nothi
 # Of a worker's memory and disk, past which results move to the store. The second is below any share
 # at which tasks are held back, and applies while some are.
 FULL, FULL_WHEN_PRESSED = 0.75, 0.5
+REFUSAL_SECONDS = 1.0  # for which a worker counts as full once it has had no room for a task
 LEAST_MOVED = 4_096  # bytes
 
 
@@ -62,8 +63,9 @@ class Storing:
         self._published.pop(row, None)
         if keys and self.is_on:
             self._published[row], self._round, self._rests_until = keys, None, 0.0
-            self._unstored += len(keys)
-            self.rows.stamp()
+            if self.rows.first:  # or else it is only being read back
+                self._unstored += len(keys)
+                self.rows.stamp()
 
     def takes_from(self, worker: Worker) -> bool:
         """Whether a worker that is leaving has more to give it."""
@@ -95,7 +97,7 @@ class Storing:
         for row in found if delete else ():
             self.rows.change(row, is_unclaimed=False)
         if delete and self.is_on:  # so this is the right folder from now on
-            self._witness.has_answered = True
+            self._witness.has_answered, self._witness.knows_later = True, False
             self.rows.stamp()
         size = sum(each.object.size for each in found.values() if each.is_doomed)
         return {"the store": size} if size else {}
@@ -116,6 +118,8 @@ class Storing:
 
     def cycle(self, are_tasks_held_back: bool) -> None:
         self._fullness = FULL_WHEN_PRESSED if are_tasks_held_back else FULL
+        if self._witness.wants_news():
+            self.rows.stamp()
         self._witness.cycle()
         self.deposits.cycle()
         self._full = [each for each in self._cluster.workers.values() if self._excess(each) > 0]
@@ -155,9 +159,10 @@ class Storing:
     def _excess(self, worker: Worker) -> int:
         if not worker.capacity or worker.retiring:
             return 0
+        if worker.health.out_of_room or self._cluster.now < worker.refused_at + REFUSAL_SECONDS:
+            return worker.in_memory
         if self._arbiter.cannot_spill(worker):
-            room = 0 if worker.health.out_of_room else worker.health.room
-            return worker.in_memory - int(self._fullness * room)
+            return worker.in_memory - int(self._fullness * worker.health.room)
         return worker.stored - int(self._fullness * worker.capacity)
 
     def _relieve(self, worker: Worker) -> bool:

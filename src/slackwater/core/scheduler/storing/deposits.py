@@ -14,7 +14,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.storing.rows import Rows
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Worker
-from slackwater.protocol.store import Deposit, Deposited
+from slackwater.protocol.store import COPY_GONE, Deposit, Deposited
 
 AT_ONCE = 32  # for one worker
 RETRY_SECONDS = 1.0
@@ -76,7 +76,7 @@ class Deposits:
     def makes_room(self, worker: Worker) -> bool:
         """Dropping what was fetched from the store does not count: that may go on for ever."""
         own = self._by_worker.get(worker)
-        is_moving = own and any(each.drops and each.is_new for each in own.under_way.values())
+        is_moving = own and any(each.is_new for each in own.under_way.values())
         return bool(is_moving) and self.is_working(worker)
 
     def errors(self) -> dict[str, str]:
@@ -104,6 +104,9 @@ class Deposits:
             return
         if (stored := self._objects.rows[deposit.row]).object.name != answer.name:
             return  # an earlier scheduler asked
+        if answer.error == COPY_GONE:
+            self._rows.change(deposit.row, writers=stored.writers - 1)
+            return self._end(own, deposit)
         if answer.error:  # a request that was given up may yet arrive, so it stays a writer
             if not own.error:
                 own.failing_since = cluster.now

@@ -30,8 +30,7 @@ class Rows:
                 self.put(row, None)
 
     def stamp(self) -> None:
-        if self.first:  # or else the change is only being read back
-            self._change_store(stamp=max(self._objects.store.stamp + 1, self.first))
+        self._change_store(stamp=max(self._objects.store.stamp + 1, self.first))
 
     def _change_store(self, **changes: Any) -> None:
         self._objects.store = replace(self._objects.store, **changes)
@@ -48,12 +47,12 @@ class Rows:
         return row
 
     def result_of(self, row: int) -> Result | None:
-        """If its object is still needed."""
+        """If its object is needed. A result that is still ready may yet gain a user."""
         stored, cluster = self._objects.rows[row], self._cluster
         result = cluster.result(stored.object.key)
         if result is None or stored.is_doomed or result.checksum != stored.object.checksum:
             return None
-        return result if result.refs or result in cluster.lingering else None
+        return result if result.refs or result.ready else None
 
     def doom(self, row: int) -> None:
         self.change(row, is_whole=False, is_doomed=True, doomed_at=self._cluster.now)

@@ -1,4 +1,4 @@
-"""Has the store remember when datasets last changed, as workers do, since none may be left.
+"""Has the store remember how far the state folder has come, as workers do, since none may be left.
 
 An old copy of the state folder could otherwise delete an object that a later one has published.
 """
@@ -12,6 +12,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.protocol.store import Errand, Stamp
 
 RETRY_SECONDS = 1.0
+NEWS_SECONDS = 60.0  # a copy that is older than this shows as old, whatever was published
 
 
 class Witness:
@@ -21,10 +22,17 @@ class Witness:
         self._errands = errands
         self._is_old = is_old
         self._found = self._told = 0
-        self._due = 0.0
+        self._due = self._news_due = 0.0
+        self.knows_later = False  # folders than this one
 
     def lead(self) -> None:
         self._found = self._cluster.objects.store.stamp
+
+    def wants_news(self) -> bool:
+        now, is_latest = self._cluster.now, self.has_answered and not self.knows_later
+        if is_due := is_latest and bool(self._cluster.objects.by_key) and now >= self._news_due:
+            self._news_due = now + NEWS_SECONDS
+        return is_due
 
     def cycle(self) -> None:
         cluster, store = self._cluster, self._cluster.objects.store
@@ -38,6 +46,7 @@ class Witness:
         self._due = self._cluster.now + (RETRY_SECONDS if error else 0.0)
         if is_later and not self.has_answered:
             self._is_old()
+            self.knows_later = True
             self._told = self._found  # so the later stamp stays
         self.has_answered |= is_later or not error
         if errand.stamp and errand.verb == "stamp" and not error:

@@ -1,0 +1,57 @@
+# A store that outlasts workers
+
+## The problem
+
+Results lived only on workers. A reclaimed pool lost its published datasets, an idle 400 MiB dataset
+kept four workers up, and a job larger than the disks failed.
+
+## Choices
+
+These were settled by reasoning; only the chosen side was built.
+
+| Question | Chosen | Instead of, and why not |
+|---|---|---|
+| What is the store to the scheduler? | Journalled rows, asked at the places where a last copy matters. While it fails, an absent holder | A worker's record. Placement, exchanges, leases and capacity would each need an exception, and no inventory would rebuild it |
+| How are frees noticed? | A round of the published results and the objects, a slice at a tick | A hook in the release of every result, which every task would pay for |
+| What is deleted? | A name that was journalled before its first byte | Whatever a listing shows to be unknown. With a wrong or old state folder, that is everything |
+| A writer that thaws after the deletion? | Its row stays, and the name is deleted again for a week | Fencing, which fsspec has no common means for |
+| Large results? | Parts of 4 MiB, each one request | Multipart uploads, which a crash leaves behind unseen, and whose buffers are the library's to size |
+| Where does fsspec run? | In a process of its own | In the worker, where a dead mount hangs a thread for good |
+| Its memory? | Set aside from the start | On demand. It is most needed when memory and disk are both full |
+| Whose word loses an object? | Only the scheduler's, as it relays | A worker's, which may only lack the mount |
+| What shows an old state folder, with no worker left? | A stamp in the store | Nothing: a backup would delete what a later folder had published |
+
+## Figures
+
+`python -m benchmarks.store`, with two workers of 2 GiB. SeaweedFS ran on loopback, on the same four
+cores and a disk that other work shared. One run each, so these are rough.
+
+| Seconds | Write and read back | Shrink to nothing | Use on new workers |
+|---|---|---|---|
+| 64 of 16 MiB, folder | 3.2 | 1.1 | 1.3 |
+| 64 of 16 MiB, SeaweedFS | 6.9 | 1.9 | 3.4 |
+| 1,000 of 16 KiB, SeaweedFS | 7.4 | 3.6 | 6.0 |
+
+s3fs alone, on ten threads, wrote 212 MiB/s there (31 while the server made its volumes) and read
+700 to 820. That allows 6.2 s for the second row's first cell, and 1.3 s for each of the others.
+Small results are bound by requests, and are not gathered into larger objects.
+
+With five transfers at once, a worker's overhead was 151 MiB for a folder and 188 for S3. With
+three, an S3 porter peaked at 84 MiB, of about 104 set aside. Freezing SeaweedFS for 64 s under a
+job cost that time and 1.6 s more, and nothing was made again.
+
+## What went wrong
+
+- Any drop in favour of the store put off `ClusterFull`. A worker that fetched and dropped one result
+  in turn did so for ever, and the simulator found nine such hangs. Only new writes count now.
+- An object was doomed once nothing needed its result. But a result stays ready until its turn to be
+  released, and can gain a user first. One seed in 2,000 found that.
+- The scheduler made the store's folder again if it had gone, to cope with an emptied store. Under a
+  missing mount, workers then wrote to their own disks, and all looked well. A missing folder is now a
+  failing store.
+- The stamp rose only with a new dataset, so a restore drill beside a quiet cluster deleted its objects.
+
+## Left out
+
+An exchange's blocks are read by section from workers, so they are not stored. Checkpoints still go to
+a second machine. Nothing reads idle objects to find rot early.
