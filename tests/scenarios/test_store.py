@@ -3,7 +3,7 @@
 import pytest
 
 from simulator.faults import Faults
-from simulator.store import URL
+from simulator.store import URL, Store
 from simulator.work import Habits
 from simulator.world import Pace, World
 from slackwater.config.limits import MIB
@@ -114,3 +114,41 @@ def test_what_a_thawed_worker_writes_late_is_deleted_again(restarts):
         yield from until(client, lambda: world.store.objects)
 
     assert not run(program).store.objects
+
+
+@pytest.mark.parametrize("literal", [False, True])
+def test_no_worker_is_wanted_for_what_the_state_folder_has(literal):
+    def program(world, client, task):
+        small = client.task("mean", size=literal * MIB, literal=literal)
+        client.submit([small], want=[small])
+        yield from client.collect([small])
+        client.change(Publish(0, "mean", [small.key], b"", True))
+        client.submit([user := client.task("use", [small])], want=[user])
+        yield from client.collect([user])
+        client.release([user])
+        yield from client.sleep(10)
+        assert small.key in world.workers["a"].machine.store.copies
+        assert world.scheduler.machine.reports.demand.wanted_workers() == 0
+        client.change(Unpublish(0, "mean"))
+
+    run(program)
+
+
+def test_another_worker_writes_for_one_without_the_mount(monkeypatch):
+    def carry_out(store, process, errand, answer, real=Store.run):
+        if process in unmounted:
+            return process.after(0.02, answer, "it is not there", False)
+        real(store, process, errand, answer)
+
+    def program(world, client, task):
+        unmounted.append(world.workers["a"])
+        world.add_worker("b")
+        client.submit([plain := client.task("plain", [task], size=40 * MIB)], want=[plain])
+        client.change(Publish(0, "plain", [plain.key], b"", True))
+        yield from client.sleep(20)
+        assert world.scheduler.machine.cluster.objects.count == 2
+        client.change(Unpublish(0, "plain"))
+
+    unmounted = []
+    monkeypatch.setattr(Store, "run", carry_out)
+    run(program)

@@ -28,6 +28,7 @@ REST_SECONDS, REST_SECONDS_A_STEP = 0.2, 1e-4  # between rounds that found nothi
 FULL, FULL_WHEN_PRESSED = 0.75, 0.5
 REFUSAL_SECONDS = 1.0  # for which a worker counts as full once it has had no room for a task
 LEAST_MOVED = 4_096  # bytes
+MOST_TRIED = 4  # holders of a result, past which only a worker that has written gets a copy
 
 
 class Storing:
@@ -128,15 +129,18 @@ class Storing:
 
     def _go_round(self) -> Iterator[None]:
         cluster, objects = self._cluster, self._objects
-        steps = unstored = also_held = 0
-        is_settled = True
+        steps = unstored = 0
+        is_settled, writers = True, self.deposits.writers()
+        also_held: dict[int, int] = {}  # by key
         for keys in list(self._published.values()):
             steps += len(keys)
             for key in keys:
                 yield
                 if (result := cluster.result(key)) and not (objects.of(result) or result.error):
                     unstored += not result.ready or can_be_stored(result)
-                    is_settled &= not self._secure(result)
+                    is_settled &= not self._secure(result, writers)
+                    if result.literal or result.kept:
+                        also_held[key] = result.size * len(result.holders or ())
         self._unstored = unstored
         may_be_old = self.may_be_old() or not self._witness.has_answered
         for row in list(objects.rows):
@@ -145,15 +149,20 @@ class Storing:
                 steps += 1
                 is_settled &= self.upkeep.look_at(row, row >= self.rows.first or not may_be_old)
                 if (result := self.rows.result_of(row)) and objects.of(result):
-                    also_held += result.size * len(result.holders or ())
-        objects.also_held = also_held
+                    also_held[result.key] = result.size * len(result.holders or ())
+        objects.also_held = sum(also_held.values())
         if is_settled and not (unstored and self.deposits.writing):
             self._rests_until = cluster.now + REST_SECONDS + REST_SECONDS_A_STEP * steps
 
-    def _secure(self, result: Result) -> bool:
-        """Starts to store a published result, from a holder that can."""
+    def _secure(self, result: Result, writers: Iterator[Worker]) -> bool:
+        """Starts to store a published result. If no holder can, another worker gets a copy."""
         deposits = self.deposits
         holders = sorted(islice(result.holders or (), 8), key=deposits.is_working, reverse=True)
+        is_stuck = holders and not (deposits.is_working(holders[0]) or self.upkeep.error)
+        if is_stuck and can_be_stored(result) and result.key not in self._arbiter.coming:
+            writer = next(writers, None)
+            if writer and (writer in deposits.proven or len(holders) < MOST_TRIED):
+                self._arbiter.add(result, writer, "no holder can write to the store", to_disk=True)
         return any(deposits.begin(result, each, "it is published", False) for each in holders)
 
     def _excess(self, worker: Worker) -> int:

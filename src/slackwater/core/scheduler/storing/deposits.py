@@ -6,9 +6,10 @@ The journal must also have that, since no inventory would tell a later scheduler
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import count
+from itertools import count, cycle
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.storing.rows import Rows
@@ -49,6 +50,7 @@ def can_be_stored(result: Result) -> bool:
 class Deposits:
     def __init__(self, cluster: Cluster, rows: Rows, arbiter: Arbiter) -> None:
         self.writing: set[int] = set()  # rows
+        self.proven: set[Worker] = set()  # their latest deposits succeeded
         self._cluster = cluster
         self._objects = cluster.objects
         self._rows = rows
@@ -67,6 +69,12 @@ class Deposits:
     def is_working(self, worker: Worker) -> bool:
         own = self._by_worker.get(worker)
         return not (own and own.error and self._cluster.now > own.failing_since + PATIENCE_SECONDS)
+
+    def writers(self) -> Iterator[Worker]:
+        """The workers that are likeliest to be able to write, in turn and without end."""
+        failing = self.errors()
+        able = [w for w in self._cluster.workers.values() if w.open and w.name not in failing]
+        yield from cycle([each for each in able if each in self.proven] or able)
 
     def leaving(self, worker: Worker) -> int:
         """Bytes that it is about to be rid of."""
@@ -112,7 +120,9 @@ class Deposits:
                 own.failing_since = cluster.now
                 cluster.note("error", None, worker, f"can't write to the store: {answer.error}")
             own.error, own.failed_at = answer.error, cluster.now
+            self.proven.discard(worker)
             return self._end(own, deposit)
+        self.proven.add(worker)
         own.error, result = "", self._rows.result_of(deposit.row)
         self._rows.change(deposit.row, writers=stored.writers - 1, is_whole=result is not None)
         if result is not None and not stored.is_whole:
@@ -121,6 +131,7 @@ class Deposits:
         cluster.history.awaited = True
 
     def left(self, worker: Worker) -> None:
+        self.proven.discard(worker)
         if own := self._by_worker.pop(worker, None):
             self.writing -= {each.row for each in own.under_way.values()}
 
