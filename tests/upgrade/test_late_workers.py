@@ -71,6 +71,7 @@ def test_its_next_start_has_the_bundles_or_their_members(fleet, is_killed):
         eventually((fleet.folder / "is-held").exists)
     else:
         client.submit(abs, -1).result(120)
+        eventually(lambda: not client.ask("workers")[0]["tasks"])  # or those would run again
         worker.send_signal(signal.SIGINT)
         worker.wait(120)
     fleet.kill("0")
