@@ -14,6 +14,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [parts](parts.md) | Keeping each band of an array on a few workers | |
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
+| [cost-of-the-client](cost-of-the-client.md) | Sending millions of tasks, and persisting many collections | |
+| [slices](slices.md) | Running slices inside the tasks that use them | |
 | [uploads](uploads.md) | Making `scatter` fast though it is durable | |
 | [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers, and reading Parquet files apart exactly | |
 | [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
@@ -25,6 +27,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [scheduler-shape](scheduler-shape.md) | Its records and events, for 20,000 tasks a second | One record for each fused chain |
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
+| [task-table](task-table.md) | Tasks and their transitions in a native table | |
+| [long-turns](long-turns.md) | Dividing gathers, inventories and recovery | |
 | [one-owner](one-owner.md) | One module that writes each fact | |
 | [scheduler-size](scheduler-size.md) | What each new part costs in lines, and why it is not smaller | |
 | [history](history.md) | Keeping past jobs through restarts and floods of small ones | |
@@ -46,7 +50,12 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [needless-spilling](needless-spilling.md) | Not making what can't be used yet | |
 | [large-results](large-results.md) | Storing and sending results of several GB | Sending whole copies in turn, by [broadcast](broadcast.md) |
 | [broadcast](broadcast.md) | Passing a hot result on as it arrives | |
-| [compression](compression.md) | Why LZ4 is a setting, and off | |
+| [compression](compression.md) | Why LZ4 was a setting, and off | By [packed-tier](packed-tier.md) |
+| [packed-tier](packed-tier.md) | Packing what would spill | |
+| [data-threads](data-threads.md) | Moving data links' bytes on threads | |
+| [checkpoints](checkpoints.md) | A second copy where losing the first would cost more | |
+| [settling](settling.md) | Letting users and their hot tables settle on workers | |
+| [store](store.md) | A holder that outlasts workers | |
 
 ## Joins, sorts and rechunks
 
@@ -70,6 +79,10 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [set-up-scopes](set-up-scopes.md) | Pairing set-up with teardown, and keeping users' set-up apart | |
 | [process-tree](process-tree.md) | One tree of processes, and one way to start a task again | |
 | [hot-values](hot-values.md) | One loaded copy of a table or model, and random generators | |
+| [board](board.md) | Handing tasks to processes in shared memory | |
+| [cost-in-a-slot](cost-in-a-slot.md) | Tidying only what a task touched | |
+| [cost-of-an-object](cost-of-an-object.md) | Storing and hashing many small objects | |
+| [loaded-values](loaded-values.md) | Keeping partitions, caches and sessions loaded | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |
 | [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
 | [script-classes](script-classes.md) | Copies of a class that a script defines | |
@@ -97,6 +110,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 |---|---|---|
 | [generations-and-recovery](generations-and-recovery.md) | Never mixing two versions of a result, across restarts too | Undoing what a user holds, by [held-results](held-results.md) |
 | [state-folder](state-folder.md) | Writing SQLite beside a busy loop | |
+| [appended-commits](appended-commits.md) | Making a small commit cheap | |
+| [lost-machines](lost-machines.md) | Ending a night when machines never return | |
 | [upgrading-once](upgrading-once.md) | Upgrading an old folder as it is opened | |
 | [saving-a-loop](saving-a-loop.md) | Saving a result in place of its lineage | |
 | [standby](standby.md) | A scheduler that outlives its machine | |
@@ -118,5 +133,6 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
 | [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
+| [fleet-with-cheap-tasks](fleet-with-cheap-tasks.md) | What limits 14 machines once a task is cheap | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

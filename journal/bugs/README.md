@@ -7,18 +7,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
-- [A full cluster keeps a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
-- [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
-- [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
-- [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 
 ## Stated limits
 
@@ -28,6 +24,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
+- [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
 - [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
@@ -72,6 +69,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
+- [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
@@ -164,6 +162,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
 - [No alert fired with most workers frozen](frozen-workers-never-alert.md)
 - [A dict silently misses a frozenset key, if the class of the key's members names the dict](frozenset-key-is-not-found.md)
+- [A full cluster kept a small held result on one machine only](full-cluster-keeps-one-copy-of-held-results.md)
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
@@ -172,6 +171,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
+- [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
@@ -206,6 +206,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
+- [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
 - [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
@@ -220,9 +221,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
+- [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
+- [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
@@ -264,6 +267,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
+- [One user's failures closed a worker to everyone](one-user-closes-a-worker-to-all.md)
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
@@ -281,6 +285,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
+- [A past checkpoint's copies failed a job that would have fitted](past-checkpoint-fills-the-disks.md)
 - [A short pause swaps what a task had loaded for what its source has now](pause-replaces-a-snapshot.md)
 - [A short pause loses a result that was made from two unseeded inputs](pause-replaces-one-of-two-inputs.md)
 - [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
@@ -310,6 +315,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
+- [Two shapes of value came back from records unlike from pickle](records-differ-from-pickle.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
 - [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
 - [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
@@ -324,6 +330,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A merge whose small side repeats a heavy key was not sliced](repeated-key-is-not-sliced.md)
 - [A plugin's logging handler or patch is applied twice](repeated-set-up-is-applied-twice.md)
 - [Tasks run with a plugin that is half set up](repeated-setup-fails-unseen.md)
+- [A task process dies as it starts if its link has one particular descriptor](reserved-descriptor-kills-a-new-process.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
 - [A brief reconnection restarts a waiting task and all its children](reset-link-restarts-a-parent.md)
@@ -383,6 +390,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
+- [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
 - [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
 - [`scatter` fails if the scheduler is out of reach for 30 s, though other calls wait ten minutes](scatter-does-not-wait-for-the-scheduler.md)
@@ -412,6 +420,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
+- [Settings were lost in twins](settings-are-lost-in-twins.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
@@ -441,6 +450,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
+- [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
 - [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
@@ -515,6 +525,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
+- [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
+- [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)

@@ -1,6 +1,6 @@
 # A model that tasks had cached got no holder, and half of the slots stayed idle
 
-Status: fixed, before any release shared such models.
+Status: fixed
 
 - **Showed as:** A test that failed now and then. When all processes loaded the model at once, 4 runs of 9
   never shared it. Now all 9 do.

@@ -1,6 +1,6 @@
 # Two shapes of value came back from records unlike from pickle
 
-Status: fixed, before any release had records.
+Status: fixed
 
 A fuzzer that compared the two formats led to both.
 

@@ -1,6 +1,6 @@
 # Settings were lost in twins
 
-Status: fixed, before any release had twins.
+Status: fixed
 
 Tasks that seemed only to read a database, a client or a model ran in forks, and a short list of counters
 said whether one had changed it. All that the list left out was lost with no word.
