@@ -232,6 +232,7 @@ class Execution:
             report.checksum = fill(arena, place.offset, result)
         else:
             report.checksum = result.checksum()
+            self._arena.make_pages(place.offset, result.size)
             write_all(arena, place.offset, result.parts)
         return report
 

@@ -25,6 +25,7 @@ from slackwater.protocol.slots import Placed
 from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
 from slackwater.system import pages
 
+LEAST_MADE_AHEAD = 16 * mmap.PAGESIZE
 COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
 _PIECE_BYTES = 8 * MIB
 _FORKS_ENDED = (
@@ -123,6 +124,12 @@ class ArenaMap:
         """Takes the faults of reading a range now, so that they are not mistaken for writes."""
         start = offset - offset % mmap.PAGESIZE
         self._bytes[start : offset + size : mmap.PAGESIZE].tobytes()  # madvise takes 100 µs a MiB
+
+    def make_pages(self, offset: int, size: int) -> None:
+        """For a result. A write would make them too, but while it kept all other writers out."""
+        address, size = self._address + offset, size + -size % mmap.PAGESIZE
+        if size >= LEAST_MADE_AHEAD and not pages.is_present(address, size):
+            pages.populate_for_reading(address, size)
 
     def unmap(self, offset: int, size: int) -> None:
         """For a range that is about to be mapped elsewhere too, since RSS would count both."""
