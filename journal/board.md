@@ -74,7 +74,7 @@ Sampling `/proc/PID/wchan` of all 32 found a lock. In the first run on a new mac
 21 slept in `shmem_file_write_iter` for the whole first phase: `pwrite` holds the arena's inode while it
 makes pages. We tried making missing pages through the process's map first. Four processes that fill
 one file then took 320 to 460 µs a MiB, against 690 to 810. But a night on 4 slots took 5.9 to 7.5 s
-against 5.7 to 7.8, in eight pairs, so that was not kept. It has not been timed on 8 slots of a new machine.
+against 5.7 to 7.8, in eight pairs, so it was not kept [until later](night-by-phase.md).
 In the second half of a run, when results are read back, 7 or more of the 32 were idle.
 
 ## Wrong guesses
