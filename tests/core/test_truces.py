@@ -11,7 +11,7 @@ from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import WARY_SECONDS, Leasing
 from slackwater.protocol.tasks import Lease, Returned, Run
 from slackwater.protocol.truces import Fence, Jury
-from slackwater.protocol.workers import Health, Stop
+from slackwater.protocol.workers import Health, Recall, Stop
 from tests.core.desk import Desk
 
 STEP = 0.1  # a worker's tick
@@ -36,6 +36,10 @@ class Node:
             case Lease():
                 self.leasing.granted(message)
                 self.has_begun = True
+            case Recall(at_once=True):
+                self.keys = [key for key in self.keys if key not in message.keys]
+                self.store.outbox.append(Returned(message.keys))
+                self.has_begun &= bool(self.keys)
             case Stop():
                 self.is_dead = True
             case Jury():
@@ -378,3 +382,28 @@ def test_a_restart_honours_a_lease_that_was_longer_than_usual(is_recent):
     court.restart()
     court.wait(30 if is_recent else 5)
     assert court.has_moved(away)
+
+
+@pytest.mark.parametrize("holder", ["returns first", "returns last", "is cut off"])
+@pytest.mark.parametrize("was_told_to_end", [False, True])
+def test_a_run_that_the_journal_never_knew_of_does_not_begin_beside_a_later_one(
+    holder, was_told_to_end
+):
+    court = Court(3, busy=1)
+    (node,), unknown = court.busy, Node("unknown", 1)
+    unknown.keys = node.keys[:]  # from a scheduler that ended before its first write
+    if was_told_to_end:  # and the order is lost
+        court.join(unknown)
+        court.wait(1)
+    if holder != "returns first":
+        court.unlinked.add(node.name)
+    court.restart()
+    court.nodes[unknown.name] = unknown
+    court.join(unknown)
+    court.wait(0.5)
+    if holder == "returns last":
+        court.unlinked.clear()
+        court.join(node)
+    court.wait(10)
+    assert node.is_running == (holder != "is cut off")
+    assert sum(each.is_running and bool(each.keys) for each in court.nodes.values()) == 1

@@ -95,7 +95,11 @@ class Strays:
         if earlier is not None:
             stray.task, stray.result, stray.stage = earlier.task, earlier.result, earlier.stage
         # Whatever it still did could harm what a later run has written.
-        at_once = is_void or stray.task is None or self.superseded(stray.task, worker)
+        is_superseded = stray.task is not None and self.superseded(stray.task, worker)
+        at_once = is_void or stray.task is None or is_superseded
+        if is_superseded and worker.name not in self._cluster.given_up:
+            self.note_given_up([worker.name])  # before the roster has it, as the order may be lost
+            self._back.append(worker)
         if is_void and task is not None:
             stray.holds_up = _unrecorded_ancestors(task)
             for each in stray.holds_up:
@@ -107,7 +111,8 @@ class Strays:
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
         if task.sent_to is None:
-            return self.was_given_up(worker.name)
+            may_have_rival = self.leases.are_any_inherited and not self.leases.is_expected(worker)
+            return may_have_rival or self.was_given_up(worker.name)
         return task.sent_to != worker.process
 
     def was_given_up(self, name: str) -> bool:

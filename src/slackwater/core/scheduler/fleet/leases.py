@@ -123,10 +123,14 @@ class Leases:
         self._terms.pop(worker, None)
         worker.lease_ends = min(worker.lease_ends, self._cluster.now)
 
+    def is_expected(self, worker: Worker) -> bool:
+        """If not, its tasks may have been started elsewhere with no wait for it."""
+        return worker.name in self._roster and worker.name not in self._cluster.given_up
+
     def renew(self, worker: Worker, renew: Renew) -> None:
-        """A worker that was given up must first be told which of its runs may begin."""
+        """A worker that is not expected must first be told which of its runs may begin."""
         cluster = self._cluster
-        if cluster.recovering and worker.name in cluster.given_up:
+        if cluster.recovering and not self.is_expected(worker):
             return
         history = cluster.history
         if (listed_in := self._roster.get(worker.name)) is None:  # sooner than the next tick

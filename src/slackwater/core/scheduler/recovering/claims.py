@@ -254,8 +254,9 @@ class Claims:
 
     def settle_tasks(self) -> None:
         running, self._running = self._running, {}
-        for worker, keys in running.items():
-            for key, number in keys.items():
+        # Of two runs of a task, only an expected worker's can be under way.
+        for worker in sorted(running, key=self._strays.leases.is_expected, reverse=True):
+            for key, number in running[worker].items():
                 self._judge_run(worker, key, number, is_counted=True)
         self._seceded.clear()
         raised, self._raised = self._raised, []

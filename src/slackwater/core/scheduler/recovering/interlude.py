@@ -66,9 +66,9 @@ class Interlude:
         cluster.longest_stall = max(cluster.longest_stall, cluster.now - self._began)
 
     def _renew(self, link: Link, messages: list[FromWorker]) -> list[FromWorker]:
-        """Returns the rest. One that was given up must first hear which of its runs may go on."""
+        """Returns the rest. An unexpected one must first hear which of its runs may go on."""
         worker = self._links.workers.get(link)
-        if worker is None or not worker.alive or worker.name in self._engine.cluster.given_up:
+        if worker is None or not worker.alive or not self._engine.leases.is_expected(worker):
             return messages
         for message in messages:
             if type(message) is Renew:
