@@ -1,5 +1,7 @@
 import os
 import signal
+import subprocess
+import sys
 
 from slackwater import Client
 from tests.cluster.rig import eventually
@@ -21,3 +23,19 @@ def test_a_dataset_outlasts_the_leader_and_every_worker(etcd, tmp_path, monkeypa
         assert client.get_dataset("noise").result() == seen
         client.unpublish_dataset("noise")
         eventually(lambda: not Place(url).parts())
+
+
+def test_the_objects_of_temporary_state_folders_go_with_them(etcd, tmp_path, monkeypatch):
+    monkeypatch.delenv("SLACKWATER_TOKEN", raising=False)
+    place = Place(str(tmp_path / "store"))
+    line = "-m slackwater up --standbys 1 --nodes 1 --port 0 --memory-limit 256MiB --store"
+    command = [sys.executable, *line.split(), place.root]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+        try:
+            with Client(up.stdout.readline().split()[-1], set_as_default=False) as client:
+                client.publish_dataset(noise=client.submit(os.urandom, 100_000))
+                eventually(lambda: client.ask("status")["store"]["results"])
+                assert place.parts()
+        finally:
+            up.terminate()
+    assert up.returncode == 0 and not place.parts()

@@ -46,6 +46,11 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         environment = nodes.child_environment(
             {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
         )
+        folders = [state, *(state / f"standby-{n + 1}" for n in range(standbys))]
+        # With the user's own etcd, a scheduler elsewhere may carry on with the objects.
+        if first.store and first.state_dir == os.devnull and not first.etcd:
+            for folder in folders:  # any may have led last
+                supervisor.clear_store_afterwards(str(folder), environment)
         etcd = first.etcd or start_etcd(supervisor, state, _etcd_ports(state, first.port))
         host, addresses = machine.reachable_name(first.host), []
         for index, port in enumerate(ports):
@@ -53,7 +58,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
                 first,
                 port=port,
                 dashboard_port=first.dashboard_port and first.dashboard_port + index,
-                state_dir=str(state / f"standby-{index}" if index else state),
+                state_dir=str(folders[index]),
                 etcd=etcd,
             )
             supervisor.start(f"scheduler-{index}", ["scheduler", *as_flags(settings)], environment)
