@@ -169,3 +169,17 @@ def test_a_bad_url_is_refused_without_being_quoted(url):
     with pytest.raises(SettingError, match="store must") as refused:
         SchedulerSettings(store=url)
     assert "ter2" not in str(refused.value)
+
+
+def test_a_worker_has_its_porters_memory_back_once_there_is_no_store(fleet, folder):
+    def overhead():
+        return sum(worker["overhead"] for worker in client.ask("workers"))
+
+    fleet.scheduler(f"--store={folder.root}")
+    fleet.worker("0", cap="4GiB")  # for which the porter's transfers take 128 MiB
+    client = fleet.client()
+    eventually(lambda: overhead() > 128 * MIB)
+    before = overhead()
+    fleet.kill("scheduler")
+    fleet.scheduler()
+    eventually(lambda: 0 < overhead() < before - 100 * MIB)

@@ -163,6 +163,7 @@ class WorkerWelcome(Message):
     certificate: bytes  # PEM, key included, for serving peers on other machines
     strangers: list[int] = []  # those of Register.met whose work this state folder may lack
     plugins: dict[str, int] = {}  # the newest version of each, by its file's name
+    has_store: bool = False  # if so, a UseStore follows
 
 
 class Source(Message):

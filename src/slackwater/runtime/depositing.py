@@ -72,7 +72,7 @@ class Depositing:
         self._porter.close()
         lanes, before = min(1 + self._ledger.cap // CAP_A_LANE, MOST_LANES), self._reserved
         self._porter, self._refusal = Porter(store.url, lanes), ""
-        self._reserved = store.porter_bytes + lanes * LANE_BYTES
+        self._reserved = store.porter_bytes + lanes * LANE_BYTES if store.url else 0
         if 2 * self._reserved > self._ledger.cap:
             self._refusal = f"using it takes a memory limit of {2 * self._reserved // MIB + 1} MiB"
             self._reserved = 0

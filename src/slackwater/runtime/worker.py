@@ -278,6 +278,8 @@ class Worker:
             elif isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
                 self._has_served = True
+                if not message.has_store:
+                    self._depositing.use(UseStore("", 0))
             elif isinstance(message, Ping):
                 self._schedulers.learn(message.schedulers)
             elif isinstance(message, Rejected):

@@ -180,9 +180,12 @@ class Links:
         self._joining = self._cluster.worker_mail[worker] = None
         del self._newcomers[link]
         plugins = self._durable.files.plugins()
-        welcome = workers.WorkerWelcome(identity.instance, identity.certificate, strangers, plugins)
+        url = self._cluster.settings.store
+        welcome = workers.WorkerWelcome(
+            identity.instance, identity.certificate, strangers, plugins, has_store=bool(url)
+        )
         self._greetings.append((link, [welcome]))
-        if url := self._cluster.settings.store:
+        if url:
             self._greetings.append((link, [UseStore(url, identity.porter_bytes)]))
         self.workers[link], self._link_of[worker] = worker, link
         if strangers:
