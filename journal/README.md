@@ -133,6 +133,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
 | [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
+| [night-by-phase](night-by-phase.md) | Where the night's cores go on one machine | |
 | [fleet-with-cheap-tasks](fleet-with-cheap-tasks.md) | What limits 14 machines once a task is cheap | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

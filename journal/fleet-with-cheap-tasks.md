@@ -3,3 +3,35 @@
 **The question.** On one machine the nodes' cores and its one disk hide the scheduler. With
 [the board](board.md) and the native table, what limits 3.5 million tasks on 14 machines, and 1,000
 paced nodes? And do [threads](data-threads.md) speed up a broadcast over real, encrypted links?
+
+## Figures
+
+One run each at 9f5b6afd, on 14 virtual machines of 8 cores, with a fifteenth for the scheduler and the client.
+Every answer matched one machine's, and no node passed its cap. The host took up to a third of some
+machines' time. The figures of 0.4 are from other machines of the same kind, on another day.
+
+| Seconds | 0.4 | Now | Goal |
+|---|---|---|---|
+| 3.5 million tasks on 14 workers of 8 slots and 16 GiB, which keep 24 each | 137 | 153.6, then 114.0 | 28 |
+| The same, with pages made before they are written (01c53927) | | 65.4 | |
+| The night on about 1,000 nodes, with tasks of 50 ms | 214 | 179.3 | 168 |
+| The night as an array of small blocks, on 28 workers | 63 | 26.1 | 10 |
+| 1 GiB sent to 28 workers | 21 | 15.0 | 10 |
+
+## What limits them
+
+We had expected the scheduler to. But it mostly used half a core.
+
+- **Making the arena's pages.** While memory filled, for 54 s, every machine was 14% in tasks, 40% in the
+  kernel and 43% idle. Three tenths of all cycles spun on the arena's inode, which `pwrite` holds while the
+  host supplies pages. Eight processes filled one file at 0.35 to 1.0 GiB/s with `pwrite`, 1.6 after
+  `fallocate`, and 3.4 after populating their maps. A file each gave 4.6. Populating took that phase to
+  about 20 s, of which half is still the kernel's. Huge pages for shared memory were set to `never`.
+- **Taking the graph in** fills the scheduler's core for the first 15 s or so. That will be the next limit
+  of the first phase.
+- **Later phases** leave a third of the cores idle, while the scheduler uses 0.4 to 0.9 of one. We have not
+  found why. [On one machine](night-by-phase.md), larger windows and more read-ahead did not help.
+- **Uneven machines.** The fastest wrote four times as much as the slowest, and so has more to read back.
+  In the run of 153.6 s it filled its disk, and 49 s later was given up as silent for 4 s, so its results
+  were made again. Its log was empty, and the cause of that silence is not known.
+- **1,000 paced nodes** take 0.4 to 0.5 of the deciding core, where version 0.4 took 0.9. The floor is 154 s.

@@ -9,6 +9,7 @@ Worst first.
 - [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
+- [A small user with its own table waits behind large ones](small-user-with-a-table-waits.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
@@ -38,6 +39,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
+- [With a store, one small published result keeps `adapt` from reaching zero](adapt-keeps-a-worker-for-a-published-mean.md)
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
@@ -110,6 +112,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
+- [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
@@ -504,6 +507,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
+- [A run that no journal knew of begins beside a later one](unknown-workers-run-begins-beside-a-later-one.md)
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
