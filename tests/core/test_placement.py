@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import count
 from unittest.mock import ANY
 
-from slackwater.config.limits import GIB, MIB
+from slackwater.config.limits import GIB, LONGEST_RUN, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.placement.dispatch import Placement
@@ -377,7 +377,7 @@ def test_among_many_users_a_large_job_has_no_burst_and_keeps_to_a_few_workers():
         finish_one_on_each(scene)
         scene.placement.tick()
     queued = [task.worker for task in tasks if task.worker and task.state == records.QUEUED]
-    assert len(queued) > 0.9 * tuning.LONGEST_RUN * len(set(queued)) > 0
+    assert len(queued) > 0.9 * LONGEST_RUN * len(set(queued)) > 0
 
 
 def test_a_new_user_is_in_the_next_sample_of_lanes_however_many_wait():
