@@ -31,6 +31,19 @@ reading 10.5 GiB take 2.7 and 2.3 s.
   processes add 233 in `memmove`, 104 in the interpreter, 55 in clearing pages and 50 in checksums. Half of
   the workers' time is the kernel's. Four to nine cores are idle for most of the run.
 
+## Making pages first
+
+4 nodes of 8 slots, in turns, with every answer right and no node over its cap. To get new memory for
+each run, another process took and held 18 GiB after the one before.
+
+| | `pwrite` alone | Pages first |
+|---|---|---|
+| New memory, s | 28.5, 28.0 | 18.3, 15.4 |
+| Its idle core-seconds | 467, 464 | 144, 109 |
+| Memory that had been used, s | 12.6, 12.1 | 12.8, 11.8 |
+
+So our earlier trial, on a machine that had long been running, could not have shown the gain.
+
 ## What did not help
 
 We guessed that slots were idle for want of read-ahead. Seconds, one run each:
