@@ -43,7 +43,7 @@ TINY = {
         "--minutes 0.01 --slots 2 --mib-a-slot 512 --workers 1 --users 1",
         "MOST_SECOND_STARTS = MOST_OVERCHARGE = 2",
     ),
-    "store": ("bucket 4 8", "os.mkdir('bucket')"),
+    "store": ("URL 4 8", "sys.argv[1] = os.getcwd()"),
     "table": ("--help", ""),  # test_table.py runs it
     "takeover": ("--workers 1 --tasks 600 --pace-ms 5", ""),
     "task_records": ("", "TASKS = 1000"),
