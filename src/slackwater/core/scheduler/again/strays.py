@@ -111,7 +111,7 @@ class Strays:
     def superseded(self, task: Task, worker: Worker) -> bool:
         """Whether it may have been started elsewhere since this worker began it."""
         if task.sent_to is None:
-            may_have_rival = self.leases.are_any_inherited and not self.leases.is_expected(worker)
+            may_have_rival = self.leases.are_any_inherited and not self.leases.is_listed(worker)
             return may_have_rival or self.was_given_up(worker.name)
         return task.sent_to != worker.process
 

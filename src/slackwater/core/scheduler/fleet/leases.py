@@ -123,9 +123,12 @@ class Leases:
         self._terms.pop(worker, None)
         worker.lease_ends = min(worker.lease_ends, self._cluster.now)
 
+    def is_listed(self, worker: Worker) -> bool:
+        return worker.name in self._roster
+
     def is_expected(self, worker: Worker) -> bool:
         """If not, its tasks may have been started elsewhere with no wait for it."""
-        return worker.name in self._roster and worker.name not in self._cluster.given_up
+        return self.is_listed(worker) and worker.name not in self._cluster.given_up
 
     def renew(self, worker: Worker, renew: Renew) -> None:
         """A worker that is not expected must first be told which of its runs may begin."""
