@@ -32,8 +32,8 @@ replaced while in the tail are never filed.
 Dropping the index altogether, and keeping rows' positions in memory, was rejected on paper: the
 history alone can have 200,000 rows, and reading one shelf would read the whole file.
 
-What it costs: damage to a row of the history is passed over only once it is filed. In the tail of a
-scheduler that crashed, it is refused like any other.
+In the tail, each row of the history has a hash of its own, outside its commit's checksum. So a
+damaged one is dropped, as it is once filed, and does not stop a scheduler from starting.
 
 ## The rest of the millisecond
 
