@@ -4,6 +4,9 @@ import contextlib
 import importlib
 import os
 import pickle
+import socket
+import subprocess
+import sys
 import urllib.request
 import uuid
 
@@ -14,11 +17,6 @@ from slackwater import TeardownError, WorkerPlugin, get_worker
 from tests.cluster.test_ordinary_plugins import Saving, gather
 from tests.cluster.test_unseen_rows import Closed, Saved, submit
 from tests.libraries.s3 import S3
-
-
-def open_bug(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
 
 HDF5_WRITES = {
     "attribute": lambda it: it.attrs.create("row", 1),
@@ -332,7 +330,6 @@ def test_no_teardown_replaces_anothers_rows_through_fsspec(fleet, batches):
     assert path.read_text() in list(batches)
 
 
-@open_bug("only fsspec and the clients of S3 claim keys", pytest.fail.Exception)
 def test_no_teardown_replaces_anothers_rows_in_another_store(fleet):
     class Uploading(Saving):
         def teardown(self, worker):
@@ -346,3 +343,54 @@ def test_no_teardown_replaces_anothers_rows_in_another_store(fleet):
         gather(client, "a", "b")
         with loss_if("ab"):
             client.unregister_worker_plugin("plugin")
+        assert list(store.objects.values()) in ([b"a"], [b"b"])
+
+
+@pytest.mark.parametrize("declared", [None, "process"])
+def test_rows_that_an_unknown_server_gets_under_the_workers_name_need_a_scope(fleet, declared):
+    class Setting(Saving):
+        scope = declared
+
+        def teardown(self, worker):
+            with socket.create_connection(place) as server:
+                server.sendall(f"SET {worker.name} {self.rows}".encode())
+
+    client = fleet.start(1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        place = listener.getsockname()
+        client.register_plugin(Setting(None))
+        gather(client, "a", "b")
+        refused = pytest.raises(TeardownError, match="share that name")
+        with contextlib.nullcontext() if declared else refused:
+            client.unregister_worker_plugin("plugin")
+
+
+def test_a_teardown_may_print_the_workers_name(fleet):
+    class Printing(Saving):
+        def teardown(self, worker):
+            with path.open("a") as file:
+                print(worker.name, *self.rows, file=file)
+
+    client, path = fleet.start(1), fleet.folder / "rows"
+    client.register_plugin(Printing(None))
+    gather(client, "a", "b")
+    client.unregister_worker_plugin("plugin")
+    assert {"a", "b"} <= set(path.read_text().split())
+
+
+def test_a_fixed_key_keeps_one_teardowns_rows_on_dask_too(tmp_path):
+    script = """if __name__ == "__main__":
+        import distributed as dask
+
+        class Setting(dask.WorkerPlugin):
+            def teardown(self, worker):
+                with open("key", "w") as file:
+                    file.write(str(worker.name))
+
+        local = {"processes": False, "host": "127.0.0.1", "dashboard_address": None}
+        with dask.Client(n_workers=2, protocol="tcp://", **local) as client:
+            client.register_plugin(Setting(), name="plugin")
+            client.unregister_worker_plugin("plugin")
+    """
+    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=120)
+    assert (tmp_path / "key").read_text() in ("0", "1")

@@ -46,7 +46,7 @@ class TeardownError(ClusterError):
         where = "; ".join(f"{worker}: {why}" for worker, why in losses.items())
         return cls(
             f"a teardown of the plugin {plugin} did not run to its end, so any rows that tasks "
-            f"had gathered for it are lost ({where}). Tasks should write rows that must last"
+            f"had gathered for it may be lost ({where}). Tasks should write rows that must last"
         )
 
 

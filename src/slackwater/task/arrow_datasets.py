@@ -6,7 +6,7 @@ import functools
 import importlib
 from typing import Any
 
-from slackwater.task import inherited_files
+from slackwater.task import claims
 
 
 def claim_datasets(module: Any) -> None:
@@ -16,7 +16,7 @@ def claim_datasets(module: Any) -> None:
 
     @functools.wraps(write)
     def claim_and_write(data: Any, folder: Any, template: Any, system: Any, *rest: Any) -> Any:
-        if inherited_files.is_claiming() and (root := _root(system)):
+        if claims.is_claiming() and (root := _root(system)):
             system = arrow.PyFileSystem(_Claiming(system, root))
         return write(data, folder, template, system, *rest)
 
@@ -49,9 +49,9 @@ class _Claiming:
         self._system.create_dir(path, recursive=recursive)
 
     def delete_dir_contents(self, path: str, missing_dir_ok: bool = False) -> None:
-        inherited_files.claim(self._root + path)
+        claims.claim(self._root + path)
         self._system.delete_dir_contents(path, missing_dir_ok=missing_dir_ok)
 
     def open_output_stream(self, path: str, metadata: Any) -> Any:
-        inherited_files.claim(self._root + path)
+        claims.claim(self._root + path)
         return self._system.open_output_stream(path, compression=None, metadata=metadata)

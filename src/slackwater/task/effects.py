@@ -16,6 +16,7 @@ from functools import partial, wraps
 from typing import Any
 
 from slackwater.system.imports import after_import
+from slackwater.task import claims
 from slackwater.task.allowance import Allowance
 
 _SENDERS = {  # the first argument of each is the request's method
@@ -83,6 +84,8 @@ class Effects:
         def note_and_send(sender: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
             if str(method).upper() in _CHANGING:
                 self._allowance.page.effects += 1
+            if str(method).upper() == "PUT" and args:
+                claims.claim_put(sender, args[0])
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)

@@ -12,7 +12,6 @@ import ctypes
 import errno
 import functools
 import gc
-import glob
 import io
 import itertools
 import os
@@ -43,7 +42,6 @@ _streams: list[weakref.ref[Any]] = []  # that set-up left open to write, the out
 _exclusive: list[weakref.ref[Any]] = []  # those that only one process can add to
 _bare: set[int] = set()  # the descriptors that have no stream, unless it is one of libc's
 _barred: set[str] = set()  # the paths that this process has lost the right to write
-_claiming: list[str] = []  # the prefix of the running teardown
 
 
 def note_streams() -> None:
@@ -136,82 +134,6 @@ def sparing_others() -> Iterator[None]:
         yield
     finally:
         _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
-
-
-@contextlib.contextmanager
-def claiming(prefix: str, has_rows: bool) -> Iterator[None]:
-    """For a teardown. Emptying a file that another has written its rows to raises FileExistsError.
-
-    Claims are links whose paths begin with `prefix`.
-    """
-    _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
-    _claiming.append(prefix)
-    try:
-        yield
-    finally:
-        _claiming.clear()
-        _gate.slackwater_claim_files(None, False)
-        for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
-            with contextlib.suppress(OSError):
-                owner, _, path = os.readlink(link).partition(":")
-                was_for_staging = not ("://" in path or os.path.exists(path))
-                if int(owner) == os.getpid() and was_for_staging:
-                    os.unlink(link)
-
-
-def is_claiming() -> bool:
-    return bool(_claiming)
-
-
-def claim_objects(validate: Any) -> None:
-    """Has `claiming` cover S3. Changes `botocore.validate`, which boto3 and s3fs both use."""
-    serialize = validate.ParamValidationDecorator.serialize_to_request
-
-    @functools.wraps(serialize)
-    def claim_and_serialize(self: Any, parameters: Any, operation: Any) -> Any:
-        if operation.name in ("PutObject", "CreateMultipartUpload"):
-            claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
-        return serialize(self, parameters, operation)
-
-    validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
-
-
-def claim_remote_files(spec: Any) -> None:
-    """Likewise for what fsspec opens in other stores, as GCS and Azure. Changes `fsspec.spec`."""
-    open_file = spec.AbstractFileSystem.open
-
-    @functools.wraps(open_file)
-    def claim_and_open(self: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
-        if is_claiming() and "w" in mode and self.async_impl:
-            claim(self.unstrip_protocol(self._strip_protocol(path)))
-        return open_file(self, path, mode, *args, **kwargs)
-
-    spec.AbstractFileSystem.open = claim_and_open
-
-
-def claim_arrows_objects(module: Any) -> None:
-    """Likewise for Arrow's S3 client. Changes `pyarrow._s3fs`, whose class refuses `setattr`."""
-    kind = module.S3FileSystem
-    open_stream = kind.open_output_stream
-
-    @functools.wraps(open_stream)
-    def claim_and_open(self: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-        claim(f"s3://{path}")
-        return open_stream(self, path, *args, **kwargs)
-
-    gc.get_referents(vars(kind))[0]["open_output_stream"] = claim_and_open
-    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
-
-
-def claim(url: str) -> None:
-    if _gate.slackwater_is_claimed(url.encode(errors="replace")):
-        raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
-
-
-def met_a_claim() -> tuple[bool, bool]:
-    """Whether the last teardown did, and whether it had removed that file first."""
-    met = ctypes.c_int.in_dll(_gate, "slackwater_met_claim").value
-    return met != 0, met < 0
 
 
 def _refuse(action: str, path: str, *_: object) -> int:

@@ -23,7 +23,7 @@ from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
-from slackwater.task import inherited_files, patches, scopes
+from slackwater.task import claims, descriptors, inherited_files, patches, scopes
 from slackwater.task.gathering import Outline
 from slackwater.task.live.watch import Watch
 from slackwater.task.loops import Loop
@@ -35,6 +35,11 @@ _TAKEN = re.compile("(?i)already (exists|open|in use|registered)|duplicate")
 _OVERWRITES = (
     "Each task process has a teardown, and this one would have overwritten another's rows. Append "
     "to the file, or give it a name of its own, as with uuid4()"
+)
+_MAY_OVERWRITE = (
+    "each task process has a teardown, which reads the worker's name and talks to a server. They "
+    "share that name, so rows that are stored under it replace each other: add uuid4() to it. If "
+    "each only adds its rows, none is lost. Either way, then give the plugin scope = 'process'"
 )
 _TOO_LATE = (
     "it is set up once for a worker, and this task must run in an older process, as with an input "
@@ -52,6 +57,7 @@ class _Applied:
     teardown: Any = None  # that hook, once set-up has succeeded
     scope: str = ""  # as declared
     clears_folder: bool = False  # which its repeats would share
+    names_worker: bool = False  # and does not say that it knows of its repeats
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
@@ -69,7 +75,8 @@ class _Applied:
 
 
 class Plugins:
-    def __init__(self, folder: str, worker: Worker) -> None:
+    def __init__(self, folder: str, worker: Worker, link: int) -> None:
+        self.own_connections = {link, *descriptors.connections()}  # with any pipes to logs
         self.opened: set[int] = set()  # connections
         self.shares_connections = False  # some are of a set-up that is not repeated
         self.serves_tasks = False  # or else this is a base, or may come to be
@@ -302,21 +309,27 @@ class Plugins:
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
         applied.clears_folder = scopes.clears_shared_folder(plugin, set_up, teardown)
+        applied.names_worker = not applied.scope and scopes.names_worker(plugin, set_up, teardown)
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            with _time_limit(TEARDOWN_SECONDS), inherited_files.claiming(claims, applied.has_rows):
+            claiming = claims.claiming(
+                prefix, applied.has_rows, applied.names_worker, self.own_connections
+            )
+            with _time_limit(TEARDOWN_SECONDS), claiming:
                 applied.loop.tear_down(applied.teardown(self._worker))
             inherited_files.flush()
 
         applied = self._applied[source]
-        claims = os.path.join(self._folder, source if source.endswith(PLUGIN_SUFFIX) else "preload")
+        prefix = os.path.join(self._folder, source if source.endswith(PLUGIN_SUFFIX) else "preload")
         if not applied.is_own:
             self._inherited.append(applied)
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
             why = f"its teardown raised {describe_exception(error)}"
-            has_met_claim, has_removed = inherited_files.met_a_claim()
-            if not has_met_claim:
+            has_met_claim, has_removed = claims.met_a_claim()
+            if isinstance(error, claims.SharedName):
+                self._failed[source] = _MAY_OVERWRITE
+            elif not has_met_claim:
                 self._failed[source] = why
             elif applied.has_rows or has_removed:
                 self._failed[source] = f"{why}. {_OVERWRITES}"

@@ -21,6 +21,8 @@ from slackwater.task.worker import folder
 
 # Threads that only wait, or that their libraries start again in a fork.
 _IDLE = "threading", "concurrent.futures.thread", "tqdm._monitor"
+_OF_WORKER = "name", "id", "address", "worker_address", "ip", "gethostname"
+_OF_PROCESS = "uuid1", "uuid4", "getpid", "token_hex"
 
 
 @dataclass(slots=True)
@@ -94,6 +96,12 @@ def clears_shared_folder(plugin: Any, set_up: Any, teardown: Any) -> bool:
     """Whether its teardown removes a folder, and its set-up makes none with a new name."""
     removes = not {"rmtree", "rmdir"}.isdisjoint(named(plugin, teardown)[0])
     return removes and {"mkdtemp", "TemporaryDirectory"}.isdisjoint(named(plugin, set_up)[0])
+
+
+def names_worker(plugin: Any, *hooks: Any) -> bool:
+    """Whether they read what tells workers apart, and nothing that tells processes apart."""
+    names = {name for hook in hooks for name in named(plugin, hook)[0]}
+    return not names.isdisjoint(_OF_WORKER) and names.isdisjoint(_OF_PROCESS)
 
 
 def _does_work(thread: threading.Thread) -> bool:

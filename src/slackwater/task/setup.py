@@ -17,7 +17,15 @@ from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied
 from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Result
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
-from slackwater.task import descriptors, file_systems, forking, inherited_files, model_files, scopes
+from slackwater.task import (
+    claims,
+    descriptors,
+    file_systems,
+    forking,
+    inherited_files,
+    model_files,
+    scopes,
+)
 from slackwater.task import worker as current_worker
 from slackwater.task.arrow_datasets import claim_datasets
 from slackwater.task.code import Code
@@ -51,27 +59,26 @@ class Callback:
 
 
 class SetUp:
-    def __init__(self, folder: str, tell: Callable[[Applied], None]) -> None:
+    def __init__(self, folder: str, link: int, tell: Callable[[Applied], None]) -> None:
         self._tell = tell
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
         after_import("onnxruntime", model_files.note_sources, needed_by="onnxruntime")
-        after_import("botocore.validate", inherited_files.claim_objects, needed_by="botocore")
-        after_import("fsspec.spec", inherited_files.claim_remote_files, needed_by="fsspec")
-        after_import("pyarrow._s3fs", inherited_files.claim_arrows_objects, needed_by="pyarrow.fs")
+        after_import("botocore.validate", claims.claim_objects, needed_by="botocore")
+        after_import("fsspec.spec", claims.claim_remote_files, needed_by="fsspec")
+        after_import("pyarrow._s3fs", claims.claim_arrows_objects, needed_by="pyarrow.fs")
         after_import("pyarrow.dataset", claim_datasets, needed_by="pyarrow.dataset")
         self.code = Code(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
         current_worker.folder.path = self.code.local_directory
-        self.plugins = Plugins(os.path.abspath(folder), self._worker)
+        self.plugins = Plugins(os.path.abspath(folder), self._worker, link)
         self._context = Context(Identity())
         self._repeated = 0
         self._connections: set[int] = set()  # that set-up opened
         self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
         self._connects_before = self._size_before = 0
-        self._own_connections = descriptors.connections()  # the link, and any pipes to logs
         self._environment_before: dict[bytes, bytes] = {}
 
     def use(self, context: Context) -> bool:
@@ -204,7 +211,9 @@ class SetUp:
         """Whether this set-up can have reached no server, and holds little."""
         has_connected = descriptors.connects() > self._connects_before
         is_large = scopes.resident() - self._size_before > LARGE_SET_UP
-        return not (has_connected or is_large or self._connected_before - self._own_connections)
+        return not (
+            has_connected or is_large or self._connected_before - self.plugins.own_connections
+        )
 
     def after_fork(self, in_child: bool) -> None:
         self.seeds.after_fork(in_child)

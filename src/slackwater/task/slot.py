@@ -67,7 +67,7 @@ class Slot:
         files: str,
         board: str,
     ) -> None:
-        self._setup = SetUp(files, lambda news: self._link.send(news))
+        self._setup = SetUp(files, link, lambda news: self._link.send(news))
         self._descriptors = link, arena
         self._link = Link(link, board)
         self._console = Console(self._link)
