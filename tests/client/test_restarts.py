@@ -11,6 +11,8 @@ import numpy as np
 import pytest
 
 from slackwater import Client, LocalCluster, SessionLost
+from slackwater.runtime.disk import Disk
+from slackwater.runtime.literals import Literals
 
 
 def when_there(path):
@@ -67,7 +69,8 @@ def test_a_scattered_list_is_on_disk_and_on_two_workers_on_return(tmp_path):
         futures = client.scatter([*values, values[0]])
         assert futures[0].id == futures[-1].id
         assert [len(holders) for holders in client.who_has(futures).values()] == [2] * len(values)
-        assert len(os.listdir(tmp_path / "blobs")) == sum(len(value) > 50 for value in values)
+        stored = Literals(tmp_path / "blobs", Disk(tmp_path)).stored()
+        assert len(stored) == sum(len(value) > 50 for value in values)
         os.kill(cluster.scheduler_process.pid, signal.SIGKILL)
         assert client.gather(futures) == [*values, values[0]]
 

@@ -161,8 +161,7 @@ def test_a_full_disk_delays_writes_and_loses_none(journal):
     uvloop.run(main())
     assert journal.error == ""
     assert list(journal.load()) == [(0, 1, bytes(4 * MIB)), (0, 2, b"later")]
-    with journal.literals.open(5) as file:
-        assert file.read() == b"again"
+    assert journal.literals.read(5, 0, 99) == b"again"
 
 
 def test_history_that_does_not_fit_holds_up_no_other_row(journal):
@@ -278,8 +277,7 @@ def test_a_blob_survives_a_restart_until_deleted(journal, folder, size):
     (folder / "blobs" / "crashed.part").touch()
     with contextlib.closing(Journal(folder)) as journal:
         assert journal.literals.stored() == [KEY_MASK]
-        with journal.literals.open(KEY_MASK) as file:
-            assert file.read() == data
+        assert journal.literals.read(KEY_MASK, 0, size + 1) == data
         journal.delete_literals([KEY_MASK, 404])
         assert journal.literals.stored() == [] and journal.literals.open(KEY_MASK) is None
     assert os.listdir(folder / "blobs") == []
@@ -305,9 +303,9 @@ def test_a_group_of_blobs_keeps_only_the_intact_ones(journal, folder):
     group = [(1, checksum, b"good"), (2, checksum, b"bad"), (3, checksum, b"good")]
     assert [bool(error) for error in journal.literals.store(group)] == [False, True, False]
     with full_disk():
-        assert "can't write" in journal.literals.store([(4, checksum, bytes(3 * MIB))])[0]
-    assert sorted(os.listdir(folder / "blobs")) == ["1", "3"]
-    assert (folder / "blobs" / "3").read_bytes() == b"good"
+        assert "can't write" in journal.literals.store([(4, 0, bytes(3 * MIB))])[0]
+    assert os.listdir(folder / "blobs") == ["1.pack"] and journal.literals.stored() == [1, 3]
+    assert journal.literals.read(3, 0, 99) == b"good"
 
 
 def test_a_write_keeps_to_the_limit_on_values_of_an_old_sqlite(journal):

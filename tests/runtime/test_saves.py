@@ -49,8 +49,7 @@ class Holder:
         self.asked = []
         self.connections = self.refusals = 0
         self.resumed = asyncio.Event()
-        self.folder = folder / "blobs"
-        literals = Literals(self.folder, Disk(folder))
+        self.literals = literals = Literals(folder / "blobs", Disk(folder))
         uploads = Uploads(SimpleNamespace(literals=literals))
         self.saves = Saves(self.source, self.reading, literals, uploads, self.report)
 
@@ -72,7 +71,7 @@ class Holder:
 
     def report(self, copied):
         if copied.whole:
-            assert (self.folder / str(copied.key)).read_bytes() == self.values[copied.key]
+            assert self.literals.read(copied.key, 0, 1 << 30) == self.values[copied.key]
         self.reports.append(copied)
         if len(self.reports) == COUNT - 1:
             self.resumed.set()
@@ -111,7 +110,7 @@ def test_a_bad_copy_costs_no_other_result_its_save(holder, fault, key):
     holder.faults[key] = fault
     assert holder.save_all() == [key]
     assert holder.blamed == [key] * (fault == "breaks")
-    assert not (holder.folder / str(key)).exists()
+    assert key not in holder.literals.stored()
 
 
 def test_one_refused_connection_costs_few(holder):

@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import errno
 import fcntl
-import io
 import logging
 import os
 import queue
@@ -220,8 +219,7 @@ class Journal:
         """In one transaction. Until that ends, `load` still reads the rows that it replaces."""
 
         def read(key: int) -> bytes:
-            with self.literals.open(key) or io.BytesIO() as file:
-                return file.read(SEARCHED_BYTES)
+            return self.literals.read(key, 0, SEARCHED_BYTES)
 
         rows = former_state.upgraded(version, self.load, read)
         with self._database as database:

@@ -5,11 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import errno
-import os
 import random
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from io import BufferedReader
 
 import xxhash
 from msgspec.msgpack import Decoder
@@ -28,6 +26,7 @@ from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Leading
 from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import Mending, keep_checking
+from slackwater.runtime.packs import Opened
 from slackwater.runtime.saves import Saves
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.store_keeper import StoreKeeper
@@ -142,19 +141,18 @@ class Relay:
         self, key: int, checksum: int, source: Source
     ) -> AsyncGenerator[memoryview, None]:
         digest, size = xxhash.xxh3_64(), source.size
-        buffer = memoryview(bytearray(min(size, PIECE_BYTES)))
 
-        def read(file: BufferedReader) -> memoryview:
-            piece = buffer[: file.readinto(buffer[: size - file.tell()])]
-            digest.update(piece)
-            return piece
+        def read(file: Opened, start: int) -> memoryview:
+            digest.update(piece := file.read(start, min(size - start, PIECE_BYTES)))
+            return memoryview(piece)
 
         if file := self._journal.literals.open(key):
             with file:
-                while file.tell() < size and (piece := await asyncio.to_thread(read, file)):
-                    if file.tell() < size or as_checksum(digest.intdigest()) == checksum:
+                at = 0
+                while at < size and (piece := await asyncio.to_thread(read, file, at)):
+                    at += len(piece)
+                    if at < size or as_checksum(digest.intdigest()) == checksum:
                         yield piece
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         if as_checksum(digest.intdigest()) != checksum:
             self._journal.literals.distrust(key)
             self._errands.start(self._mend(key, checksum))

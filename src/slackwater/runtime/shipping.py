@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import os
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
@@ -203,10 +202,12 @@ class Shipping:
             return
         if file := self._literals.open(key):  # or else its release is already marked
             with file:
-                self._channel.send(Put(key, os.fstat(file.fileno()).st_size, checksum))
-                while piece := await asyncio.to_thread(file.read, 4 * PAGE_BYTES):
+                self._channel.send(Put(key, file.size, checksum))
+                for start in range(0, file.size, step := 4 * PAGE_BYTES):
+                    piece = await asyncio.to_thread(file.read, start, step)
+                    # One that was cut short then fails its checksum.
+                    piece = piece.ljust(min(step, file.size - start))
                     await self._channel.send_bytes(memoryview(piece))
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             self._theirs[key] = checksum
 
 

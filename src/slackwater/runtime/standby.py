@@ -9,7 +9,7 @@ import platform
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from ipaddress import ip_address
 from math import inf
@@ -17,6 +17,7 @@ from math import inf
 from msgspec.msgpack import Decoder
 from msgspec.structs import astuple, replace
 
+from slackwater.config.limits import PAGE, PUT_RUN_BYTES
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.events import Replay
 from slackwater.core.scheduler.machine import SchedulerMachine
@@ -59,7 +60,7 @@ from slackwater.runtime.candidacy import Candidacy
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Deposed, Leading
-from slackwater.runtime.literals import MISMATCH
+from slackwater.runtime.literals import MISMATCH, PACKED_BYTES
 from slackwater.runtime.mending import keep_checking
 from slackwater.runtime.shipping import pages
 from slackwater.runtime.spare_rows import SpareRows
@@ -250,13 +251,24 @@ class Standby:
         journal = self._journal
         rows: list[Row] = []
         is_heir = False
+        run: list[tuple[int, int, bytearray]] = []  # of small literals, which share their syncs
+        run_bytes = 0
         while True:
             message = await channel.receive(_TO_STANDBY)
+            joins_run = isinstance(message, Put) and message.size <= PACKED_BYTES
+            if run and not (joins_run and run_bytes < PUT_RUN_BYTES):
+                await self._storing(asyncio.to_thread(self._store, run))
+                run, run_bytes = [], 0
             match message:
                 case Rows():
                     rows += message.rows
-                case Put():
-                    await self._copy_literal(channel, message)
+                case Put(key, size, checksum) if joins_run:
+                    await channel.receive_into(memoryview(data := bytearray(size)))
+                    run.append((key, checksum, data))
+                    run_bytes += max(size, PAGE)
+                case Put(key, size, checksum):
+                    receive = journal.literals.receive
+                    await self._storing(receive(key, size, checksum, channel, self._progress))
                 case Delete(keys):
                     journal.delete_literals(keys)
                 case Fetch():
@@ -303,14 +315,16 @@ class Standby:
         self._candidacy.standing = Standing(name, rivals, self._address, next(iter(rivals), None))
         return noting(self._candidacy.standing)
 
-    async def _copy_literal(self, channel: Channel, put: Put) -> None:
-        def progress() -> None:
-            self._literal_moved = time.monotonic()
+    def _store(self, run: list[tuple[int, int, bytearray]]) -> str:
+        return max(self._journal.literals.store(run))
 
-        progress()
+    def _progress(self) -> None:
+        self._literal_moved = time.monotonic()
+
+    async def _storing(self, outcome: Awaitable[str]) -> None:
+        self._progress()
         try:
-            literals = self._journal.literals
-            if error := await literals.receive(put.key, put.size, put.checksum, channel, progress):
+            if error := await outcome:
                 if error == MISMATCH:  # joining again has both sides compare their copies
                     raise ConnectionError("it sent a damaged literal")
                 raise _CannotStore(error)
@@ -319,10 +333,7 @@ class Standby:
 
     def _read(self, fetch: Fetch) -> bytes:
         with contextlib.suppress(OSError):
-            if file := self._journal.literals.open(fetch.key):
-                with file:
-                    file.seek(fetch.start)
-                    return file.read(fetch.size)
+            return self._journal.literals.read(fetch.key, fetch.start, fetch.size)
         return b""
 
     async def _check_literals(self, channel: Channel) -> None:

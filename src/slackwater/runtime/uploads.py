@@ -8,9 +8,9 @@ from collections import OrderedDict, deque
 from slackwater.config.limits import MIB
 from slackwater.protocol.transfers import Put
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.packs import MOST_VALUES
 
 WRITERS = 3
-GROUP_LITERALS = 32
 FRESH_BYTES = 24 * MIB
 FRESH_SECONDS = 1.0
 
@@ -38,7 +38,7 @@ class Uploads:
     async def _write(self) -> None:
         queue = self._queue
         try:
-            while group := [queue.popleft() for _ in range(min(len(queue), GROUP_LITERALS))]:
+            while group := [queue.popleft() for _ in range(min(len(queue), MOST_VALUES))]:
                 blobs = [(put.key, put.checksum, data) for put, data, _ in group]
                 errors = await asyncio.to_thread(self._journal.literals.store, blobs)
                 for (put, data, outcome), error in zip(group, errors, strict=True):
