@@ -123,6 +123,7 @@ static void measure(int64_t allocated) {
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
     resident += growth, present = statm[1] * page_size;
+    int64_t filled = MAX(growth - copying, 0);
     if (copying) copying = MAX(copying - MAX(growth, 0), 0);
     /* The heap has holes, so what is allocated there is counted by block, not by address space. */
     int64_t end = is_root ? (int64_t)sbrk(0) : 0, mapped = statm[5] * page_size - end - outside_heap;
@@ -135,8 +136,10 @@ static void measure(int64_t allocated) {
     surge = MAX(2 * unannounced, surge >> MIN((now - measured_at) / HALF_LIFE_US, 62));
     surge = MIN(surge, page->largest / 8);
     measured_at = now;
-    /* Address space that malloc did not ask for (stacks, libraries, reserves) is not pending. */
-    pending = MAX(pending + MIN(widening, spent + MAX(arriving, allocated)), 0);
+    /* Address space that malloc did not ask for (stacks, libraries, reserves) is not pending, and
+     * hides none of what has been filled. Whoever has spent beyond the credit is still arriving. */
+    int64_t announced = MIN(spent, issued) + MAX(arriving, allocated);
+    pending = MAX(pending + MIN(widening, announced - filled), 0);
     issued = credit = LEAST_CREDIT;
 }
 
