@@ -9,6 +9,7 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import STATE_NAMES, Batch, Session
+from slackwater.core.state.specs import Specs
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.coordination import Process
@@ -60,7 +61,7 @@ class Rig:
                 self.engine.delivery.report_end(session, result)
 
         submit = clients.Submit(0, 0, "job", 0, [group], [spec], keys)
-        self.engine.batches.add(session, submit, _StoredBatch(key), hold)
+        self.engine.batches.add(session, Specs(submit), _StoredBatch(key), hold)
         session.jobs[0].finished_on_disk = 1 << 60  # it has no disk, and keeps no history of jobs
         self.settle()
         return self.cluster.result(key)

@@ -144,7 +144,7 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
         monkeypatch.setattr(driver, "HEAVY_SECONDS", -1)
         monkeypatch.setattr(driver.WorkerLinks, "waited", 60)  # the length of a rest
         for number, channel in links.items():
-            keys = range(number << 32, (number << 32) + driver.BULK_TASKS + 1)
+            keys = range(number << 32, (number << 32) + driver.BULK_BYTES // 10)
             tasks = [clients.TaskSpec(key, "task", 0, [], b"") for key in keys]
             channel.send([clients.Submit(1, 1, "job", 0, ["group"], tasks, [])])
             if number != 2:

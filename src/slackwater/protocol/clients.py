@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from typing import Annotated, Any
+from functools import reduce
+from operator import or_
+from typing import Annotated, Any, get_args
 
 import msgspec
 from msgspec import Meta
@@ -114,6 +116,12 @@ class Submit(Change):
     user: str = ""  # set by the scheduler
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
     by_token: bool = False  # set by the scheduler: its user's own token is behind it
+
+
+class PackedSubmit(Submit, tag="Submit"):
+    """As the scheduler decodes one: see `core.state.specs`."""
+
+    tasks: msgspec.Raw  # type: ignore[assignment]
 
 
 class Want(Change):
@@ -345,10 +353,13 @@ class _FrameDecoder:
     """Decodes a client's frame. A change with a wrong field spoils only itself."""
 
     def __init__(self) -> None:
-        self._whole = msgspec.msgpack.Decoder(list[FromClient])
+        kinds: Any = reduce(or_, set(get_args(FromClient)) - {Submit}, PackedSubmit)
+        self._whole: msgspec.msgpack.Decoder[list[FromClient]]
+        self._whole = msgspec.msgpack.Decoder(list[kinds])
         self._changes = {kind.__name__ for kind in Change.__subclasses__()}
 
     def decode(self, frame: bytes | bytearray | memoryview, /) -> list[FromClient]:
+        frame = bytes(frame)  # which packed tasks refer to
         try:
             return self._whole.decode(frame)
         except msgspec.ValidationError:

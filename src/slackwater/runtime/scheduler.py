@@ -17,7 +17,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.config.versions import versions
 from slackwater.core.scheduler import events
@@ -57,7 +57,7 @@ T = TypeVar("T")
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
-BULK_TASKS = 100  # in a frame, past which a user's clients take turns, and so share one rest
+BULK_BYTES = 8 * KIB  # of tasks in a frame, past which a user's clients take turns
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
 FEW_TASKS = 20_000  # with which a full garbage collection is quick
@@ -394,8 +394,8 @@ class Scheduler:
 def _bulk_of(frame: list[clients.FromClient] | bytes) -> int:
     if isinstance(frame, bytes):
         return len(frame)
-    tasks = sum(len(each.tasks) for each in frame if type(each) is clients.Submit)
-    return bulk.LARGE_FRAME if tasks > BULK_TASKS else 0
+    size = sum(len(each.tasks) for each in frame if type(each) is clients.PackedSubmit)
+    return size if size > BULK_BYTES else 0
 
 
 def _without(kind: type, mail: list[Message]) -> list[Message]:

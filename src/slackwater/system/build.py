@@ -13,7 +13,7 @@ NATIVE = Path(__file__).with_name("native")
 # A compiler may have been set up to target a newer CPU than the first of its kind.
 _BASELINES = {"x86_64": ["-march=x86-64"], "aarch64": ["-march=armv8-a"]}
 CC = ("cc", *_BASELINES.get(os.uname().machine, []))
-_FLAGS = ("-O2", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden", "-Wl,-z,now")
+_FLAGS = ("-O2", "-Wall", "-shared", "-fPIC", "-fno-plt", "-fvisibility=hidden", "-Wl,-z,now")
 
 
 def library(name: str, compiler: Sequence[str] = CC) -> Path:

@@ -15,7 +15,7 @@ from msgspec import Struct, field
 from msgspec.msgpack import Decoder, encode
 
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Refused, Submit
+from slackwater.protocol.clients import PackedSubmit, Refused
 from slackwater.protocol.coordination import Item, Process
 from slackwater.protocol.history import JobRecord
 from slackwater.protocol.stamps import Stamps
@@ -230,7 +230,7 @@ class Head(Struct, array_like=True, frozen=True, order=True):
 
 _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.SESSION: Decoder(StoredSession),
-    Shelf.BATCH: Decoder(Submit),
+    Shelf.BATCH: Decoder(PackedSubmit),
     Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure | bytes]]),
     Shelf.WANTS: Decoder(StoredWants),
     Shelf.DATASET: Decoder(StoredDataset),

@@ -6,13 +6,13 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 from itertools import chain, pairwise
 
-from slackwater.config.limits import EMBEDDED_LITERAL_BYTES
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state.records import Batch, Session
+from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import (
     GIVEN_UP,
     Record,
@@ -27,7 +27,6 @@ from slackwater.core.state.stored import (
 )
 from slackwater.core.state.users import User
 from slackwater.protocol.base import session_of
-from slackwater.protocol.clients import Submit
 
 REMEMBERED_SESSIONS = 10_000  # that have ended
 
@@ -58,10 +57,10 @@ class Durable:
         self._cluster.history.replace(shelf, name, value)
         self.apply(Record(shelf, name, value))
 
-    def commit_batch(self, submit: Submit, blob: bytes) -> Batch:
-        key = submit.tasks[0].key
+    def commit_batch(self, specs: Specs, blob: bytes) -> Batch:
+        key = specs.keys[0]
         self._cluster.history.submitted(key, blob)
-        self.apply(Record(Shelf.BATCH, key, submit, len(blob)))
+        self._add_batch(key, specs, len(blob))
         self.batches[key].stored_in = self._cluster.history.taken + 1
         self.batches[key].is_new = True
         return self.batches[key]
@@ -85,7 +84,7 @@ class Durable:
             case Shelf.BATCH if value is None:
                 self._drop_batch(name)
             case Shelf.BATCH:
-                self._add_batch(name, value, size)
+                self._add_batch(name, Specs(value), size)
             case Shelf.FACTS:
                 self.holds.apply_all(value or ())
             case Shelf.WANTS:
@@ -173,15 +172,16 @@ class Durable:
             else:
                 self._engine.lifecycle.chores.start(releasing)
 
-    def _add_batch(self, key: int, submit: Submit, size: int) -> None:
+    def _add_batch(self, key: int, specs: Specs, size: int) -> None:
+        submit = specs.submit
         session = self._name_session(session_of(key), submit.user)
         if session.number not in self.sessions:
             session.by_token = submit.by_token
         batch = self.batches[key] = Batch(key, files=submit.files)
-        self._engine.batches.add(session, submit, batch, partial(self.holds.hold, session))
+        self._engine.batches.add(session, specs, batch, partial(self.holds.hold, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])
         self._quota.charge(Shelf.BATCH, key, session.principal.name, size)
-        for literal, length in uploaded_literals(submit):
+        for literal, length in specs.uploaded_literals():
             self._quota.charge(LITERAL, literal, session.principal.name, length)
 
     def _drop_batch(self, key: int) -> None:
@@ -217,12 +217,3 @@ class Durable:
         user.state_quota, user.kept_quota = stored.state_quota, stored.kept_quota
         if user.ticket:
             self.tickets[user.ticket] = user
-
-
-def uploaded_literals(submit: Submit) -> list[tuple[int, int]]:
-    """The keys and sizes of those that have files of their own."""
-    return [
-        (spec.key, spec.literal.size)
-        for spec in submit.tasks
-        if spec.literal is not None and spec.literal.size > EMBEDDED_LITERAL_BYTES
-    ]

@@ -20,7 +20,7 @@ Request = link.Change | Coordinate | link.Collect | link.Ask
 
 def request_name(session: Session, request: Request) -> str:
     number = request.seq if isinstance(request, link.Change) else request.request
-    return f"{type(request).__name__} {number} of client {session.number}"
+    return f"{request.__struct_config__.tag} {number} of client {session.number}"
 
 
 def job_name(session: Session, number: int) -> str:

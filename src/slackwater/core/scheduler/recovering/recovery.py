@@ -28,6 +28,7 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Result, Task
+from slackwater.core.state.specs import Specs
 from slackwater.protocol import workers as link
 from slackwater.protocol.clients import Submit
 
@@ -192,11 +193,11 @@ class Recovery:
     def resent(self, submit: Submit) -> None:
         """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
         if self._strays.leases.are_any_inherited and not self._cluster.recovering:
-            self._cluster.inherited.update(spec.key for spec in submit.tasks)
+            self._cluster.inherited.update(Specs(submit).keys)
 
     def took_resent(self, submit: Submit) -> None:
-        for spec in submit.tasks[:1]:
-            if task := self._cluster.tasks.get(spec.key):
+        for key in Specs(submit).keys[:1]:
+            if task := self._cluster.tasks.get(key):
                 task.batch.is_new = False
 
     def tick(self) -> None:

@@ -26,9 +26,10 @@ from slackwater.core.state.records import (
     Task,
     further_result,
 )
+from slackwater.core.state.specs import Specs
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
-from slackwater.protocol.clients import Submit, TaskSpec
+from slackwater.protocol.clients import Options, Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
@@ -54,12 +55,13 @@ class Batches:
         self._gangs = gangs
 
     def add(
-        self, session: Session, submit: Submit, batch: Batch, hold: Callable[[Result, bool], None]
+        self, session: Session, specs: Specs, batch: Batch, hold: Callable[[Result, bool], None]
     ) -> None:
         """`hold` is called for each key that the batch holds, with whether its end is wanted."""
+        submit, batch.keys = specs.submit, specs.keys
         job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
-        tasks, orphans, shared = self._insert(job, groups, submit.tasks, batch)
+        tasks, orphans, shared = self._insert(job, groups, specs, batch)
         batch.live += len(tasks)
         job.live += len(tasks)
         session.tasks += len(tasks)
@@ -75,7 +77,7 @@ class Batches:
 
     @native
     def _insert(
-        self, job: Job, groups: list[Group], specs: list[TaskSpec], batch: Batch, /
+        self, job: Job, groups: list[Group], specs: Specs, batch: Batch, /
     ) -> tuple[list[Task], list[Task], dict[Result, None]]:
         """Makes idle tasks. Returns them, their orphans, and the inputs that several tasks take.
 
@@ -84,21 +86,23 @@ class Batches:
         """
 
     def _set_up(self, task: Task, spec: TaskSpec) -> None:
-        """The rest of making an exchange, a literal, a rank, or a task's child."""
-        cluster, options = self._cluster, spec.options
+        """The rest of making an exchange or a literal."""
         if spec.sections:
             keys = range(task.key + 1, task.key + len(spec.sections))
             further = {key: further_result(key, task) for key in keys}
             task.exchange = Exchange(spec.sections, [task.result, *further.values()])
-            cluster.further_results.update(further)
+            self._cluster.further_results.update(further)
         elif (literal := spec.literal) is not None:
             self._facts.assume(task.result, Fact.CHECKSUM, literal.checksum)
             data = spec.payload if literal.size <= INLINE_BYTES else None
             self._lifecycle.supply(task, literal.size, data)
-        elif options is not None and options.gang:
+
+    def _relate(self, task: Task, options: Options) -> None:
+        """The rest of making a rank, or a task's child."""
+        if options.gang and not (task.exchange or task.result.literal):
             self._gangs.add(task)
-        if options is not None and options.parent:
-            cluster.offspring.setdefault(options.parent, {})[task] = None
+        if options.parent:
+            self._cluster.offspring.setdefault(options.parent, {})[task] = None
             task.group.session.parent = session_of(options.parent)
 
     def drop(self, batch: Batch) -> None:

@@ -2,18 +2,22 @@
 
 from __future__ import annotations
 
+from array import array
+
 from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS
 from slackwater.core.scheduler.accounts import note_failure
-from slackwater.core.scheduler.durable import Durable, uploaded_literals
+from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming import plugins
 from slackwater.core.scheduler.naming.names import Names
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
+from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.native import native
-from slackwater.core.state.records import Result, Session
+from slackwater.core.state.records import Result, Session, Task
+from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import Shelf, StoredFile
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
@@ -60,7 +64,7 @@ class Intake:
         if isinstance(change, link.Submit):
             self._cluster.history.dead_literals += [
                 key
-                for key, _ in uploaded_literals(change)
+                for key, _ in Specs(change).uploaded_literals()
                 if session_of(key) == session.number and not self._cluster.result(key)
             ]
             self._release(session, change.release)
@@ -161,31 +165,31 @@ class Intake:
         return session is client
 
     def _submit(self, session: Session, submit: link.Submit) -> None:
-        if max(submit.job_steps, session.tasks + len(submit.tasks)) > MAX_SESSION_TASKS:
+        if (specs := Specs(submit)).fault:
+            raise _Refusal(f"the scheduler can't read this Submit: {specs.fault}")
+        if max(submit.job_steps, session.tasks + len(specs.keys)) > MAX_SESSION_TASKS:
             raise _Refusal(
                 f"a client may have at most {MAX_SESSION_TASKS:,} tasks at the scheduler"
             )
-        if submit.tasks:
-            self._check_batch(session, submit)
+        if specs.keys:
+            self._check_batch(session, specs)
             submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._durable.files.version_for(session.jobs.get(submit.job))
-            blob, uploaded = encode(submit), sum(size for _, size in uploaded_literals(submit))
+            blob, uploaded = encode(submit), sum(size for _, size in specs.uploaded_literals())
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
-            self._durable.commit_batch(submit, blob)
+            self._durable.commit_batch(specs, blob)
             self._names.work_accepted()
         self._release(session, submit.release)
 
-    def _check_batch(self, session: Session, submit: link.Submit) -> None:
-        specs = submit.tasks
-        keys = {spec.key for spec in specs}
-        if not session_of(min(keys)) == session_of(max(keys)) == session.number:
+    def _check_batch(self, session: Session, specs: Specs) -> None:
+        lowest, highest, is_reused = _check_keys(specs.keys, self._cluster.tasks)
+        if not session_of(lowest) == session_of(highest) == session.number:
             raise _Refusal("a task has a key of another client's")
-        reused = specs[0].key in self._durable.batches or len(keys) < len(specs)
-        if reused or self._cluster.tasks.has_any(keys):
+        if is_reused or specs.keys[0] in self._durable.batches:
             raise _Refusal("two tasks have the same key")
-        groups = len(submit.groups)
-        for spec in _doubtful(specs, groups):
+        groups = len(specs.submit.groups)
+        for spec in specs.unusual.values():
             if spec.group >= groups:
                 raise _Refusal(f"the task {spec.name} is in no group")
             if len(deps := spec.deps) > 1 and len(set(deps)) < len(deps):
@@ -224,8 +228,8 @@ class Intake:
 
 
 @native
-def _doubtful(specs: list[link.TaskSpec], groups: int, /) -> list[link.TaskSpec]:
-    """All but those with a group, a few distinct inputs, no options and no literal."""
+def _check_keys(keys: array[int], known: KeyMap[Task], /) -> tuple[int, int, bool]:
+    """The lowest, the highest, and whether any comes twice or is known already."""
 
 
 def _check_file(upload: link.UploadFile) -> None:

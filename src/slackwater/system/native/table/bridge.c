@@ -1,19 +1,20 @@
 /* See bridge.h. The Python side is core/state/native.py. */
+#include <pthread.h>
+#include <sched.h>
 #include <setjmp.h>
 #include <string.h>
 
 #include "table.h"
 
-enum { FEW_OWNED = 128 };
-
 /* One call from Python. They nest when the table calls back. */
-typedef struct Frame {
+typedef struct {
     jmp_buf on_error;
-    Any *owned, few[FEW_OWNED];
-    size_t count, room;
+    size_t first_owned;
+    pthread_t thread;
 } Frame;
 
-static _Thread_local Frame *current;
+static Frame *current;
+Owned owned;
 Entry *entries;
 uint64_t calls; /* but for those that nest */
 
@@ -29,7 +30,8 @@ static void note_in_hand(Frame *frame) {
     PyErr_Fetch(&kind, &error, &traceback), PyErr_NormalizeException(&kind, &error, &traceback);
     if (!error) return;
     Any in_hand = PyObject_GetAttrString(error, "in_hand") ?: (PyErr_Clear(), PyList_New(0));
-    for (size_t at = 0; in_hand && at < frame->count; at++) PyList_Insert(in_hand, at, frame->owned[at]);
+    for (size_t at = frame->first_owned; in_hand && at < owned.count; at++)
+        PyList_Insert(in_hand, at - frame->first_owned, owned.items[at]);
     if (in_hand) PyObject_SetAttrString(error, "in_hand", in_hand);
     Py_DecRef(in_hand), PyErr_Restore(kind, error, traceback);
 }
@@ -37,13 +39,18 @@ static void note_in_hand(Frame *frame) {
 Any enter(Body *body, ssize_t expected, Any self, Any const *args, ssize_t count) {
     if (count != expected)
         return PyErr_Format(PyExc_TypeError, "takes %zd arguments, not %zd", expected, count);
-    Frame frame, *outer = current;
-    frame.owned = frame.few, frame.count = 0, frame.room = FEW_OWNED;
+    Frame frame;
+    frame.thread = pthread_self();
+    while (current && !pthread_equal(current->thread, frame.thread)) { /* one is in the table at a time */
+        void *state = PyEval_SaveThread();
+        sched_yield(), PyEval_RestoreThread(state);
+    }
+    Frame *outer = current;
+    frame.first_owned = owned.count;
     current = &frame, calls += !outer;
     Any answer = attempt(body, self, args);
     if (!answer) note_in_hand(&frame);
-    scope_ends(&(size_t){0});
-    if (frame.owned != frame.few) PyMem_Free(frame.owned);
+    scope_ends(&frame.first_owned);
     current = outer;
     return answer;
 }
@@ -55,23 +62,11 @@ void throw(Any kind, const char *text) {
     unwind();
 }
 
-Any own(Any fresh) {
-    Frame *frame = current;
+void make_room_for(Any fresh) {
     if (!fresh) unwind();
-    if (frame->count == frame->room) {
-        bool is_first = frame->owned == frame->few;
-        Any *more = PyMem_Realloc(is_first ? NULL : frame->owned, 2 * frame->room * sizeof(Any));
-        if (!more) Py_DecRef(fresh), PyErr_NoMemory(), unwind();
-        if (is_first) memcpy(more, frame->few, sizeof frame->few);
-        frame->owned = more, frame->room *= 2;
-    }
-    return frame->owned[frame->count++] = fresh;
-}
-
-size_t scope_begins(void) { return current->count; }
-
-void scope_ends(size_t *mark) {
-    for (Frame *frame = current; frame->count > *mark;) Py_DecRef(frame->owned[--frame->count]);
+    Any *more = PyMem_Realloc(owned.items, (2 * owned.room + 128) * sizeof(Any));
+    if (!more) Py_DecRef(fresh), PyErr_NoMemory(), unwind();
+    owned.items = more, owned.room = 2 * owned.room + 128;
 }
 
 i64 as_int(Any number) {
@@ -185,6 +180,11 @@ Any take(Any dict, Any key) {
     return value;
 }
 
+static Any deque_append, deque_popleft;
+
+void enqueue(Any deque, Any value) { APPLY(deque_append, deque, value); }
+Any dequeue(Any deque) { return APPLY(deque_popleft, deque); }
+
 Any next_of(Any iterator) {
     Any value = PyIter_Next(iterator);
     return value || PyErr_Occurred() ? own(value) : NULL;
@@ -204,6 +204,9 @@ void free_object(Any object) {
 
 static Any define(Any unused, Any const *args) {
     Any types = args[0], functions = args[1], methods = args[2];
+    Any deque = own(PyObject_GetAttrString(own(PyImport_ImportModule("collections")), "deque"));
+    store(&deque_append, own(PyObject_GetAttrString(deque, "append")));
+    store(&deque_popleft, own(PyObject_GetAttrString(deque, "popleft")));
     define_records(types);
     define_index(types);
     define_by_key(types);

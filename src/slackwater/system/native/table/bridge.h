@@ -43,10 +43,20 @@ static inline ssize_t checked(ssize_t status) {
 
 /* --- References */
 
-Any own(Any fresh);
-size_t scope_begins(void);
-void scope_ends(size_t *mark);
-#define SCOPE __attribute__((cleanup(scope_ends), unused)) size_t scope_ = scope_begins()
+typedef struct { Any *items; size_t count, room; } Owned;
+extern Owned owned; /* by all the calls that are under way */
+void make_room_for(Any fresh);
+
+static inline Any own(Any fresh) {
+    if (__builtin_expect(!fresh || owned.count == owned.room, 0)) make_room_for(fresh);
+    return owned.items[owned.count++] = fresh;
+}
+
+static inline void scope_ends(size_t *mark) {
+    while (owned.count > *mark) Py_DecRef(owned.items[--owned.count]);
+}
+
+#define SCOPE __attribute__((cleanup(scope_ends), unused)) size_t scope_ = owned.count
 
 static inline Any new_reference(Any object) { return Py_IncRef(object), object; }
 static inline Any pin(Any object) { return own(new_reference(object)); }
@@ -66,8 +76,15 @@ static inline Any integer(i64 value) { return own(PyLong_FromLongLong(value)); }
 static inline Any real(double value) { return own(PyFloat_FromDouble(value)); }
 static inline Any boolean(bool value) { return value ? True : False; }
 
+static inline ssize_t length(Any container) {
+    Any type = type_of(container);
+    if (type == &PyList_Type || type == &PyTuple_Type) return ((SizedObject *)container)->size;
+    return type == &PyDict_Type ? PyDict_Size(container) : checked(PyObject_Size(container));
+}
+
 static inline bool truth(Any value) {
-    return value == True || (value != False && value != None && checked(PyObject_IsTrue(value)));
+    if (value == True || value == False || value == None) return value == True;
+    return type_of(value) == &PyDict_Type ? PyDict_Size(value) : checked(PyObject_IsTrue(value));
 }
 
 /* --- Attributes, and calls to Python */
@@ -147,13 +164,14 @@ void read_global(const char *module, Global *global);
 #define TUPLE(...) own(PyTuple_Pack(sizeof((Any[]){__VA_ARGS__}) / sizeof(Any), __VA_ARGS__))
 static inline Any new_list(void) { return own(PyList_New(0)); }
 static inline Any new_dict(void) { return own(PyDict_New()); }
-static inline ssize_t length(Any container) { return checked(PyObject_Size(container)); }
 static inline bool has(Any container, Any key) { return checked(PySequence_Contains(container, key)); }
 static inline void append(Any list, Any value) { checked(PyList_Append(list, value)); }
 static inline void put(Any dict, Any key, Any value) { checked(PyDict_SetItem(dict, key, value)); }
 Any item(Any list_or_tuple, ssize_t at);
 Any find(Any dict, Any key); /* or NULL */
 Any take(Any dict, Any key); /* removes it too */
+void enqueue(Any deque, Any value);
+Any dequeue(Any deque);
 Any next_of(Any iterator);   /* or NULL */
 
 /* Most of the scheduler's notes on keys are empty, so no integer is made for those. */

@@ -3,14 +3,18 @@
 
 #define CLUSTER "core.state.cluster"
 
+Result *result_with(Any cluster, i64 key) {
+    Any found = index_get(GET(cluster, tasks), key);
+    if (found) return as_task(found)->result;
+    found = index_get(GET(cluster, further_results), key);
+    return found ? as_result(found) : NULL;
+}
+
 Result *find_result(Any cluster, Any key) {
     int overflow;
     i64 number = PyLong_AsLongLongAndOverflow(key, &overflow);
     if (number == -1 && PyErr_Occurred()) unwind();
-    Any found = index_get(GET(cluster, tasks), number);
-    if (found) return as_task(found)->result;
-    found = index_get(GET(cluster, further_results), number);
-    return found ? as_result(found) : NULL;
+    return result_with(cluster, number);
 }
 
 NATIVE(Cluster_result, 1) { return find_result(self, args[0]) ?: None; }

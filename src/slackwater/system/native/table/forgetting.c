@@ -24,7 +24,7 @@ static void cut(Any self, Task *task) {
         if (!--dep->children) {
             throw_away(self, &dep->dependents);
             if (!dep->refs && !IS(GET(self, _cluster), recovering))
-                CALL(GET(self, candidates), append, dep->task);
+                enqueue(GET(self, candidates), dep->task);
         } else if (count_tasks(dep->dependents) > 16 * (i64)dep->children + 64)
             CALL(self, _start_compacting, dep);
     }

@@ -8,7 +8,7 @@ NATIVE(Lifecycle_hold, 1) { return hold(as_result(args[0])), None; }
 static void let_go(Any lifecycle, Result *result) {
     result->holds--, result->refs -= !RARE(result, CANCELLED);
     if (!result->refs && !IS(GET(lifecycle, _cluster), recovering))
-        CALL(GET(GET(lifecycle, _states), unneeded), append, result);
+        enqueue(GET(GET(lifecycle, _states), unneeded), result);
 }
 
 NATIVE(Lifecycle_let_go, 1) { return let_go(self, as_result(args[0])), None; }

@@ -8,7 +8,7 @@ Slice slice_of(Any queue) {
 
 static Any next_item(Slice *slice) {
     bool goes_on = slice->tasks_left-- > 0 && slice->inputs_left > 0 && length(slice->queue);
-    return goes_on ? CALL(slice->queue, popleft) : NULL;
+    return goes_on ? dequeue(slice->queue) : NULL;
 }
 
 Task *next_in(Slice *slice) {
@@ -48,7 +48,7 @@ NATIVE(Lifecycle_added, 1) {
     for (ssize_t at = 0; at < length(tasks); at++) {
         SCOPE;
         Result *result = as_task(item(tasks, at))->result;
-        if (!result->refs) CALL(unneeded, append, result);
+        if (!result->refs) enqueue(unneeded, result);
     }
     return None;
 }
@@ -102,7 +102,7 @@ NATIVE(Lifecycle__release_some, 0) {
         if (find(GET(self, _holding), result)) CALL(self, _let_contents_go, result);
         if (result->ready && result->holders && !result->literal) {
             strike_all(cluster, result), release(states, task);
-            if (!result->children) CALL(GET(GET(self, _forgetting), candidates), append, task);
+            if (!result->children) enqueue(GET(GET(self, _forgetting), candidates), task);
         } else {
             int state = task->state;
             CALL(self, _release, result);

@@ -6,6 +6,8 @@
 
 typedef void *Any; /* a Python object */
 typedef struct { ssize_t references; Any type; } Object;
+typedef struct { Object head; ssize_t size; } SizedObject; /* as a list or tuple begins */
+typedef struct { char *bytes; Any owner; ssize_t size, rest[7]; } Buffer;
 typedef struct { const char *name; void *function; int flags; const char *doc; } MethodDef;
 typedef struct { const char *name; int kind; ssize_t offset; int flags; const char *doc; } MemberDef;
 typedef struct { const char *name; void *get, *set; const char *doc; intptr_t closure; } GetSetDef;
@@ -26,7 +28,9 @@ extern Object PyBaseObject_Type, PyDict_Type, PyList_Type, PyMemberDescr_Type, P
 extern Object PyByteArray_Type, PyBytes_Type, PyFloat_Type, PyLong_Type;
 extern Any PyExc_KeyError, PyExc_OverflowError, PyExc_RuntimeError, PyExc_TypeError, PyExc_ValueError;
 
-void Py_IncRef(Any), Py_DecRef(Any), PyObject_GC_UnTrack(Any);
+void _Py_Dealloc(Any), PyObject_GC_UnTrack(Any), *PyEval_SaveThread(void), PyEval_RestoreThread(void *);
+int PyObject_GetBuffer(Any, Buffer *, int);
+void PyBuffer_Release(Buffer *);
 void *PyObject_Calloc(size_t, size_t), PyObject_Free(void *);
 void *PyMem_Calloc(size_t, size_t), *PyMem_Realloc(void *, size_t), PyMem_Free(void *);
 Any PyErr_Occurred(void), PyErr_NoMemory(void), PyErr_Format(Any, const char *, ...);
@@ -46,7 +50,7 @@ Any PyObject_Vectorcall(Any, Any const *, size_t, Any);
 Any PyObject_VectorcallMethod(Any, Any const *, size_t, Any);
 int PyObject_SetAttr(Any, Any, Any), PyObject_IsTrue(Any), PyObject_RichCompareBool(Any, Any, int);
 int PySequence_Contains(Any, Any), PySet_Add(Any, Any), PySet_Discard(Any, Any);
-ssize_t PyObject_Size(Any);
+ssize_t PyObject_Size(Any), PyDict_Size(Any);
 
 Any Py_BuildValue(const char *, ...), PyLong_FromLongLong(long long), PyFloat_FromDouble(double);
 long long PyLong_AsLongLongAndOverflow(Any, int *);
@@ -72,3 +76,12 @@ int PyDict_SetItemString(Any, const char *, Any), PyDict_Next(Any, ssize_t *, An
 #define False ((Any)&_Py_FalseStruct)
 
 static inline Any type_of(Any object) { return ((Object *)object)->type; }
+
+/* As in the stable ABI of 3.11, which immortal objects are made to bear (PEP 683). Both take NULL. */
+static inline void Py_IncRef(Any object) {
+    if (object) ((Object *)object)->references++;
+}
+
+static inline void Py_DecRef(Any object) {
+    if (object && !--((Object *)object)->references) _Py_Dealloc(object);
+}

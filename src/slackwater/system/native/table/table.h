@@ -62,6 +62,10 @@ static inline bool has_team(Task *task) { return task->options != None && GET(ta
 #define RECORDS "core.state.records"
 #define TUNING "core.scheduler.tuning"
 
+typedef struct { char *bytes; ssize_t size; } Text;
+
+static inline Any bytes_of(Text text) { return own(PyBytes_FromStringAndSize(text.bytes, text.size)); }
+
 /* bridge.c */
 Any define_type(Any types, TypeSpec *spec);
 void free_object(Any object);
@@ -78,7 +82,8 @@ void fetch_place(Any map, i64 key); /* into the cache */
 void define_records(Any types);
 Task *as_task(Any object);
 Result *as_result(Any object);
-Task *new_task(i64 key, Any name, Any group, Any batch, Any deps, Any payload, Any pattern,
+/* Its inputs are the last `degree` things to have been owned. */
+Task *new_task(i64 key, Text name, Any group, Any batch, ssize_t degree, Text payload, Any pattern,
                Any options);
 void set_rare(Any **rare, int field, Any value);
 void clear_deps(Task *task), empty_task(Task *task);
@@ -91,7 +96,6 @@ bool is_needed(Task *task);
 
 /* payloads.c */
 enum { LONGEST_PATTERN = 4095 }; /* and the longest payload that has one */
-typedef struct { char *bytes; ssize_t size; } Text;
 Text text_of(Any bytes);
 Text payload_of(Task *task, char space[LONGEST_PATTERN]);
 ssize_t abridge(Text payload, Text pattern, char *out, ssize_t room); /* -1 if it does not fit */
@@ -103,6 +107,7 @@ Any index_get(Any index, i64 key); /* or NULL */
 void index_put(Any index, i64 key, Any value), index_remove(Any index, i64 key);
 
 /* cluster.c */
+Result *result_with(Any cluster, i64 key); /* or NULL */
 Result *find_result(Any cluster, Any key); /* or NULL */
 Any only_holder(Result *result);          /* or NULL */
 void record_copy(Any cluster, Result *result, Any worker, Any copy);

@@ -53,14 +53,14 @@ void begin_waiting(Any states, Task *task, Any idle_inputs) {
         }
     }
     if (is_doomed)
-        CALL(GET(states, doomed), append, task);
+        enqueue(GET(states, doomed), task);
     else if (awaited && awaited->task->state != FAILED)
         add_task(&awaited->waiters, task);
     else {
         Any unchecked = GET(states, unchecked);
         bool is_crowd = length(unchecked) > WHOLE(TRANSITIONS, CROWD) &&
                         INT(job_of(task), active) > WHOLE(TRANSITIONS, SMALL_JOB);
-        CALL(is_crowd ? GET(states, crowd) : unchecked, append, task);
+        enqueue(is_crowd ? GET(states, crowd) : unchecked, task);
     }
 }
 
@@ -95,7 +95,7 @@ NATIVE(Transitions__leave_worker, 1) { return leave_worker(self, as_task(args[0]
 static void let_inputs_go(Any states, Task *task) {
     EACH_DEP(dep, task) if (!--dep->refs) {
         SCOPE;
-        CALL(GET(states, unneeded), append, dep);
+        enqueue(GET(states, unneeded), dep);
     }
 }
 
@@ -114,7 +114,7 @@ static void wake(Any states, Result *result) {
     Any crowd = take_crowd(&result->waiters);
     if (crowd) CALL(states, _wake_crowd, crowd);
     for (ssize_t at = 0; at < count_tasks(result->waiters); at++)
-        CALL(GET(states, unchecked), append, task_at(result->waiters, at));
+        enqueue(GET(states, unchecked), task_at(result->waiters, at));
     store(&result->waiters, NULL);
 }
 
@@ -139,7 +139,7 @@ void finish(Any states, Task *task) {
         result->ready = true;
         if (result->waiters) wake(states, result);
         notify(result);
-        if (!result->refs && !IS(cluster, recovering)) CALL(GET(states, unneeded), append, result);
+        if (!result->refs && !IS(cluster, recovering)) enqueue(GET(states, unneeded), result);
     }
 }
 
