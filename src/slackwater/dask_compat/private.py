@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Hashable
+from functools import cache
 from typing import Any
 
 import dask
@@ -43,6 +44,7 @@ def column_operations() -> tuple[type, ...]:
     return () if frames is None else (frames.Elemwise, frames.Filter)
 
 
+@cache
 def slicing_functions() -> tuple[Any, Any]:
     """What slices a block, and what takes from one, whose index comes second in a pair."""
     from dask.array._shuffle import _getitem

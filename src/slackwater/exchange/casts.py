@@ -28,8 +28,8 @@ Seam = tuple[arrays.Runs, ...]  # along one axis, the widths of an output's piec
 Survey = list[tuple[tuple[Step, ...], dict[Place, Any]]]  # each step's axes, and its empty blocks
 
 
-def cut(block: Any, *spans: arrays.Span) -> Rows:
-    rows = arrays.cut(block, *spans)
+def cut(block: Any, *spans: arrays.Span, crop: arrays.Crop = ()) -> Rows:
+    rows = arrays.cut(block, *spans, crop=crop)
     rows.note = serialize(block[(slice(0),) * len(spans)], dense=True).tobytes()
     return rows
 
@@ -59,10 +59,12 @@ def survey(axes: tuple[History, ...], parts: list[Notes]) -> Survey:
     return steps
 
 
-def join(runs: list[Rows], steps: Survey, output: Place, *widths: arrays.Runs) -> Any:
+def join(
+    runs: list[Rows], steps: Survey, output: Place, *widths: arrays.Runs, crop: arrays.Crop = ()
+) -> Any:
     if not steps:
-        return arrays.join(runs, *widths)
-    return _joined(arrays.pieces_of(runs, *widths), steps, output, widths)
+        return arrays.join(runs, *widths, crop=crop)
+    return _joined(arrays.pieces_of(runs, *widths, crop=crop), steps, output, widths)
 
 
 def sew(steps: Survey, output: Place, axes: tuple[Seam, ...], parts: list[list[Any]]) -> Any:

@@ -24,7 +24,7 @@ class _Unfused(Task):
 
 
 class Meeting(_Unfused):
-    """Its arguments are the number of sections, and then the sources."""
+    """Its arguments are the number of sections, and then the sources. A rechunk's has `rulers`."""
 
     __slots__ = ()
 
@@ -36,12 +36,13 @@ class Section(_Unfused):
 
 
 def declare(
-    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int
+    name: str, cuts: Sequence[Any], joins: Mapping[int, tuple[Any, ...]], count: int, **notes: Any
 ) -> dict[Any, Any]:
     """The nodes of an exchange with `count` outputs, of which `joins` has those that are wanted.
 
     Each of `cuts` is a task that gives a source's `Rows`. Each of `joins` is an output's key, a
     function that makes the output from a list of `Rows`, and that function's further arguments.
+    The meeting keeps the `notes`, for whoever plans it.
     """
     keys = [(f"divide-{name}", source) for source in range(len(cuts))]
     layer: dict[Any, Any] = {
@@ -49,7 +50,7 @@ def declare(
         for key, cut in zip(keys, cuts, strict=True)
     }
     meeting = f"exchange-{name}", 0
-    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys))
+    layer[meeting] = Meeting(meeting, steps.meet, count, *map(TaskRef, keys), **notes)
     for output, (key, function, *arguments) in joins.items():
         section = f"section-{name}", output
         layer[section] = Section(section, steps.section, TaskRef(meeting), output)

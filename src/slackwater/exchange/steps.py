@@ -43,12 +43,12 @@ def regroup(sections: Any, count: int) -> Packed:
     return _block(runs, sections, count, FOLLOWS_FROM_INPUTS)
 
 
-def join(function: Callable[..., Any], sections: Any, *arguments: Any) -> Any:
+def join(function: Callable[..., Any], sections: Any, *arguments: Any, **keywords: Any) -> Any:
     """Concatenates one output's pieces. This is not a relational join."""
-    return function(from_sections(sections), *arguments)
+    return function(from_sections(sections), *arguments, **keywords)
 
 
-def meet(count: int, *cut: Rows) -> list[bytes]:
+def meet(count: int, *cut: Rows, rulers: object = ()) -> list[bytes]:
     """What an exchange task stands for, when one of Dask's own schedulers runs the graph."""
     return [divide(rows, source, count).tobytes() for source, rows in enumerate(cut)]
 

@@ -16,6 +16,7 @@ from dask.task_spec import Alias, GraphNode, Task, TaskRef
 
 from slackwater.exchange import steps
 from slackwater.exchange.declaring import Meeting, Section
+from slackwater.graph.crops import Crops
 from slackwater.graph.edges import Numbers
 from slackwater.graph.grids import Grid, Place, grid_for
 from slackwater.graph.grids import Survey as Survey
@@ -39,6 +40,8 @@ class Plan:
         self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
         meetings = of_kind(topology, Meeting)
+        for tasks in map(Crops(topology).narrowed, meetings):
+            self.graph |= tasks
         self._inline_merge_sides(meetings)
         self._shared: dict[int, Grid] = {}  # by the number of outputs, laid out for the largest
         survey = cache(survey)

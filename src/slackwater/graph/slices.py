@@ -61,9 +61,8 @@ class _Finder:
 
     def __init__(self, topology: Topology, sizes: Sizes, chunks: Mapping[str, float]) -> None:
         self._topology, self._chunks = topology, chunks
-        self._getitem, self._take = functions = slicing_functions()
         self.found: dict[int, _Slice] = {}
-        if topology.reader.functions.keys().isdisjoint(ids := set(map(id, functions))):
+        if topology.reader.functions.keys().isdisjoint(ids := set(map(id, slicing_functions()))):
             return
         edges = topology.edges
         edges = edges.where(edges.reversed().uses()[edges.owners] == 1)
@@ -81,7 +80,7 @@ class _Finder:
             self._find(node, DEEPEST)
 
     def _find(self, node: int, depth: int) -> _Slice | None:
-        if not depth or (index := self._index_of(self._topology.nodes[node])) is None:
+        if not depth or (index := index_of(self._topology, node)) is None:
             return None
         if (source := self._sources[node]) in self._sources:
             outer = self._find(source, depth - 1)
@@ -101,17 +100,20 @@ class _Finder:
         size = prod(shape) * array.itemsize
         return _Slice(node, node, shape, size, size) if size > 0 else None
 
-    def _index_of(self, task: Any) -> Any:
-        if type(task) is not Task or task.kwargs or len(task.args) != 2:
-            return None
-        block, index = task.args
-        if type(index) is TaskRef:
-            index = self._topology.constants.get(self._topology.index[index.key])
-        elif type(index) is DataNode:
-            index = index.value
-        if type(block) not in (TaskRef, Alias) or type(index) is not tuple:
-            return None
-        return index[1] if task.func is self._take else index
+
+def index_of(topology: Topology, node: int) -> tuple[Any, ...] | None:
+    """None unless it is one of Dask's slices or takes of a block."""
+    task, (getitem, take) = topology.nodes[node], slicing_functions()
+    if type(task) is not Task or task.kwargs or len(task.args) != 2:
+        return None
+    block, index = task.args
+    if type(index) is TaskRef:
+        index = topology.constants.get(topology.index[index.key])
+    elif type(index) is DataNode:
+        index = index.value
+    if type(block) not in (TaskRef, Alias) or type(index) is not tuple:
+        return None
+    return index[1] if task.func is take else index if task.func is getitem else None
 
 
 def _sliced(shape: Shape, index: tuple[Any, ...]) -> Shape | None:

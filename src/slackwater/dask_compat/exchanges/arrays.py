@@ -45,6 +45,15 @@ Crossed = list[Pieces]  # by new chunk
 class _Band:
     sources: list[tuple[int, arrays.Span]]  # by old chunk
     outputs: dict[int, arrays.Runs]  # by new chunk, with the widths of its pieces in this band
+    firsts: Pieces  # of each new chunk in this band
+
+    def ruler(self, old: list[int], new: list[int]) -> arrays.Ruler:
+        """Takes the edges of all the old and new chunks."""
+        pairs = zip(self.outputs, self.firsts, strict=True)
+        outputs = (
+            (new[at], new[at + 1], old[source] + int(cut.start)) for at, (source, cut) in pairs
+        )
+        return arrays.Ruler(tuple(old[source] for source, _ in self.sources), tuple(outputs))
 
     @property
     def width(self) -> int:
@@ -103,7 +112,9 @@ def _exchanged(x: Any, steps: list[Chunks], token: str, old_to_new: Any) -> Any:
     layer = _Layer(x, token, bands, is_surveyed=len(steps) > 1)
     for region in product(*regions):
         layer.add(region)
-    graph = HighLevelGraph.from_collections(layer.name, layer.finish(), dependencies=[x])
+    graph = HighLevelGraph.from_collections(
+        layer.name, layer.finish(x.chunks, chunks), dependencies=[x]
+    )
     return type(x)(graph, layer.name, chunks, meta=x)
 
 
@@ -134,7 +145,8 @@ class _Layer:
             join = (casts.join, survey, at) if self._is_surveyed else (arrays.join,)
             self._joins[parts[0]][at] = (self.name, *at), *join, *self._widths(parts[0], at)
 
-    def finish(self) -> ExchangeLayer:
+    def finish(self, *old_and_new: Chunks) -> ExchangeLayer:
+        edges = [[[0, *accumulate(map(int, axis))] for axis in each] for each in old_and_new]
         cut = casts.cut if self._is_surveyed else arrays.cut
         for number, (part, by_output) in enumerate(self._joins.items()):
             bands = [axis[index] for axis, index in zip(self._bands, part, strict=True)]
@@ -145,7 +157,8 @@ class _Layer:
             sources = (zip(*each, strict=True) for each in product(*(b.sources for b in bands)))
             tasks = [Task(None, cut, TaskRef((self._source, *at)), *spans) for at, spans in sources]
             label = f"rechunk-{self._token}-{number}"
-            self._tasks |= declare(label, tasks, dict(enumerate(joins)), len(joins))
+            rulers = tuple(map(_Band.ruler, bands, *edges))
+            self._tasks |= declare(label, tasks, dict(enumerate(joins)), len(joins), rulers=rulers)
             size = self._itemsize * math.prod(band.width for band in bands) / len(tasks)
             self._tasks.chunk_bytes[f"divide-{label}"] = size
         return ExchangeLayer(self._tasks)
@@ -211,7 +224,8 @@ def _band(old: tuple[int, ...], sources: list[int], outputs: dict[int, Pieces]) 
         first, slices = cuts.get(source, (0, []))  # it may only pass on its type
         start = int(slices[0].start) if slices else 0
         spans.append((source, (old[source], start, _runs(slices), first, len(outputs))))
-    return _Band(spans, {new: _runs(each for _, each in pieces) for new, pieces in outputs.items()})
+    widths = {new: _runs(each for _, each in pieces) for new, pieces in outputs.items()}
+    return _Band(spans, widths, [pieces[0] for pieces in outputs.values()])
 
 
 def _width(pieces: Pieces) -> int:
