@@ -35,3 +35,9 @@ We had expected the scheduler to. But it mostly used half a core.
   In the run of 153.6 s it filled its disk, and 49 s later was given up as silent for 4 s, so its results
   were made again. Its log was empty, and the cause of that silence is not known.
 - **1,000 paced nodes** take 0.4 to 0.5 of the deciding core, where version 0.4 took 0.9. The floor is 154 s.
+
+## Further questions for real machines
+
+- One relay encrypts 400 MiB a second on loopback, and a broadcast is already relayed as it arrives. Where do
+  its other 7 s go on real links: in changes of parent, in one TCP stream, or in new pages? Six machines can tell.
+- What do a new machine's pages and disk allow a night that keeps 24 GiB under a cap of 16?
