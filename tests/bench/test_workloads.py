@@ -16,6 +16,7 @@ from benchmarks.compare.catalogue import (
 )
 from benchmarks.compare.workloads.fairness import Fairness
 from benchmarks.compare.workloads.replicas import HotKeys, farthest_next_use_bytes
+from slackwater import LocalCluster
 from slackwater.bench import kernels
 from slackwater.bench.audit import Usage
 from slackwater.bench.workload import Size
@@ -108,11 +109,21 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
         assert job.run(client) == job.reference()
 
 
+@pytest.fixture(scope="module")
+def roomy():
+    """At any size, a task of `sessions` needs 340 MiB for its catalogue and that one's index."""
+    with (
+        LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
+        Client(cluster, set_as_default=False) as client,
+    ):
+        yield client
+
+
 @pytest.mark.parametrize("name", EXCHANGES | NIGHTS | HOT)
-def test_large_jobs_match_their_references_at_a_small_size(name, client):
+def test_large_jobs_match_their_references_at_a_small_size(name, roomy):
     job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
     job.prepare(None)
-    assert job.run(client) == job.reference()
+    assert job.run(roomy) == job.reference()
 
 
 @pytest.mark.parametrize("name", NIGHTS)
