@@ -144,8 +144,8 @@ def run(world: World) -> None:
         # A task that must run again may rightly wait for a blocked holder.
         world.run_until(lambda: not any(w.blocked for w in world.workers.values()), 300.0)
         # What a disk was given while it was slow keeps that rate, so its fault lasts until then.
-        ends = (each.host.disk.free_at for each in world.workers.values())
-        world.run_for(max(max(ends, default=0.0) - world.clock.now, 0.0))
+        disks = [world.store.pipe, *(each.host.disk for each in world.workers.values())]
+        world.run_for(max(max(each.free_at for each in disks) - world.clock.now, 0.0))
         world.settle(within=300.0)
         world.run_for(world.pace.heartbeat)  # for the last records to be made
         world.check_at_end()

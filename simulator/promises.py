@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
 from simulator.work import checksum_of
+from slackwater.core.scheduler import chores as slices
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
@@ -20,6 +21,8 @@ from slackwater.protocol.exchanges import Assemble, Directory
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
+
+SPARE_SLICES = 2  # one that is cut short, and one that waits for a fresh turn
 
 
 class WorkerWatch:
@@ -138,13 +141,27 @@ class WorkerWatch:
             self._tiny_bytes += len(copy.data)
 
 
+class _Deadline:
+    """For one worker's copies to be recorded or struck, by a chore that takes turns with others."""
+
+    def __init__(self, copies: int) -> None:
+        self._slices = SPARE_SLICES + copies // slices.TASKS_AT_ONCE
+        self._turns = self._most_chores = 0
+
+    def passes(self, chores: int, have_waited: bool) -> bool:
+        self._turns += not have_waited
+        self._most_chores = max(self._most_chores, chores)
+        return not chores or self._turns > self._slices * self._most_chores
+
+
 class SchedulerWatch:
     def __init__(self, cluster: Cluster) -> None:
         self.processes: dict[records.Worker, Worker] = {}
         self._cluster = cluster
         self._heard: dict[records.Worker, dict[int, int]] = {}
         self._touched: list[tuple[records.Worker, int]] = []
-        self._left: list[records.Worker] = []
+        self._joining: dict[records.Worker, _Deadline] = {}
+        self._left: dict[records.Worker, _Deadline] = {}
         self._vouched: set[tuple[records.Worker, int, int]] = set()
         self._orphaned: list[tuple[records.Result, int, records.Worker]] = []
         self._strike = cluster.strike
@@ -154,12 +171,13 @@ class SchedulerWatch:
 
     def joined(self, record: records.Worker, process: Worker, hello: link.Register) -> None:
         self.processes[record] = process
+        self._joining[record] = _Deadline(len(hello.inventory))
         self._heard[record] = {each.key: each.copy for each in hello.inventory}
         process.watch.on_record = self._heard[record]
         self._touched += [(record, each.key) for each in hello.inventory]
 
     def left(self, record: records.Worker) -> None:
-        self._left.append(record)
+        self._left[record] = _Deadline(len(record.held))
         del self.processes[record], self._heard[record]
 
     def hears(self, record: records.Worker, messages: Iterable[link.FromWorker]) -> None:
@@ -186,16 +204,26 @@ class SchedulerWatch:
         self._orphaned.clear()
         self._vouched.clear()
 
-    def check_record(self, has_chores: bool) -> None:
-        """Only while the scheduler has chores may a worker be partly joined, or partly gone."""
-        self._left = [record for record in self._left if record.held]
-        if self._left and not has_chores:
-            raise Violation(f"promise 4: {self._left[0].name} has left, and is still a holder")
+    def check_record(self, chores: int, have_waited: bool) -> None:
+        """A worker may be partly joined, or partly gone, only for as long as its copies take.
+
+        So many `chores` are left after this turn. They `have_waited` if a failure was spreading.
+        """
+        for record in list(self._left):
+            if not record.held:
+                del self._left[record]
+            elif self._left[record].passes(chores, have_waited):
+                raise Violation(f"promise 4: {record.name} has left, and is still a holder")
+        for record in list(self._joining):
+            if not record.alive or self._cluster.workers.get(record.name) is record:
+                del self._joining[record]
+            elif self._joining[record].passes(chores, have_waited):
+                raise Violation(f"promise 4: {record.name} is still only partly joined")
         if self._cluster.recovering:
             return
         touched, self._touched = self._touched, []
         for record, key in touched:
-            if has_chores and record.alive and self._cluster.workers.get(record.name) is not record:
+            if record in self._joining:
                 self._touched.append((record, key))
             elif record.alive:
                 held = record.held.get(key)

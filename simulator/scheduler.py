@@ -138,7 +138,8 @@ class Scheduler(Process):
         return self.machine.handle(event, self.clock.now)
 
     def _step(self) -> None:
-        world = self.world
+        world, engine = self.world, self.machine.engine
+        have_waited = bool(engine.failures.spreading)
         behind = world.behind > 0 and world.random.random() < world.behind
         ready = self.machine.ready(self.clock.now, behind)
         self.journal.recent.extend(ready.recent)
@@ -155,7 +156,8 @@ class Scheduler(Process):
         for errand in ready.store_errands:
             world.store.run(self, errand, partial(self._store_answered, errand))
         if not self.machine.interlude.is_on:
-            self.watch.check_record(has_chores=bool(self.machine.engine.lifecycle.chores.pending))
+            chores = len(engine.lifecycle.chores.pending)
+            self.watch.check_record(chores, have_waited or bool(engine.failures.spreading))
         self._awake = ready.again_in == 0
         self._busy_turns = self._busy_turns + 1 if self._awake else 0
         if self._busy_turns > MOST_BUSY_TURNS:

@@ -24,7 +24,7 @@ class Store:
         self.objects: dict[str, bool] = {}  # and whether each is whole
         self.pipe = Pipe(world.clock, RATE)
         self.outages = 0
-        self.is_harmed = False  # so it may have lost what it was trusted with
+        self._harmed: set[str] = set()  # these were whole, and so may rightly be trusted
         self._stamps: dict[int, int] = {}
         self._world = world
 
@@ -38,14 +38,15 @@ class Store:
 
     def harm(self, share: float, removes: bool) -> None:
         self._world.faults += 1
-        self.is_harmed = True
         for name in [each for each in self.objects if self._world.random.random() < share]:
+            if self.objects[name]:
+                self._harmed.add(name)
             self.objects[name] = False
             if removes:
                 del self.objects[name]
 
     def stands_in(self, stored: Object | None) -> bool:
-        return stored is not None and (self.objects.get(stored.name, False) or self.is_harmed)
+        return stored is not None and (self.objects.get(stored.name) or stored.name in self._harmed)
 
     def run(self, process: Process, errand: Errand, answer: Answer) -> None:
         """It takes effect at its end, so that of a frozen process does so late."""
@@ -75,6 +76,7 @@ class Store:
         if any(each.object == stored and not each.is_doomed for each in rows):
             raise Violation(f"promise 1: {stored} was deleted while it was on record")
         self.objects.pop(stored.name, None)
+        self._harmed.discard(stored.name)
 
     def _count_outage(self, change: int) -> None:
         self._world.faults += 1

@@ -17,6 +17,7 @@ from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.fleet.juries import Juries
+from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.recovering import roll_call
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
@@ -30,6 +31,7 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.protocol.clients import Options
+from slackwater.protocol.store import Object
 
 
 def trust_the_count(self, task, worker, reason):
@@ -124,6 +126,29 @@ def test_random_seeds_find_a_broken_system(breakage, monkeypatch):
     with pytest.raises(Violation, match=expected):
         for seed in range(1000):
             chaos.run(chaos.build(seed))
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "expected"),
+    [(Claims, "inventory", "only partly joined"), (Membership, "_lose_copies", "still a holder")],
+)
+def test_random_seeds_find_a_chore_that_dawdles(owner, name, expected, monkeypatch):
+    def dawdle(*arguments, chore=getattr(owner, name)):
+        yield from [None] * 100
+        yield from chore(*arguments)
+
+    monkeypatch.setattr(owner, name, dawdle)
+    with pytest.raises(Violation, match=f"promise 4: .* {expected}"):
+        for seed in range(1000):
+            chaos.run(chaos.build(seed))
+
+
+def test_harm_to_a_store_excuses_only_the_whole_objects_that_it_met():
+    store = World(seed=0).store
+    store.objects |= {"whole": True, "half written": False}
+    store.harm(share=1.0, removes=True)
+    names = "whole", "half written", "unwritten"
+    assert [name for name in names if store.stands_in(Object(name, 1, 1, 1))] == ["whole"]
 
 
 def test_wide_graphs_find_generations_that_mix(monkeypatch):
