@@ -34,8 +34,6 @@ _SCHEDULER = [
     "cluster.progress",
     "cluster.finishing_runs",
     "engine.keeping.unwritten",
-    "engine.placement._shares.active",
-    "engine.placement._lanes",
     "engine.failures._missing",
     "engine.states._exchanges_of",
     "engine.capacity._held_back",
@@ -85,6 +83,8 @@ def _leftovers(name: str, owner: object, paths: list[str]) -> Iterator[str]:
 def leaks(world: World) -> Iterator[str]:
     machine = world.scheduler.machine
     yield from _leftovers("scheduler", machine, _SCHEDULER)
+    for placement in machine.engine.placement.values():
+        yield from _leftovers("placement", placement, ["_shares.active", "_lanes"])
     for record in machine.cluster.workers.values():
         yield from _leftovers(f"record of {record.name}", record, _RECORD)
     for worker in world.addresses.values():

@@ -104,14 +104,12 @@ def test_version_mismatches_are_warned_of(scheduler):
         Client(scheduler.address, token=TOKEN, set_as_default=False).close()
 
 
-def test_another_minor_version_of_python_can_ask_but_not_submit(scheduler, background):
-    scheduler.welcome.versions[0]["python"] = "3.4.0"
-    with pytest.warns(UserWarning), Client(scheduler.address, token=TOKEN) as client:
-        answer = background(client.ask, "status")
-        scheduler.say(Answer(scheduler.expect(Ask).request, "fine"))
-        assert answer.result() == "fine"
-        with pytest.raises(ClusterError, match=r"the scheduler runs 3\.4\.0"):
-            client.submit(neg, 1)
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_the_scheduler_needs_none_of_the_clients_versions(scheduler):
+    scheduler.welcome.versions[0] |= {"python": "3.4.0", "numpy": "0.9"}
+    with Client(scheduler.address, token=TOKEN) as client:
+        future = client.submit(neg, 1)
+        assert scheduler.expect(Submit).want == [future.id]
 
 
 def test_a_refused_batch_fails_its_futures_and_is_never_sent_again(scheduler, client):

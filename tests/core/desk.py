@@ -67,8 +67,8 @@ class Desk:
         for message in [*pages, msgspec.structs.replace(hello, **fields)]:
             self.handle(events.WorkerSpoke(name, [message]))
 
-    def client(self, number, user="ann", ticket=0, sent=0):
-        return Client(self, number, user, ticket, sent)
+    def client(self, number, user="ann", ticket=0, sent=0, environment=""):
+        return Client(self, number, user, ticket, sent, environment)
 
 
 class FollowedDesk(Desk):
@@ -85,10 +85,10 @@ class FollowedDesk(Desk):
 
 
 class Client:
-    def __init__(self, desk, number, user, ticket, sent=0):
+    def __init__(self, desk, number, user, ticket, sent=0, environment=""):
         self.desk, self.number, self.link = desk, number, f"client {number} at {desk.now}"
         self._keys, self._requests = count(number << COUNTER_BITS), count(1)
-        hello = clients.ClientHello(number, user, sent=sent)
+        hello = clients.ClientHello(number, user, sent=sent, environment=environment)
         desk.handle(events.ClientSpoke(self.link, [hello], ticket))
         self.seq = next((each.seq for each in self.heard(clients.ClientWelcome)), None)
 

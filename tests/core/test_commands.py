@@ -175,10 +175,3 @@ def test_a_second_worker_of_one_name_is_let_in_only_if_the_first_is_silent(desk)
         desk.now += 0.025
         desk.handle(events.Tick())
     assert desk.heard("heir", workers.WorkerWelcome) and "a" in desk.closed
-
-
-def test_a_worker_with_another_minor_version_of_python_is_refused_by_name(desk):
-    desk.worker("patched", versions={"python": "3.12.9"})
-    desk.worker("other", versions={"python": "3.13.0"})
-    assert list(desk.cluster.workers) == ["patched"]
-    assert "Python 3.13.0 and the scheduler runs 3.12.1" in desk.mail["other"][0].reason

@@ -130,15 +130,13 @@ def test_a_standby_on_another_machines_loopback_is_refused(fleet):
 ANOTHER_PYTHON = "import platform\nplatform.python_version = lambda: '3.99.0'\n"
 
 
-def test_a_standby_on_another_python_is_refused(fleet):
-    """A standby that could not serve the cluster's workers must not count as one."""
+def test_a_standby_on_another_python_joins(fleet):
     (site := fleet.folder / "site").mkdir()
     (site / "sitecustomize.py").write_text(ANOTHER_PYTHON)
     schedulers = Schedulers(fleet)
     schedulers.start("a")
     client = fleet.client()
-    assert not joins(schedulers.start("b", PYTHONPATH=str(site)), client)
-    assert "3.99" in fleet.log("b")
+    assert joins(schedulers.start("b", PYTHONPATH=str(site)), client)
 
 
 def test_a_standby_takes_over_though_it_cannot_print(fleet):

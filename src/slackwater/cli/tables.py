@@ -59,6 +59,13 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     _say(f"Dashboard: {dashboard_link}")
     for finding in problems(status) + remarks(status):
         _say(f"! {finding}")
+    _table(
+        ["ENVIRONMENT", ">WORKERS", ">SLOTS", ">RUNNING JOBS"],
+        (
+            [e.id, f"{e.workers:,}", f"{e.slots:,}", f"{e.running_jobs:,}"]
+            for e in status.environments
+        ),
+    )
     _show_workers(status.workers, every_worker)
     _table(
         ["USER", ">HOLDS", ">RUNNING JOBS"],

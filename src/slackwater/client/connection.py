@@ -7,7 +7,7 @@ import os
 import pwd
 import warnings
 import weakref
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Collection, Generator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
 from typing import Any, Self
@@ -20,6 +20,7 @@ from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.link import Link
 from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.config.settings import check_environment_name
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order
 from slackwater.net import scheduler_file as files
@@ -33,6 +34,7 @@ from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Cancel
+from slackwater.protocol.environments import COMPARED, NAME, environment_of
 from slackwater.system.imports import refuse_unknown_versions
 from slackwater.task import worker
 
@@ -62,6 +64,8 @@ class Connection(MaybeAsynchronous):
         scheduler_file: str | os.PathLike[str] | None = None,
         asynchronous: bool = False,
         loop: object = None,
+        environment: str | None = None,
+        ignore_versions: Collection[str] = (),
         **kwargs: Any,
     ) -> None:
         """Connects to an address or a cluster, waiting up to `timeout` for its scheduler.
@@ -70,6 +74,8 @@ class Connection(MaybeAsynchronous):
         LocalCluster with `kwargs`.
         Slots and memory are shared out by `name`, which is the login name by default.
         A user's own token sets the name. An `asynchronous` client serves any `loop`.
+        Tasks run on workers that were given the name `environment`, and whose Python and libraries
+        match this process's, but for those in `ignore_versions`.
         """
         refuse_unknown_versions()
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
@@ -87,6 +93,9 @@ class Connection(MaybeAsynchronous):
                 f"when it connects to an existing cluster ({address})"
             )
         self.name = _login_name() if name is None else str(name)
+        if address is None and environment is not None:
+            kwargs["environment"] = environment
+        self._environment = _own_environment(environment, address, ignore_versions)
         self.cluster: Any = None
         self._uploaded: dict[str, str] = {}  # a token of each file's contents, by its name
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
@@ -112,11 +121,12 @@ class Connection(MaybeAsynchronous):
                 token = token or getattr(self.cluster, "token", None)
             cleanup.callback(self._callbacks.shutdown, wait=False)
             token = token.strip() if token else _of_task(address)
-            link = Link(address, token, self.name, self.timeout, self._file)
+            link = Link(address, token, self.name, self.timeout, self._file, self._environment)
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
-            if differences := version_differences(link.welcome.versions):
-                warnings.warn(differences, VersionMismatchWarning, stacklevel=3)
+            differences = version_differences(link.welcome.versions[1:])
+            for text in filter(None, [differences, *link.welcome.warnings]):
+                warnings.warn(text, VersionMismatchWarning, stacklevel=3)
             self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
         self.link = link
         defaults.everyone.add(self)
@@ -248,14 +258,25 @@ class Connection(MaybeAsynchronous):
         return self  # Dask's settings, which refer to the default client, are often copied
 
 
-def version_differences(cluster: list[dict[str, str]]) -> str:
-    """`cluster` has the scheduler's versions, then workers'. Describes mismatches, if any."""
+def _own_environment(name: str | None, cluster: object, ignored: Collection[str]) -> str:
+    if name is None and hasattr(cluster, "worker_settings"):
+        name = cluster.worker_settings.environment
+    if name is None:
+        name = os.environ.get("SLACKWATER_ENVIRONMENT", "")
+    check_environment_name(name)
+    ignored = [ignored] if isinstance(ignored, str) else ignored
+    if unknown := set(ignored).difference(COMPARED):
+        raise ValueError(f"ignore_versions takes {', '.join(COMPARED)}, not {min(unknown)!r}")
+    return environment_of(versions() | {NAME: name}, ignored)
+
+
+def version_differences(workers: Collection[dict[str, str]]) -> str:
+    """Describes them all, even those that are too small to keep a job from running."""
     lines: dict[str, None] = {}
     for package, ours in versions().items():
-        for index, found in enumerate(cluster):
+        for found in workers:
             if (theirs := found.get(package, ours)) != ours:
-                place = "workers" if index else "the scheduler"
-                lines[f"{package} is {ours} here and {theirs} on {place}"] = None
+                lines[f"{package} is {ours} here and {theirs} on workers"] = None
     return f"versions differ, which can break pickling: {'; '.join(lines)}" if lines else ""
 
 

@@ -15,9 +15,11 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError
 from slackwater.client.futures import Future, usable
 from slackwater.client.holds import Lease
+from slackwater.client.provenance import check_made_with, made_with
 from slackwater.client.session import UNNUMBERED
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
+from slackwater.protocol.environments import LIBRARIES
 from slackwater.serialization import bytecode, classes
 
 _NO_DEFAULT: Any = object()
@@ -58,16 +60,20 @@ class Sharing(Connection):
         default: Any = _NO_DEFAULT,
         *,
         allow_older: bool = False,
+        allow_unlike: bool = False,
         **unsupported: Any,
     ) -> Any:
-        """`allow_older` accepts a value that an old copy of the state folder has brought back."""
+        """`allow_older` accepts a value that an old copy of the state folder has brought back.
+
+        `allow_unlike` accepts one that was made with other versions of libraries.
+        """
         refuse("get_dataset", unsupported)
         description, value = None, default
         while (latest := self._look_up(name, allow_older)) != description:
             if latest is None:
                 value = default
                 break
-            description, (value, futures) = latest, _revive(latest, self)
+            description, (value, futures) = latest, _revive(latest, self, allow_unlike)
             # Otherwise the name may have changed, and let them go, before they could be held.
             if all(future.status != "error" for future in futures):
                 break
@@ -127,7 +133,7 @@ class Datasets(MutableMapping[str, Any]):
 def describe(value: Any, client: Connection) -> tuple[bytes, dict[int, Lease]]:
     """Pickles a value for other clients. The leases, by key, keep the futures in it alive."""
     pickler, session = _Pickler(), client.session
-    description = pickler.describe(value)
+    description = pickler.describe(value, client)
     return description, {future.id: usable(future, session) for future in pickler.futures}
 
 
@@ -135,9 +141,14 @@ def revive(description: bytes, client: Connection) -> Any:
     return _revive(description, client)[0]
 
 
-def _revive(description: bytes, client: Connection) -> tuple[Any, list[Future[Any]]]:
+def _revive(
+    description: bytes, client: Connection, allow_unlike: bool = False
+) -> tuple[Any, list[Future[Any]]]:
     file, session = io.BytesIO(description), client.session
-    listed = pickle.load(file)
+    if isinstance(listed := pickle.load(file), str):
+        if not allow_unlike:
+            check_made_with(listed, client)
+        listed = pickle.load(file)
     outputs = [(key, id) for key, id, *_ in listed]
     futures: list[Future[Any]] = [
         Future(key, lease, session, client)
@@ -150,21 +161,27 @@ def _revive(description: bytes, client: Connection) -> tuple[Any, list[Future[An
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """A description is two pickles: the futures' keys and ids, then the value that has them."""
+    """A description is two pickles: the futures' keys and ids, then the value that has them.
+
+    Before those come the versions of any libraries that it may depend on.
+    """
 
     def __init__(self) -> None:
         self._file = io.BytesIO()
         self.futures: list[Future[Any]] = []
         self._numbers: dict[Future[Any], int] = {}  # their places in that list
+        self._kinds: set[type] = set()
         super().__init__(self._file)
 
-    def describe(self, value: Any) -> bytes:
+    def describe(self, value: Any, client: Connection) -> bytes:
         self.dump(value)
-        return (
-            pickle.dumps([(f.key, f.id, f.is_alias) for f in self.futures]) + self._file.getvalue()
-        )
+        seen = {str(kind.__module__).partition(".")[0] for kind in self._kinds}
+        versions = made_with([each for each in LIBRARIES if self.futures or each in seen], client)
+        listed = pickle.dumps([(f.key, f.id, f.is_alias) for f in self.futures])
+        return (pickle.dumps(versions) if versions else b"") + listed + self._file.getvalue()
 
     def reducer_override(self, value: Any) -> Any:
+        self._kinds.add(type(value))
         # Dask reuses a live expression of the same name, which may have another client's
         # futures in it. Built anew, it is named after the futures that it is given.
         if isinstance(value, SingletonExpr):

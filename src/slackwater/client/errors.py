@@ -38,6 +38,10 @@ class DataLost(ClusterError):
     """Data that can't be recomputed is gone."""
 
 
+class EnvironmentMismatch(ClusterError):
+    """Python or a library differs between this client and the workers, or a dataset's maker."""
+
+
 class TeardownError(ClusterError):
     """A plugin's teardown has failed, or a process was killed before it could run."""
 
@@ -80,6 +84,7 @@ _EXCEPTIONS: dict[Cause, type[Exception]] = {
     Cause.NO_ROOM: ClusterFull,
     Cause.DIVERGED: ResultDiverged,
     Cause.LOST: DataLost,
+    Cause.UNLIKE: EnvironmentMismatch,
     Cause.REFUSED: LimitExceeded,
 }
 

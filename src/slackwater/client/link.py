@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import os
-import platform
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError
@@ -35,7 +34,6 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
 from slackwater.protocol.clients import ClientWelcome, Goodbye, ToClient
-from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.sidecars import SidecarCall
 from slackwater.protocol.transfers import PutDone
@@ -55,7 +53,6 @@ TOKEN_FILE_SECONDS = 2.0  # a scheduler may listen a moment before it writes its
 _ENDED_MID_CALL = "the process beside the scheduler ended mid-call"
 
 T = TypeVar("T")
-_PYTHON = {"python": platform.python_version()}
 _FRAMES = msgspec.msgpack.Decoder(list[ToClient])
 _ANSWER: msgspec.msgpack.Decoder[bytes | None] = msgspec.msgpack.Decoder(bytes | None)
 
@@ -84,7 +81,13 @@ class Link:
     token: str
 
     def __init__(
-        self, address: str, token: str | None, user: str, timeout: float, file: str = ""
+        self,
+        address: str,
+        token: str | None,
+        user: str,
+        timeout: float,
+        file: str = "",
+        environment: str = "",
     ) -> None:
         """Returns once connected. A scheduler `file` may be a killed one's, and yet be replaced."""
         self.address = normal_addresses(address)
@@ -92,6 +95,7 @@ class Link:
         self._token_file = "" if token else file
         self.host = ""  # this end's address
         self.patience = max(timeout, RECONNECT_SECONDS)
+        self.environment = environment
         self.printer = Printer()
         self.session = Session(self._wake)
         self.pid = os.getpid()
@@ -281,6 +285,7 @@ class Link:
             replaced, process = superseded(self._instances), this_process(channel.local_host)
             hello = self.session.hello(self._user, replaced, process)
             hello.met = self._instances[-1] if self._instances else 0
+            hello.environment = self.environment
             channel.send([hello])
             async with asyncio.timeout(SILENT_TICKS * TICK_SECONDS):
                 frame: list[ToClient] = []
@@ -307,9 +312,6 @@ class Link:
         if welcome.instance not in self._instances:
             self._instances.append(welcome.instance)
         self.welcome = welcome
-        self.session.mismatch = python_mismatch(
-            "this client", _PYTHON, next(iter(welcome.versions), {})
-        )
         if not self.session.resume(welcome.seq):
             self._start_over(channel)
             return

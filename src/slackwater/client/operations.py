@@ -66,7 +66,7 @@ class Operations(Connection):
         refuse("get_versions", unsupported)
         scheduler = self.link.welcome.versions[0]
         workers = {url: worker["versions"] for url, worker in self._workers().items()}
-        if check and (differences := version_differences([scheduler, *workers.values()])):
+        if check and (differences := version_differences(workers.values())):
             raise ValueError(differences)
         return {
             "scheduler": {"packages": scheduler},
@@ -151,7 +151,7 @@ class Operations(Connection):
     def _await_workers(self, wanted: int, timeout: Timeout, patience: float = inf) -> None:
         """Without a `timeout`, `patience` applies. It runs only while the scheduler answers."""
         deadline = Deadline(seconds(timeout))
-        paused, pause, question = 0.0, 0.01, {"awaited": wanted}
+        paused, pause, question = 0.0, 0.01, {"awaited": wanted, "own": True}
         while (count := len(self.session.ask("workers", question, _at_least_1(deadline)))) < wanted:
             if deadline.left() == 0 or (timeout is None and paused >= patience):
                 limit = patience if timeout is None else deadline.seconds
@@ -160,11 +160,11 @@ class Operations(Connection):
             paused, pause = paused + pause, min(1.5 * pause, LONGEST_POLL_SECONDS)
 
     def _workers(self, chosen: Workers = None) -> dict[str, dict[str, Any]]:
-        """The workers, by URL, that have any of the chosen names, addresses or hosts."""
+        """By URL, those with any of the chosen names, addresses or hosts, or else its own."""
         names = set(worker_names(chosen))
         return {
             _url(worker["address"]): worker
-            for worker in self.ask("workers")
+            for worker in self.ask("workers", own=chosen is None)
             if chosen is None or names & _names_of(worker)
         }
 

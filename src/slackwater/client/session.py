@@ -118,7 +118,6 @@ class Session:
         self.number = 1 + secrets.randbelow((1 << SESSION_BITS) - 1)
         self.holds = Holds(self._post_dropped)
         self.error: Exception | None = None  # why it ended
-        self.mismatch = ""  # why it can submit nothing, though it can still ask
         self.latest_job = 0
         self.logs: dict[str, int] = {}  # see Options; replaced, never changed
         self.next_id = self.number << COUNTER_BITS
@@ -188,8 +187,6 @@ class Session:
 
     def send(self, change: Change, uploads: Uploads = (), reply: Reply[None] | None = None) -> None:
         """Queues an UNNUMBERED change. `reply` is set once the scheduler has it on disk."""
-        if self.mismatch and isinstance(change, Submit):
-            raise ClusterError(self.mismatch)
         size = _size_of(change)
         with self._room:
             while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:

@@ -32,6 +32,13 @@ def _check_numbers(settings: SchedulerSettings | WorkerSettings) -> None:
             _require(settings, name, value <= 65535, "at most 65535")
 
 
+def check_environment_name(name: str) -> None:
+    if not (isinstance(name, str) and re.fullmatch(r"[\w.-]{0,64}", name)):
+        raise SettingError(
+            f"environment must be up to 64 letters, digits, dots and dashes, not {name!r}"
+        )
+
+
 def _check_store(url: str) -> None:
     """No message quotes it, and none with a secret gets as far as a log or a journal."""
     if "://" in url and re.search(r"://[^/]*:.*@|\?", url):
@@ -63,6 +70,9 @@ class SchedulerSettings:
     client_grace: float = _setting(60.0, "seconds for which a vanished client's work is kept")
     recovery_wait: float = _setting(10.0, "most seconds to wait for workers after a restart")
     full_timeout: float = _setting(15.0, "seconds with no room anywhere before a job fails")
+    environment_timeout: float = _setting(
+        600.0, "seconds with only unlike workers before a job fails"
+    )
     history_age: float = _setting(30 * 86_400.0, "seconds for which ended jobs are listed")
     history_size: int = _setting(64 * MIB, "most bytes of that history; 0 keeps none", size=True)
     # With etcd, a standby takes over in seconds from a scheduler whose machine or disk is lost.
@@ -113,6 +123,7 @@ class WorkerSettings:
     # idle allocation costs. See journal/other-peoples-libraries.md.
     death_timeout: float = _setting(0.0, "seconds with no scheduler before it exits; 0 is never")
     preload: str = _setting("", "comma-separated modules or scripts that set a worker up")
+    environment: str = _setting("", "a name, which keeps it for the clients that ask for that")
     resources: str = _setting("", "what tasks may ask for by name, as in 'GPU=2 MEM=1e9'")
     contact_address: str = _setting(
         "", "HOST or HOST:PORT by which peers reach it, if not as bound"
@@ -129,6 +140,7 @@ class WorkerSettings:
             _require(self, name, 0 < getattr(self, name) <= 1, "a share above 0 and at most 1")
         ordered = self.spill_at < self.pause_at
         _require(self, "spill_at", ordered, f"below pause_at ({self.pause_at:g})")
+        check_environment_name(self.environment)
         valid = all(0 <= amount < math.inf for amount in self.resource_amounts.values())
         _require(self, "resources", valid, "names with amounts, as in 'GPU=2 MEM=1e9'")
 

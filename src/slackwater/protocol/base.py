@@ -67,6 +67,7 @@ class Cause(IntEnum):
     DIVERGED = 5  # recomputed differently after part of the first version was delivered
     LOST = 6  # data that can't be recomputed is gone
     REFUSED = 7  # past a stated limit
+    UNLIKE = 8  # no worker that it may run on has its client's environment
 
 
 class Failure(Record):

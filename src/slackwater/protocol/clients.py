@@ -36,6 +36,7 @@ class ClientHello(Message):
     leases: dict[int, HeldLease] = {}  # by receipt
     met: int = 0  # the instance of the scheduler that last welcomed it
     sent: int = 0  # its last Change so far. An earlier scheduler may have begun on any of those
+    environment: Annotated[str, Meta(max_length=1_000)] = ""  # see `protocol.environments`
 
 
 class ClientWelcome(Message):
@@ -43,10 +44,11 @@ class ClientWelcome(Message):
 
     instance: int
     seq: int  # the last Change applied; later ones must be sent again, in order
-    versions: list[dict[str, str]]  # the scheduler's, then each distinct set among the workers
+    versions: list[dict[str, str]]  # the scheduler's, then each distinct set among its workers
     dashboard_port: int = 0
     dashboard_key: str = ""
     user: str = ""
+    warnings: list[str] = []  # about its environment
 
 
 class Options(Record):

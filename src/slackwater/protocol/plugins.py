@@ -5,6 +5,8 @@ A plugin is an uploaded file. A user's own is stored as `OWNER/FILE`, and everyo
 
 from __future__ import annotations
 
+import re
+
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import Message
 
@@ -46,11 +48,20 @@ def plugin_file(name: str, owner: str = "") -> str:
     return f"{owner}/" * bool(owner) + name.replace("%", "%25").replace("/", "%2F") + PLUGIN_SUFFIX
 
 
+def for_environment(file: str, number: int) -> str:
+    """Its stored name, if a plugin of another environment has the plain one."""
+    return f"{file.removesuffix(PLUGIN_SUFFIX)}%@{number}{PLUGIN_SUFFIX}"
+
+
+def for_any_environment(stored_name: str) -> str:
+    return re.sub(r"%@-?\d+(?=[^/]*$)", "", stored_name)
+
+
 def plugin_name(source: str) -> str:
     """Of a stored name, a path to a plugin's file, or a preload."""
     if not source.endswith(PLUGIN_SUFFIX):
         return source
-    stem = source.rpartition("/")[2].removesuffix(PLUGIN_SUFFIX)
+    stem = for_any_environment(source).rpartition("/")[2].removesuffix(PLUGIN_SUFFIX)
     return stem.replace("%2F", "/").replace("%25", "%")
 
 

@@ -24,10 +24,11 @@ class Status(Question):
 class Workers(Question):
     names: list[str] | None = None  # names, addresses or hosts; all by default
     awaited: int = 0  # the asker waits for this many, so an adaptive cluster should start them
+    own: bool = False  # only those of the asker's environment
 
 
 class Size(Question):
-    """The workers, machines and slots, and the least memory that a worker has for each slot."""
+    """The asker's workers, machines and slots, and the least memory that one has for each slot."""
 
 
 class WhoHas(Question):

@@ -39,17 +39,10 @@ class Follow(Message):
     head: tuple[int, int, int] = (0, 0, 0)
     acknowledged: tuple[int, int, int] = (0, 0, 0)
     dashboard: str = ""  # the address that it will serve that at, if it comes to lead
-    python: str = ""
 
 
 class Parted(Message):
     """The answer to a Follow whose acknowledged write the leader lacks."""
-
-
-class Unfit(Message):
-    """The answer to a Follow from one that could not serve this cluster."""
-
-    reason: str
 
 
 class Vouched(Message):
@@ -112,5 +105,5 @@ class Delete(Message):
 
 
 FromStandby = Has | Follow | Stored | Piece
-_Reply = Parted | Unfit | Vouched
+_Reply = Parted | Vouched
 ToStandby = Rows | Commit | Put | Delete | Marked | Rivals | Fetch | FetchRow | _Reply | Ping

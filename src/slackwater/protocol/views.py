@@ -204,6 +204,17 @@ class StoreView(Struct):
     worker_errors: dict[str, str]  # of a few, by name
 
 
+class EnvironmentView(Struct):
+    """One that has workers, or jobs that wait for some."""
+
+    id: str
+    name: str
+    versions: dict[str, str]
+    workers: int
+    slots: int
+    running_jobs: int
+
+
 class Status(Struct):
     time: float
     started: float
@@ -227,6 +238,7 @@ class Status(Struct):
     awaited: list[AwaitedWorker] = []
     plugins: list[PluginView] = []
     store: StoreView | None = None
+    environments: list[EnvironmentView] = []
 
 
 class Holder(Struct):

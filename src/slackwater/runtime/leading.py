@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import platform
 import threading
 import time
 from collections.abc import Callable
@@ -18,7 +17,6 @@ from slackwater.core.scheduler.recovering.roll_call import Heirs, Standing
 from slackwater.core.scheduler.recovering.succession import BEAT_SECONDS, Term
 from slackwater.core.state.stored import Head, Row
 from slackwater.net.channel import Channel
-from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.standby import (
     Follow,
     FromStandby,
@@ -28,7 +26,6 @@ from slackwater.protocol.standby import (
     Peer,
     Piece,
     Stored,
-    Unfit,
     Vouched,
 )
 from slackwater.protocol.views import Standbys
@@ -152,9 +149,6 @@ class Leading:
             theirs |= hello.checksums
         if not isinstance(hello, Follow):
             return
-        pythons = {"python": hello.python}, {"python": platform.python_version()}
-        if mismatch := python_mismatch("it", *pythons):
-            return channel.send(Unfit(mismatch))
         if self._term.folder.lacks(Head(*hello.acknowledged)):
             log.error("this scheduler lacks acknowledged work that %s has", hello.peer.address)
             self._parted.add(hello.peer.address)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import platform
 import secrets
 import time
 from collections import deque
@@ -51,7 +50,6 @@ from slackwater.protocol.standby import (
     Rows,
     Stored,
     ToStandby,
-    Unfit,
     Vouched,
 )
 from slackwater.protocol.transfers import Put
@@ -222,7 +220,7 @@ class Standby:
             _send_checksums(channel, ours)
             folder = self._folder
             heads = astuple(folder.head), astuple(folder.acknowledged)
-            channel.send(Follow(self._peer, *heads, self._dashboard, platform.python_version()))
+            channel.send(Follow(self._peer, *heads, self._dashboard))
             await self._copy(channel)
         except _CannotStore as error:
             self._say(f"can't keep up with the leader: {error}")
@@ -275,8 +273,6 @@ class Standby:
                     channel.send(Piece(await asyncio.to_thread(self._read, message)))
                 case FetchRow(shelf, name, checksums):
                     channel.send(Piece(journal.find(shelf, name, checksums)))
-                case Unfit(reason):
-                    raise StartError(f"can't be a standby: {reason}")
                 case Vouched():
                     is_heir = True
                 case Rivals(peers):

@@ -36,6 +36,7 @@ from slackwater.net.interfaces import outward_host
 from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
+from slackwater.protocol.environments import NAME
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
@@ -230,7 +231,7 @@ class Worker:
             self._hear([link.Stop()])
 
     async def _stay_connected(self) -> None:
-        known = versions()
+        known = versions() | ({NAME: name} if (name := self._settings.environment) else {})
         while True:
             async with giving_up_after(self._settings.death_timeout):
                 channel = await self._connect()

@@ -21,10 +21,11 @@ from slackwater.core.scheduler.again.rescue import remake_awaited
 from slackwater.core.scheduler.again.retries import Retries
 from slackwater.core.scheduler.again.second_runs import SecondRuns
 from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.fleet.environments import Environments
 from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.fleet.misfits import Misfits
 from slackwater.core.scheduler.fleet.reachability import Reachability
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.capacity import Capacity
 from slackwater.core.scheduler.placement.gangs import Gangs
 from slackwater.core.scheduler.placement.reservations import Reservations
@@ -83,7 +84,7 @@ class Engine:
         self.arbiter = arbiter = Arbiter(cluster, transfers)
         self.bequests = bequests = Bequests(cluster)
         self.manager = manager = Manager(cluster, arbiter, policies, guard)
-        self.placement = placement = Placement(cluster, by_memory=bool(policies))
+        self.placement = placement = Placements(cluster, by_memory=bool(policies))
         self.facts = facts = Facts(cluster)
         self.reservations = reservations = Reservations(cluster, placement)
         self.states = states = Transitions(cluster, placement, reservations, transfers)
@@ -93,6 +94,7 @@ class Engine:
         self.failures = failures = Failures(cluster, facts, states)
         forgetting = Forgetting(cluster, states)
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
+        self.environments = Environments(cluster, placement, reservations, lifecycle)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
@@ -138,7 +140,7 @@ class Engine:
             ],
         )
         self.accounts = Accounts(
-            cluster, self.quota, capacity.held_back, placement.pacing.idle_slots, members.silence
+            cluster, self.quota, capacity.held_back, placement.idle_slots, members.silence
         )
         self.reachability = Reachability(cluster, lifecycle, members, transfers, arbiter)
         self.orders = Orders(
@@ -253,6 +255,8 @@ class Engine:
         self.lifecycle.chores.spent = 0
         if self.cluster.recovering:
             return self.delivery.report_revived()  # before a `retry` is acknowledged
+        if self.placement.has_new_pool:
+            self.environments.advance()
         self.lifecycle.advance()
         if not (behind or self._saturated):  # or else they go with the next work, or the next tick
             self.cluster.send_frees()
@@ -311,6 +315,7 @@ class Engine:
         if self.storing.is_on:
             self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
+        self.environments.tick()
         self.placement.tick()
         remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.changed)

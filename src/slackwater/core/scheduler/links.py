@@ -12,13 +12,13 @@ from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.naming.plugins import left_behind
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
-from slackwater.protocol.compatibility import python_mismatch
 from slackwater.protocol.store import UseStore
 from slackwater.protocol.viewers import key_for
 
@@ -149,8 +149,6 @@ class Links:
         if (name := culprits.worker_name(hello)) in self.identity.refused:
             # Not for good, or it would exit, and its results could go with it.
             return self._reject(link, Rejected(culprits.refusal(name).text, final=False))
-        if mismatch := python_mismatch("it", hello.versions, self.identity.versions):
-            return self._reject(link, Rejected(mismatch))
         if (rival := self._rival(hello)) is not None:
             if newcomer.namesake_heard is None:
                 newcomer.namesake_heard = rival.heard if newcomer.waited else None
@@ -222,11 +220,15 @@ class Links:
             self._clients.turned_away(hello)
             return self._reject(link, Rejected(REVOKED))
         session, identity = self._clients.join(hello, ticket), self.identity
+        distinct, warnings = {}, []
         if session is not None:
+            environments = self._engine.environments
+            distinct = {str(w.versions): w.versions for w in environments.workers_for(session)}
+            warnings = [*filter(None, [environments.objection(session)])]
+            warnings += left_behind(self._durable.files, session, self._cluster)
             if (former := self._link_of.get(session)) is not None:
                 self._hang_up(former)
             self.sessions[link], self._link_of[session] = session, link
-        distinct = {str(each.versions): each.versions for each in self._cluster.workers.values()}
         user = session.user if session else ""
         own = session.principal.ticket if session and session.by_token else 0
         welcome = clients.ClientWelcome(
@@ -236,6 +238,7 @@ class Links:
             identity.dashboard_port,
             key_for(identity.dashboard_key, user, own) if ticket else identity.dashboard_key,
             user,
+            warnings,
         )
         self._greetings.append((link, [welcome]))
 

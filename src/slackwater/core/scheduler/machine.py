@@ -133,7 +133,7 @@ class SchedulerMachine:
         if cluster.warnings:
             ready.warnings, cluster.warnings = cluster.warnings, []
         if engine.busy:
-            ready.again_in, ready.backlog = 0.0, engine.placement.turns.longest_wait(now)
+            ready.again_in, ready.backlog = 0.0, engine.placement.longest_wait(now)
         elif self._write_at < inf:
             ready.again_in = self._write_at - now
         return ready
@@ -256,7 +256,7 @@ class SchedulerMachine:
         cluster = self.cluster
         cluster.longest_cycle = max(cluster.longest_cycle, event.last_took)
         cluster.longest_stall = max(cluster.longest_stall, event.late)
-        waited = max(event.late, self.engine.placement.turns.longest_wait(cluster.now))
+        waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
         self.links.excuse_silence(event.heard)
         self.engine.membership.is_deaf = event.is_deaf

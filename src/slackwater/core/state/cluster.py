@@ -26,6 +26,7 @@ from slackwater.core.state.records import (
     Worker,
 )
 from slackwater.core.state.speeds import Speeds
+from slackwater.core.state.upgrades import Upgrades
 from slackwater.core.state.users import Users
 from slackwater.protocol.clients import ToClient
 from slackwater.protocol.tasks import PackedRun
@@ -103,6 +104,7 @@ class Cluster:
         self.client_mail: dict[Session, None] = {}
         self.history = History()  # as mail, but for the state folder
         self.plugins = PluginRecords(self.history)
+        self.upgrades = Upgrades(self.history)
         self._least_large = 0
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),

@@ -351,6 +351,7 @@ class Session:
     reset_at: int = 0  # its last key before its latest Reset, or that of a client above it
     parent: int = 0  # the session whose task it is in, once it has submitted something
     principal: User = field(default_factory=lambda: User(""))
+    environment: str = ""  # of the workers that run its tasks: see `fleet.environments`
 
     @property
     def is_revoked(self) -> bool:
@@ -420,6 +421,7 @@ class Worker:
     identity: Process | None = None
     alive: bool = True
     open: bool = True  # alive, and not paused, retiring or shunned
+    environment: str = ""  # as `environment_of` gives it
     retiring: bool = False
     shunned: bool = False  # its data links or its tasks fail, so it gets no work for a while
     shunned_for: str = ""

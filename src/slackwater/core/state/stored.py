@@ -49,6 +49,8 @@ class Shelf(IntEnum):
     STAKE = 22  # name: a hash of its plugin, worker and process
     STORE = 23
     OBJECT = 24  # name: a number of its own; what is, or may be, in the store
+    ENVIRONMENT = 28  # name: a session's number; kept while it is here, or has tasks
+    UPGRADES = 29
     JURIES = 30  # those whose truces may be extending a lease
 
 
@@ -71,6 +73,16 @@ class StoredSession(Struct, array_like=True):
     refusals: list[Refused] = field(default_factory=list)  # that its client has yet to confirm
     cancelled: dict[int, str] = field(default_factory=dict)  # jobs that were still coming, and why
     by_token: bool = False  # see Session
+
+
+class StoredEnvironment(Struct, array_like=True):
+    wanted: str  # the client's own
+    given: str | None  # that of its workers, once it has had some
+
+
+class StoredUpgrades(Struct, array_like=True):
+    names: dict[str, list[str]]  # of the workers that each environment has had
+    earlier: dict[str, str]  # the environment that each was upgraded from
 
 
 class StoredWants(Struct, array_like=True):
@@ -97,6 +109,7 @@ class StoredFile(Struct, array_like=True, tag="UploadFile"):
     content: bytes
     session: int = 0
     user: str = ""
+    environment: str = ""  # of a plugin's client. It reaches the workers that match this
 
 
 class StoredUser(Struct, array_like=True):
@@ -231,6 +244,8 @@ class Head(Struct, array_like=True, frozen=True, order=True):
 _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.SESSION: Decoder(StoredSession),
     Shelf.BATCH: Decoder(PackedSubmit),
+    Shelf.ENVIRONMENT: Decoder(StoredEnvironment),
+    Shelf.UPGRADES: Decoder(StoredUpgrades),
     Shelf.FACTS: Decoder(list[tuple[int, int, int | Failure | bytes]]),
     Shelf.WANTS: Decoder(StoredWants),
     Shelf.DATASET: Decoder(StoredDataset),

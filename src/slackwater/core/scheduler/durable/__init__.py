@@ -81,6 +81,11 @@ class Durable:
                 self.sessions[name] = value
                 session = self._name_session(name, value.user)
                 session.seq, session.by_token = value.seq, value.by_token
+            case Shelf.ENVIRONMENT if value is None:
+                self._engine.environments.drop(name)
+            case Shelf.ENVIRONMENT:
+                known = self._engine.environments.sessions.get(name)
+                self._engine.environments.apply(known or self.holds.session(name), value)
             case Shelf.BATCH if value is None:
                 self._drop_batch(name)
             case Shelf.BATCH:
@@ -117,6 +122,8 @@ class Durable:
                 self._engine.draws.apply(name, value)
             case Shelf.JURIES:
                 self._engine.leases.juries.apply(value)
+            case Shelf.UPGRADES:
+                self._cluster.upgrades.stored = value
             case Shelf.FOLDER:
                 self.folder = value
             case Shelf.JOB:

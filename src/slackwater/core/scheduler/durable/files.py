@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter
 
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Job
+from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import Submit
@@ -29,25 +29,28 @@ class Files:
         self._arriving: dict[Job, _View] = {}  # jobs with further batches to come
 
     def apply(self, version: int, file: StoredFile | None) -> None:
-        message: File | ForgetFile
         if file is None:
             self.versions.pop(version, None)
-            message = ForgetFile(version)
         else:
             self.versions[version] = file
             self.newest = max(self.newest, version)
             if file.name.endswith(PLUGIN_SUFFIX):
                 cluster = self._cluster
                 cluster.plugins.uploaded(file.name, version, not file.content, cluster.now)
-            message = self.message(version)
-            message.is_new = True
         for worker in self._cluster.workers.values():
+            message = self.message(version, worker, is_new=True) if file else ForgetFile(version)
             self._cluster.tell(worker, message)
 
-    def message(self, version: int) -> File:
+    def message(self, version: int, worker: Worker, is_new: bool = False) -> File:
+        """To a worker of another environment, a plugin is one that has been withdrawn."""
         file = self.versions[version]
+        reaches = self._cluster.upgrades.inherits(worker.environment, file.environment)
+        content = file.content if reaches else b""
         user = number_of(file.user)
-        return File(file.name, file.content, version, file.session, user, user_name=file.user)
+        return File(file.name, content, version, file.session, user, is_new, file.user)
+
+    def reaches(self, file: StoredFile, session: Session) -> bool:
+        return self._cluster.upgrades.inherits(session.environment, file.environment)
 
     def plugins(self) -> dict[str, int]:
         """The newest version of each."""

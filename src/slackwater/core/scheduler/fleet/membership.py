@@ -9,7 +9,7 @@ from itertools import zip_longest
 from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.chores import Chore, consume
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import tied_to
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.running.failures import Failures
@@ -24,6 +24,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
 from slackwater.core.state.stored import DRAINED, Shelf
 from slackwater.protocol import workers as link
+from slackwater.protocol.environments import environment_of
 from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
 
@@ -43,7 +44,7 @@ class Membership:
         lifecycle: Lifecycle,
         failures: Failures,
         claims: Claims,
-        placement: Placement,
+        placement: Placements,
         strays: Strays,
         on_leaving: list[Callable[[Worker], None]],
     ) -> None:
@@ -117,6 +118,7 @@ class Membership:
             hello.resources,
             hello.identity,
             open=False,
+            environment=environment_of(hello.versions),
         )
 
     def join(self, worker: Worker, hello: link.Register) -> None:
@@ -130,6 +132,7 @@ class Membership:
             cluster.drained.pop(worker.name, None)
             cluster.drained.pop(worker.address, None)
             self._cluster.history.replace(Shelf.WORKERS, DRAINED, list(cluster.drained))
+        cluster.upgrades.joined(worker.name, worker.environment)
         cluster.hosts[host] += 1
         cluster.slots += worker.slots
         if cluster.hosts[host] == 1 and len(cluster.hosts) == 2:
@@ -199,7 +202,7 @@ class Membership:
         if worker.shunned:
             return
         cluster = self._cluster
-        if any(each.worth_waiting_for and each is not worker for each in cluster.workers.values()):
+        if self._has_stand_in(worker):
             self._shunned[worker] = cluster.now + SHUN_SECONDS * 2**worker.times_shunned
             worker.shunned, worker.shunned_for = True, reason
             worker.times_shunned = min(worker.times_shunned + 1, MOST_DOUBLINGS)
@@ -207,11 +210,15 @@ class Membership:
             cluster.recall(worker, list(worker.assigned))
             self._update_open(worker)
 
+    def _has_stand_in(self, worker: Worker) -> bool:
+        alike = self._placement[worker.environment].pool.workers
+        return any(each.worth_waiting_for and each is not worker for each in alike)
+
     def _end_shunning(self) -> None:
         cluster = self._cluster
-        needed = not any(each.worth_waiting_for for each in cluster.workers.values())
+        last = {each for each in self._shunned if not self._has_stand_in(each)}
         for worker, until in list(self._shunned.items()):
-            if needed or worker.missed or until < cluster.now or not worker.alive:
+            if worker in last or worker.missed or until < cluster.now or not worker.alive:
                 del self._shunned[worker]
                 worker.shunned = worker.missed = False
                 self._update_open(worker)

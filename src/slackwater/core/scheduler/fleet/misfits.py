@@ -102,7 +102,8 @@ class Misfits:
     def _end_avoiding(self) -> None:
         cluster, avoided = self._cluster, self._cluster.avoided
         for worker, user in [(worker, user) for worker, users in avoided.items() for user in users]:
-            others = (each for each in cluster.workers.values() if each.worth_waiting_for)
+            alike = (w for w in cluster.workers.values() if w.environment is worker.environment)
+            others = (each for each in alike if each.worth_waiting_for)
             is_needed = all(user in avoided.get(each, ()) for each in others)
             if is_needed or not worker.alive or self._verdicts[worker, user][1] < cluster.now:
                 del avoided[worker][user]

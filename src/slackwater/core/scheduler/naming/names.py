@@ -166,7 +166,7 @@ class Names:
     def introduce(self, worker: Worker) -> None:
         files = self._durable.files
         for version in sorted(files.versions):
-            self._cluster.tell(worker, files.message(version))
+            self._cluster.tell(worker, files.message(version, worker))
         if self._on_disk.newest:
             self._cluster.tell(worker, replace(self._on_disk, current=self._current))
 

@@ -7,8 +7,16 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.plugins import LOST
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import StoredFile
+from slackwater.core.state.users import number_of
 from slackwater.protocol.clients import UploadFile
-from slackwater.protocol.plugins import owner_of, plugin_file, plugin_name
+from slackwater.protocol.environments import difference, differing, is_upgrade
+from slackwater.protocol.plugins import (
+    for_any_environment,
+    for_environment,
+    owner_of,
+    plugin_file,
+    plugin_name,
+)
 from slackwater.protocol.slots import NO_SUCH_PLUGIN
 from slackwater.protocol.views import PluginView
 
@@ -19,12 +27,19 @@ def stored_name(files: Files, session: Session, change: UploadFile) -> str:
     """Raises ValueError if this session may not make the change. One with no content withdraws."""
     asked, present = change.name, _registered(files)
     own = f"{session.user}/{asked}" if session.by_token else asked
+    own = _within(files, session, own)
     if change.content or own in present:
         name = own
-    elif asked in present:
-        name = asked
+    elif (common := _within(files, session, asked)) in present:
+        name = common
     else:  # an operator need not name the owner
-        alike = [each for each in present if each.rpartition("/")[2] == asked]
+        alike = [each for each in present if plugin_name(each) == plugin_name(asked)]
+        alike = [each for each in alike if owner_of(asked) in ("", owner_of(each))]
+        if len(alike) > len(set(map(owner_of, alike))):
+            raise ValueError(
+                f"several environments have a plugin {plugin_name(asked)!r}: "
+                "unregister it from a client in the one that you mean"
+            )
         if len(alike) > 1:
             owners = ", ".join(sorted(map(owner_of, alike)))
             raise ValueError(f"{owners} each have a plugin {plugin_name(asked)!r}: name its owner")
@@ -41,6 +56,34 @@ def stored_name(files: Files, session: Session, change: UploadFile) -> str:
                 f"the plugin {plugin_name(name)!r} is {whose}'s, and you are {session.user}"
             )
     return name
+
+
+def _within(files: Files, session: Session, name: str) -> str:
+    """Each environment may have a plugin of the same name."""
+    present = _registered(files)
+    namesakes = [each for each in present if for_any_environment(each) == name]
+    for each in namesakes:
+        if files.reaches(present[each], session):
+            return each
+    return for_environment(name, number_of(session.environment)) if namesakes else name
+
+
+def left_behind(files: Files, session: Session, cluster: Cluster) -> list[str]:
+    """Warns of plugins that would reach its tasks, had later workers not replaced theirs."""
+    found, registered = [], _registered(files)
+    for name, file in registered.items():
+        old, new = file.environment, session.environment
+        if owner_of(name) not in ("", session.user) or files.reaches(file, session):
+            continue
+        is_replaced = _within(files, session, for_any_environment(name)) in registered
+        if is_upgrade(old, new) and not is_replaced:
+            present = {worker.environment for worker in cluster.workers.values()}
+            if new in present and all(differing(old, each) for each in present):
+                found.append(
+                    f"the plugin {plugin_name(name)!r} reaches no worker, as it was registered "
+                    f"with {difference(new, old)}. Register it again if your tasks need it"
+                )
+    return found
 
 
 def ending_set_up(files: Files, user: str) -> list[StoredFile]:

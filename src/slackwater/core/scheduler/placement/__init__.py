@@ -10,10 +10,13 @@ A worker serves the client that has least of its *share* (`shares`), in order of
 A small job's tasks are *urgent* and skip every queue, a later job's are *hurried* if their inputs
 are about to spill (`following`), and a nearly full worker waits before it makes more (`pacing`).
 
+All of that happens apart for the workers of each environment (`pools`).
+
 A rule stays only while a scenario of benchmarks/placement.py is worse without it. Its comment names
 that scenario in brackets, and journal/placement.md has the figures.
 """
 
 from slackwater.core.scheduler.placement.dispatch import Assignment, Placement
+from slackwater.core.scheduler.placement.pools import Placements
 
-__all__ = ["Assignment", "Placement"]
+__all__ = ["Assignment", "Placement", "Placements"]

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending
+from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
@@ -40,6 +41,7 @@ class Backlogs(dict[Worker, Backlog]):
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
+        self.pool = Pool()
         self.changed: dict[Worker, None] = {}  # may have room in their windows
         self.long: dict[Worker, None] = {}  # may have more tasks than slots
         # Open and not slow, with a free slot and nothing to put in it, in the order to use them.
@@ -85,7 +87,7 @@ class Backlogs(dict[Worker, Backlog]):
         able = (w for w in rivals if w.open and not w.spared and may_move(cluster, task, slow, w))
         if (rival := self.soonest(task, able)) is None:
             return None
-        ahead = self[rival].queued_and_sent + waiting * rival.slots / cluster.slots
+        ahead = self[rival].queued_and_sent + waiting * rival.slots / self.pool.slots
         is_sooner = ending(cluster, task, rival, ahead) < ending(
             cluster, task, slow, len(slow.assigned)
         )
@@ -117,7 +119,7 @@ class Backlogs(dict[Worker, Backlog]):
             self.idle = dict.fromkeys(sorted(emptiest, key=turn))
 
     def tick(self) -> None:
-        if len(self) > len(self._cluster.workers):
+        if len(self) > len(self.pool.workers):
             for worker in [each for each in self if not each.alive]:
                 del self[worker]
             self._rotation = deque(self)

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import islice
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.placement import Assignment, Placement
+from slackwater.core.scheduler.placement import Assignment, Placements
 from slackwater.core.scheduler.placement.constraints import candidates, tied_to
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.reservations import Reservations
@@ -44,7 +45,7 @@ class Capacity:
         cluster: Cluster,
         states: Transitions,
         failures: Failures,
-        placement: Placement,
+        placement: Placements,
         reservations: Reservations,
     ) -> None:
         self._cluster = cluster
@@ -111,9 +112,9 @@ class Capacity:
         lately, earlier = now - cluster.settings.full_timeout, self._shortages.items()
         self._shortages = {g: s for g, s in earlier if g.active and (s.refusers or s.seen > lately)}
         workers = cluster.workers.values()
-        all_stuck = bool(workers) and all(map(_is_stuck, workers))
+        stuck = self._wholly(_is_stuck)
         overdue: dict[Job, None] = {}
-        for group, relieved in self._short_of_room(all_stuck).items():
+        for group, relieved in self._short_of_room(stuck).items():
             if relieved or now - cluster.objects.relieved_at < RELIEF_SECONDS:
                 self._shortage(group).waiting_since = now
             elif self._shortage(group).waiting_since < lately:
@@ -121,7 +122,7 @@ class Capacity:
         if not overdue or now < self._next_failure:
             return
         self._next_failure = now + RELIEF_SECONDS
-        if all_stuck and any(worker.seceded for worker in workers) and self._fail_deepest():
+        if any(w.seceded and w.environment in stuck for w in workers) and self._fail_deepest(stuck):
             return
         failing, kept = set(), self.quota.kept
         for job in sorted(overdue, key=lambda job: (-kept[job.session.principal], -job.held)):
@@ -142,11 +143,17 @@ class Capacity:
         shortage.seen = now
         return shortage
 
-    def _short_of_room(self, all_stuck: bool) -> dict[Group, bool]:
+    def _wholly(self, test: Callable[[Worker], bool]) -> set[str]:
+        """The environments that have workers, all of which are so."""
+        pools = ((name, each.pool.workers) for name, each in self._placement.items())
+        return {name for name, workers in pools if workers and all(map(test, workers))}
+
+    def _short_of_room(self, stuck: set[str]) -> dict[Group, bool]:
         """The groups that wait for room, each with whether some is on its way."""
         cluster, quota, short = self._cluster, self.quota, dict[Group, bool]()
-        if all_stuck:  # by failing disks, unforeseen sizes, or tasks that wait for others
-            short = {g: False for g in cluster.groups.values() if g.active and g.job.runnable}
+        if stuck:  # by failing disks, unforeseen sizes, or tasks that wait for others
+            ready = (g for g in cluster.groups.values() if g.active and g.job.runnable)
+            short = {group: False for group in ready if group.session.environment in stuck}
         for task in self._placement.parked() + self._reservations.parked():
             for worker in candidates(cluster, task):
                 worker.missed = worker.shunned
@@ -223,7 +230,7 @@ class Capacity:
         heads = (each.first() for job, each in self._held_back.items() if job in jobs)
         reasons = {task.group.job: self.quota.explain(task) for task in heads if task}
         full = [w for w in self._cluster.workers.values() if w.health.out_of_room]
-        all_full = 0 < len(full) == len(self._cluster.workers)
+        all_full = self._wholly(lambda worker: worker.health.out_of_room)
         stranded = (
             f"every worker that it may run on is out of room: {full[0].health.paused}"
             if full
@@ -236,7 +243,7 @@ class Capacity:
                 elif (
                     full
                     and task.state in (RESERVING, QUEUED)
-                    and (all_full or self._is_stranded(task))
+                    and (task.group.session.environment in all_full or self._is_stranded(task))
                 ):
                     self._failures.fail(task, Failure(Cause.NO_ROOM, stranded))
             yield
@@ -247,8 +254,9 @@ class Capacity:
         workers = list(candidates(self._cluster, task))
         return bool(workers) and all(worker.health.out_of_room for worker in workers)
 
-    def _fail_deepest(self) -> bool:
+    def _fail_deepest(self, stuck: set[str]) -> bool:
         nested = (t for t in self._cluster.tasks.values() if _depth(t) and t.state == QUEUED)
+        nested = (task for task in nested if task.group.session.environment in stuck)
         if deepest := max(nested, key=_depth, default=None):
             text = f"is nested in {_depth(deepest)} waiting tasks, which fill every worker's memory"
             self._failures.fail(deepest, Failure(Cause.MEMORY, text))

@@ -23,6 +23,10 @@ def keepers(task: Task) -> set[Worker]:
     return {worker for dep in task.deps if dep.stays for worker in dep.holders or ()}
 
 
+def is_alike(task: Task, worker: Worker) -> bool:
+    return worker.environment is task.group.session.environment
+
+
 def eligible(cluster: Cluster, task: Task, worker: Worker) -> bool:
     """Whether a task may run on a worker, once that is open and idle."""
     if (names := tied_to(task)) and worker not in cluster.find_workers(names):
@@ -39,9 +43,10 @@ def candidates(cluster: Cluster, task: Task) -> Iterator[Worker]:
 def preferred(cluster: Cluster, task: Task) -> list[Worker]:
     """Those that it was steered to after it found no room, or else those that its user named."""
     steered = cluster.find_workers(cluster.steered.get(task.key, []))
-    if steered := [worker for worker in steered if worker.worth_waiting_for]:
+    if steered := [each for each in steered if each.worth_waiting_for and is_alike(task, each)]:
         return steered
     named = cluster.find_workers(task.options.workers) if task.options else []
+    named = [worker for worker in named if is_alike(task, worker)]
     return [worker for worker in named if worker.open] or named
 
 
@@ -65,4 +70,5 @@ def has_resources(task: Task, worker: Worker) -> bool:
 
 
 def _is_equipped(cluster: Cluster, task: Task, worker: Worker) -> bool:
-    return has_resources(task, worker) and (not cluster.any_stays or keepers(task) <= {worker})
+    is_able = is_alike(task, worker) and has_resources(task, worker)
+    return is_able and (not cluster.any_stays or keepers(task) <= {worker})

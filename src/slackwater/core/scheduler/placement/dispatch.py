@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from itertools import islice
 from typing import Literal
 
@@ -48,8 +49,9 @@ class Placement:
         self._new: list[Task] = []
         self._parked: list[Task] = []
         self._assignments: list[Assignment] = []
-        self._shares = Shares(cluster)
         self._backlogs = Backlogs(cluster)
+        self.pool = self._backlogs.pool
+        self._shares = Shares(self.pool)
         self._teams = Teams(cluster, self._backlogs)
         self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
         self._settling = Settling(cluster, self._shares, self._lanes, self._backlogs)
@@ -78,6 +80,12 @@ class Placement:
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
         return self._parked[: 3 * SAMPLE]
 
+    def unplaced(self) -> list[Task]:
+        """The queued tasks that wait for no worker in particular, as all do while there is none."""
+        lanes = (lane for own in self._lanes.values() for lane in own.values())
+        found = [*self._new, *self._parked, *(task for lane in lanes for task in lane.tasks())]
+        return [task for task in dict.fromkeys(found) if task.state == QUEUED and not task.worker]
+
     def home(self, task: Task) -> Worker | None:
         return locality.home(task, self._backlogs)
 
@@ -94,6 +102,7 @@ class Placement:
     def remove(self, task: Task, /) -> None: ...
 
     def opened(self, worker: Worker) -> None:
+        self.pool.count(worker)
         self._backlogs.changed[worker] = None
         self._teams.reset()
         self._new += dict.fromkeys(self._parked)
@@ -106,6 +115,7 @@ class Placement:
         its inputs. [large-parts]
         """
         self._backlogs.idle.pop(worker, None)
+        self.pool.count(worker)
         self.pacing.closed(worker)
         if worker.keeps_backlog:
             return []
@@ -139,16 +149,13 @@ class Placement:
         if not self.turns:  # or tasks would be moved for a delay that is the scheduler's
             self._stealing.balance()
 
-    def tick(self) -> None:
-        """Called once a policy cycle."""
+    def tick(self, slow: Iterable[Worker] = ()) -> None:
+        """Called once a policy cycle, with the workers that are slow, or were until now."""
         if self._stirred:  # a few tasks are better off apart, and in empty memory [hot-keys]
             self._backlogs.arrange_idle(by_machine=False)
         self._stirred = False
-        speeds = self._cluster.speeds
-        were_slow = [worker for worker in speeds.spared if worker.alive]
-        speeds.review()
         # These are offered nothing, but look for work. One that has recovered is then idle again.
-        for worker in (*were_slow, *speeds.spared):
+        for worker in filter(self.pool.workers.__contains__, slow):
             self._backlogs.idle.pop(worker, None)
             self._backlogs.changed[worker] = None
         self._stealing.relieve_stuck()
@@ -238,7 +245,7 @@ class Placement:
         cluster, backlogs, takers = self._cluster, self._backlogs, list[Worker]()
         if (head := lane.first()) is None:
             return takers
-        if len(cluster.hosts) > 1 and lane.foreseen(head) >= 2 * cluster.slots:
+        if len(cluster.hosts) > 1 and lane.foreseen(head) >= 2 * self.pool.slots:
             backlogs.arrange_idle(by_machine=True)  # runs then meet on no link [wide-night]
         idle, holders = backlogs.idle, (lane.hot and lane.hot[0].holders) or {}
         fewer, more = sorted((holders.keys(), idle.keys()), key=len)

@@ -199,7 +199,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         elif head is not None:
             part = worker.slots / cluster.slots
             # Among many users, each keeps to a few workers, and its hot inputs go to no others.
-            left_over = cluster.slots - self._shares.sent + share.user.sent
+            left_over = self._backlogs.pool.slots - self._shares.sent + share.user.sent
             slots = max(self._shares.slots_due(share.user), left_over, worker.slots)
             length = round(lane.foreseen(head) * (worker.slots / slots))
             length = min(max(length, 1), self.longest_run(head, worker))

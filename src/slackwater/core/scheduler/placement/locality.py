@@ -83,15 +83,15 @@ def _is_crossing(task: Task, largest: Result) -> bool:
     return all(dep.uses**2 > dep.group.live and 2 * dep.size > largest.size for dep in task.deps)
 
 
-def _holder_of_most(task: Task, backlogs: Backlogs) -> Worker:
-    local: dict[Worker, int] = {}
+def _holder_of_most(task: Task, backlogs: Backlogs) -> Worker | None:
+    local, own = dict[Worker, int](), backlogs.pool.workers
     for dep in task.deps:
         if dep.holders and not dep.hot:
-            for holder in islice(dep.holders, HOT_HOLDERS):
+            for holder in islice(filter(own.__contains__, dep.holders), HOT_HOLDERS):
                 is_stranded = holder.slow and holder.has_on_slow_disk(dep)
                 local[holder] = local.get(holder, 0) + (0 if is_stranded else dep.size)
-    if len(local) == 1:
-        return next(iter(local))
+    if len(local) <= 1:
+        return next(iter(local), None)
     # Hot inputs draw no task to a worker, but decide among those that it is drawn to. [hot-keys]
     if len(local) <= SAMPLE and (hot_inputs := [dep for dep in task.deps if dep.hot]):
         for holder in local:

@@ -10,12 +10,13 @@ from heapq import heappop, heapreplace
 from itertools import islice
 from typing import NamedTuple
 
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import (
     avoids,
     candidates,
     eligible,
     has_resources,
+    is_alike,
     keepers,
     preferred,
     resources_of,
@@ -41,11 +42,16 @@ class _Demand(NamedTuple):
     resources: tuple[tuple[str, int], ...]  # each with its amount's class: see `_class_of`
     workers: tuple[str, ...]  # any will do, if there are none
     is_possible: bool  # some worker has enough; the other tasks must not block those that fit
+    environment: str
 
 
 def _class_of(amount: float) -> int:
     """Amounts within a factor of two share a queue, so there are few however many amounts."""
     return max(math.frexp(amount)[1], LEAST_CLASS)
+
+
+def _offer(worker: Worker) -> tuple[str, str]:
+    return worker.environment, str(worker.resources)
 
 
 @laid_out()
@@ -55,7 +61,7 @@ class Reservations:
     A task is RESERVING until then. What it takes is free again once it is no longer running.
     """
 
-    def __init__(self, cluster: Cluster, placement: Placement) -> None:
+    def __init__(self, cluster: Cluster, placement: Placements) -> None:
         self._cluster = cluster
         self._placement = placement
         self.booked: dict[Task, Worker] = {}
@@ -79,10 +85,13 @@ class Reservations:
         workers = [each.name for each in keepers(task)] or tied_to(task)
         resources = tuple(sorted((name, _class_of(n)) for name, n in resources_of(task).items()))
         able = self._cluster.find_workers(workers) if workers else self._kinds
+        able, session = [each for each in able if is_alike(task, each)], task.group.session
         is_possible = not resources or any(has_resources(task, each) for each in able)
         if not is_possible:
             note_parked(task)
-        demand = _Demand(task.group.session.principal, resources, tuple(workers), is_possible)
+        demand = _Demand(
+            session.principal, resources, tuple(workers), is_possible, session.environment
+        )
         if not self._queues.get(demand):
             self._untried.add(demand)
         self._queues[demand].push(task, False)
@@ -91,20 +100,24 @@ class Reservations:
 
     def offered(self, worker: Worker) -> None:
         """A worker with resources has joined. If it is like another, the next tick will do."""
-        if not any(each.alive and each.resources == worker.resources for each in self._kinds):
+        if not any(each.alive and _offer(each) == _offer(worker) for each in self._kinds):
             self._review()
 
     def _review(self) -> None:
         """Sorts the waiting tasks again if a worker with resources has come or gone."""
         offering = [each for each in self._cluster.workers.values() if each.resources]
         if offering != self._offering:
-            self._offering, self._untried = offering, set()
-            self._kinds = list({str(each.resources): each for each in offering}.values())
-            waiting = [task for queue in self._queues.values() for task in queue.tasks()]
-            self._queues.clear()
-            self._near.clear()
-            for task in waiting:
-                self.add(task)
+            self._offering = offering
+            self._kinds = list({_offer(each): each for each in offering}.values())
+            self.sort_again()
+
+    def sort_again(self) -> None:
+        waiting = [task for queue in self._queues.values() for task in queue.tasks()]
+        self._untried = set()
+        self._queues.clear()
+        self._near.clear()
+        for task in waiting:
+            self.add(task)
 
     def fits(self, task: Task, worker: Worker, beside: Iterable[Task] = ()) -> bool:
         strays = filter(None, (each.task for each in worker.strays.values()))
@@ -182,7 +195,7 @@ class Reservations:
         if demand.workers:
             among = self._cluster.find_workers(list(demand.workers))
         workers = self._cluster.workers.values() if among is None else among
-        return dict.fromkeys(worker for worker in workers if worker.alive)
+        return dict.fromkeys(w for w in workers if w.alive and w.environment is demand.environment)
 
     def _match(self, demand: _Demand, pool: dict[Worker, None]) -> tuple[Task, Worker] | None:
         """A task goes away from its inputs only if it would end sooner. [resources, dear-parts]"""

@@ -160,7 +160,7 @@ class Settling:
         self._hot_seen = len(cluster.hot)
         latest = islice(reversed(cluster.hot.values()), SAMPLED_HOT * (len(cluster.sessions) > 1))
         sizes = [each.size for each in latest if each.size >= LANE_INPUT and each.waiter_count]
-        rooms = [each.health.room for each in islice(cluster.workers.values(), SAMPLE)]
+        rooms = [each.health.room for each in islice(self._backlogs.pool.workers, SAMPLE)]
         too_many = len(sizes) > 1 and sum(sizes) > CROWDED * max(rooms, default=inf)
         self._lanes.crowded = too_many and len(self._shares.waiting()) > 1
 
@@ -169,7 +169,7 @@ class Settling:
         waiting, accounts = self._shares.waiting(), self._accounts
         clients = Counter(each.user for each in waiting)
         weight, sent = sum(each.weight for each in clients), sum(each.sent for each in waiting)
-        running = min(self._cluster.slots / max(sent, 1), 1.0)  # the rest only queue
+        running = min(self._backlogs.pool.slots / max(sent, 1), 1.0)  # the rest only queue
         kept = exp(-elapsed / MEMORY_SECONDS)
         self._accounts = defaultdict(_Account, {each: accounts[each] for each in waiting})
         for share, account in self._accounts.items():

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass, field
 
-from slackwater.core.state.cluster import Cluster
+from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Session, Task
 from slackwater.core.state.users import User
@@ -36,8 +36,8 @@ class Share:
 class Shares:
     """Counts the tasks that each client and user has out at workers."""
 
-    def __init__(self, cluster: Cluster) -> None:
-        self._cluster = cluster
+    def __init__(self, pool: Pool) -> None:
+        self._pool = pool
         self._shares: dict[tuple[Session, int], Share] = {}
         self._users: dict[User, UserShare] = {}
         self._weight = 0.0  # of the users that have tasks out

@@ -153,7 +153,7 @@ class Teams:
         return False
 
     def _lay_out(self) -> Layout:
-        self._layout = self._layout or Layout(self._cluster.workers.values(), self._weights)
+        self._layout = self._layout or Layout(self._backlogs.pool.workers, self._weights)
         self._weights = self._layout.weights
         return self._layout
 

@@ -31,6 +31,12 @@ class NoRoom(Exception):
 class _Refusal(Exception):
     """Raised before anything of a change is committed."""
 
+    cause = Cause.REFUSED
+
+
+class _Mismatch(_Refusal):
+    cause = Cause.UNLIKE
+
 
 class Intake:
     """A change is committed whole or refused whole, and either way only once."""
@@ -45,6 +51,7 @@ class Intake:
         self._holds = durable.holds
         self._names = names
         self._quota = engine.quota
+        self._environments = engine.environments
 
     def take(self, session: Session, change: link.Change) -> None:
         """Commits or refuses a change, unless it has been seen before. May raise NoRoom."""
@@ -56,7 +63,7 @@ class Intake:
         try:
             self._commit(session, change)
         except _Refusal as refusal:
-            self.refuse(session, change, Failure(Cause.REFUSED, str(refusal)))
+            self.refuse(session, change, Failure(refusal.cause, str(refusal)))
         else:
             self._advance(session, change.seq)
 
@@ -134,9 +141,10 @@ class Intake:
                 _check_file(change)
                 name = self._stored_name(session, change)
                 self._check_room(session, len(change.content))
-                self._names.upload(
-                    StoredFile(0, name, change.content, session.number, session.user)
-                )
+                file = StoredFile(0, name, change.content, session.number, session.user)
+                if name.endswith(PLUGIN_SUFFIX):
+                    file.environment = self._environments.wanted_by(session)
+                self._names.upload(file)
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
@@ -173,6 +181,8 @@ class Intake:
             )
         if specs.keys:
             self._check_batch(session, specs)
+            if mismatch := self._environments.objection(session, specs.unusual.values()):
+                raise _Mismatch(mismatch)
             submit.user, submit.by_token = session.user, session.by_token
             submit.files = self._durable.files.version_for(session.jobs.get(submit.job))
             blob, uploaded = encode(submit), sum(size for _, size in specs.uploaded_literals())

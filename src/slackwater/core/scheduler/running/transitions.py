@@ -25,7 +25,7 @@ from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.chores import Chores, consume
-from slackwater.core.scheduler.placement import Placement
+from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.attempts import SENT
@@ -87,7 +87,7 @@ class Transitions:
     def __init__(
         self,
         cluster: Cluster,
-        placement: Placement,
+        placement: Placements,
         reservations: Reservations,
         transfers: Transfers,
     ) -> None:

@@ -97,6 +97,7 @@ class Clients:
             self.leave(session)
         session.connected, session.absent, session.joined = True, 0.0, self._cluster.now
         session.operator = not ticket
+        self._engine.environments.joined(session, hello.environment, parent)
         session.outbox.clear()
         self._connections[session] = _Connection(ticket, parent, hello.sent)
         if parent and hello.process:

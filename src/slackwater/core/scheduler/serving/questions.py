@@ -170,11 +170,12 @@ class Questions:
             case q.Workers(names, awaited):
                 reports.demand.expect(awaited)
                 if names is None:
-                    return self._survey(asker, question, reports.workers)
+                    return self._workers(asker, question)
                 return [reports.describe(worker) for worker in self._named(names)]
             case q.Size():
-                shares = (each.memory_limit // each.slots for each in cluster.workers.values())
-                counts = len(cluster.workers), len(cluster.hosts), cluster.slots
+                own = self._engine.environments.workers_for(asker)
+                shares = (each.memory_limit // each.slots for each in own)
+                counts = len(own), len({w.host for w in own}), sum(w.slots for w in own)
                 return [*counts, min(shares, default=0)]
             case q.WhoHas(keys):
                 return self._who_has(keys)
@@ -205,6 +206,7 @@ class Questions:
             case q.Replicate():
                 return self._replicate(asker, question)
             case q.Rebalance():
+                question.workers = self._among_own(asker, question.workers)
                 return self._rebalance(question)
             case q.Retire():
                 return self._retire(question)
@@ -221,6 +223,19 @@ class Questions:
             case q.SetUser():
                 return self._set_user(question)
         raise NotImplementedError(question)
+
+    def _workers(self, asker: Session, question: q.Workers) -> Order:
+        """A client that is refused sees them all, unless it waits for some that would do."""
+        found: Any = yield from self._survey(asker, question, self._reports.workers)
+        environments = self._engine.environments
+        if not question.own or (environments.objection(asker) and not question.awaited):
+            return found
+        return [each for each in found if each["environment"] == asker.environment]
+
+    def _among_own(self, asker: Session, names: list[str] | None) -> list[str] | None:
+        own = self._engine.environments.workers_for(asker)
+        is_part = 0 < len(own) < len(self._cluster.workers)
+        return [each.name for each in own] if is_part and not names else names
 
     def _delete_unclaimed(self) -> Order:
         stored = self._engine.storing.unclaimed(delete=True)
@@ -254,7 +269,8 @@ class Questions:
         return dataset.keys, dataset.description
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:
-        cluster, user, names = self._cluster, asker.principal, question.workers
+        cluster, user = self._cluster, asker.principal
+        names = self._among_own(asker, question.workers)
         pool = len(self._named(names) if names else cluster.workers)
         results = cluster.results(question.keys)
         for result in results if user.kept_quota else ():

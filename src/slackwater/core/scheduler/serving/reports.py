@@ -78,6 +78,7 @@ class Reports:
             self._awaited(),
             plugins.views(self._durable.files, cluster),
             self._engine.storing.view(),
+            environments=self._engine.environments.views(),
         )
 
     def _awaited(self) -> list[views.AwaitedWorker]:
@@ -256,6 +257,7 @@ class Reports:
     def describe(self, worker: Worker) -> dict[str, Any]:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
             "versions": worker.versions,
+            "environment": worker.environment,
             "resources": worker.resources,
         }
 

@@ -8,7 +8,7 @@ void count_out(Any shares, Any share, int change) {
 
 static double slots_due(Any shares, Any user) {
     double weight = REAL(user, weight), all = REAL(shares, _weight) + (INT(user, clients) ? 0 : weight);
-    return INT(GET(shares, _cluster), slots) * weight / MAX(all, weight);
+    return INT(GET(shares, _pool), slots) * weight / MAX(all, weight);
 }
 
 NATIVE(Shares_slots_due, 1) { return real(slots_due(self, args[0])); }
@@ -20,7 +20,7 @@ bool is_owed_a_turn(Any shares, Any share, Task *task) {
     i64 sent = INT(share, sent), clients = MAX(INT(user, clients) + !sent, 1);
     if (INT(shares, active) == (sent > 0)) return false;
     double slots = MAX(slots_due(shares, user), 1.0);
-    i64 extra = MAX(INT(GET(shares, _cluster), slots), WHOLE(PLACING, LEAST_BURST));
+    i64 extra = MAX(INT(GET(shares, _pool), slots), WHOLE(PLACING, LEAST_BURST));
     extra = INT(job_of(task), active) > WHOLE(PLACING, BURSTING_JOB) ? 0 : MIN(extra, WHOLE(PLACING, MOST_BURST));
     return sent < (slots + extra) / clients && length(GET(user, urgent)) < slots + extra / clients;
 }

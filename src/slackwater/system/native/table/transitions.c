@@ -66,9 +66,15 @@ void begin_waiting(Any states, Task *task, Any idle_inputs) {
 
 NATIVE(Transitions_wait, 2) { return begin_waiting(self, as_task(args[0]), args[1]), None; }
 
+/* That of a session's environment, or of a worker's. */
+static Any placement_of(Any states, Any member) {
+    Any all = GET(states, _placement), environment = GET(member, environment);
+    return find(all, environment) ?: own(PyObject_GetItem(all, environment));
+}
+
 void queue_task(Any states, Task *task) {
     move(task, QUEUED), ADD(job_of(task), runnable, 1);
-    append(GET(GET(states, _placement), _new), task);
+    append(GET(placement_of(states, GET(task->group, session)), _new), task);
 }
 
 void begin_run(Any states, Task *task, Any number, Any stage) {
@@ -87,7 +93,7 @@ static void leave_worker(Any states, Task *task) {
         CALL(GET(states, once), clear, task);
     take_key(GET(worker, seceded), task->key);
     if (IS(reservations, booked)) CALL(reservations, release, task);
-    leave_window(GET(states, _placement), task);
+    leave_window(placement_of(states, worker), task);
 }
 
 NATIVE(Transitions__leave_worker, 1) { return leave_worker(self, as_task(args[0])), None; }

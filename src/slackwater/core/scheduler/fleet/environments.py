@@ -1,0 +1,228 @@
+"""Gives each session the workers of one environment, or says why none will do."""
+
+from __future__ import annotations
+
+import sys
+from collections import Counter
+from collections.abc import Collection
+
+from slackwater.core.scheduler.chores import Chore
+from slackwater.core.scheduler.placement import Placements
+from slackwater.core.scheduler.placement.constraints import has_resources
+from slackwater.core.scheduler.placement.reservations import Reservations
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import QUEUED, RESERVING, Session, Worker
+from slackwater.core.state.stored import Shelf, StoredEnvironment
+from slackwater.protocol.base import Cause, Failure, Output
+from slackwater.protocol.clients import TaskSpec
+from slackwater.protocol.environments import NAME, difference, differing, parts, shared
+from slackwater.protocol.views import EnvironmentView
+
+REVIEW_SECONDS = 1.0
+WARNING_SECONDS = 3.0  # of waiting for workers, after which a client is told why
+MOST_NAMED = 3  # environments, in one message
+_UNKNOWN = StoredEnvironment("", None)
+
+
+class Environments:
+    """Owns `Session.environment`.
+
+    A session with no tasks takes the closest match. One with tasks moves only if its own workers
+    are all gone, and only to some that have all the same versions. So a job never meets two
+    versions of a package. Only what a departed client has published follows an upgrade.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        placements: Placements,
+        reservations: Reservations,
+        lifecycle: Lifecycle,
+    ) -> None:
+        self._cluster = cluster
+        self._placements = placements
+        self._reservations = reservations
+        self._lifecycle = lifecycle
+        self.sessions: dict[int, Session] = {}  # that have rows; some have left tasks behind
+        self._rows: dict[int, StoredEnvironment] = {}
+        self._waiting: dict[Session, float] = {}  # since when, while only others have workers
+        self._warned: set[Session] = set()
+        self._reviewed = cluster.now
+
+    def apply(self, session: Session, row: StoredEnvironment) -> None:
+        self.sessions[session.number], self._rows[session.number] = session, row
+        session.environment = sys.intern(row.wanted if row.given is None else row.given)
+
+    def drop(self, number: int) -> None:
+        self.sessions.pop(number, None)
+        self._rows.pop(number, None)
+
+    def joined(self, session: Session, wanted: str, parent: Session | None) -> None:
+        """A client in a task keeps to its parent's workers, whatever that task has imported."""
+        if session.number not in self._rows and not session.tasks:
+            given = parent.environment if parent else None
+            self._commit(session, StoredEnvironment(wanted if given is None else given, given))
+        self._settle(session)
+
+    def wanted_by(self, session: Session) -> str:
+        return self._rows.get(session.number, _UNKNOWN).wanted
+
+    def workers_for(self, session: Session) -> Collection[Worker]:
+        self._settle(session)
+        return self._workers_in(session.environment)
+
+    def objection(self, session: Session, specs: Collection[TaskSpec] = ()) -> str:
+        """Why its work must be refused. It waits instead if its workers can be expected."""
+        if len(own := self.workers_for(session)) == len(self._cluster.workers):
+            return ""
+        if not (own or self._cluster.recovering or self._is_expected(session)):
+            return self.lack(session)
+        options = (each.options for each in specs if each.options)
+        for names in {tuple(each.workers) for each in options if not each.allow_other_workers}:
+            named = self._cluster.find_workers(list(names))
+            if named and not (self._cluster.recovering or any(each in own for each in named)):
+                return f"the worker {named[0].name} has {_unlike(session, named[0].environment)}"
+        return ""
+
+    def lack(self, session: Session) -> str:
+        """Why it has no workers, if others have."""
+        if self.workers_for(session) or not (present := self._present()):
+            return ""
+        present.sort(key=lambda each: len(differing(session.environment, each)))
+        said = (
+            f"{next(iter(self._workers_in(each))).name} has {_unlike(session, each)}. "
+            for each in present[:MOST_NAMED]
+        )
+        return (
+            f"no worker's environment matches this client's. {''.join(said)}"
+            "Start workers from the client's environment, or the client from theirs"
+        )
+
+    def advance(self) -> None:
+        """Some environment has its first worker."""
+        self._placements.has_new_pool = False
+        self._settle_all()
+
+    def tick(self) -> None:
+        cluster = self._cluster
+        if cluster.now < self._reviewed + REVIEW_SECONDS:
+            return
+        self._reviewed = cluster.now
+        cluster.upgrades.write()
+        for number, session in list(self.sessions.items()):
+            if not (session.tasks or number in cluster.sessions):
+                cluster.history.replace(Shelf.ENVIRONMENT, number, None)
+                self.drop(number)
+        unserved = {each: self.lack(each) for each in self._settle_all() if cluster.workers}
+        self._waiting = {each: self._waiting.get(each, cluster.now) for each in unserved}
+        warnings = self._short_of_resources()
+        for session, since in self._waiting.items():
+            if cluster.now - since > cluster.settings.environment_timeout:
+                self._lifecycle.chores.start(self._fail(session, unserved[session]))
+                self._waiting[session] = cluster.now
+            elif cluster.now - since >= WARNING_SECONDS:
+                warnings[session] = unserved[session]
+        for session, why in warnings.items():
+            if session not in self._warned:
+                cluster.reply(session, Output(0, "warning", f"UserWarning: tasks wait, as {why}"))
+        self._warned = set(warnings)
+
+    def views(self) -> list[EnvironmentView]:
+        cluster = self._cluster
+        jobs = Counter(each.session.environment for each in cluster.jobs.values() if each.active)
+        found = []
+        for each in dict.fromkeys([*self._present(), *jobs]):
+            versions, workers = dict(parts(each)), self._workers_in(each)
+            name, slots = versions.pop(NAME, ""), sum(worker.slots for worker in workers)
+            found.append(EnvironmentView(each, name, versions, len(workers), slots, jobs[each]))
+        return sorted(found, key=lambda each: -each.slots)
+
+    def _present(self) -> list[str]:
+        return [name for name, each in self._placements.items() if each.pool.workers]
+
+    def _workers_in(self, environment: str) -> Collection[Worker]:
+        placement = self._placements.get(environment)
+        return placement.pool.workers if placement else ()
+
+    def _is_expected(self, session: Session) -> bool:
+        wanted = self.wanted_by(session)
+        known = self._cluster.upgrades.current()
+        has_begun = bool(session.tasks) and self._rows.get(session.number, _UNKNOWN).given is None
+        return (
+            has_begun or NAME in parts(wanted) or any(not differing(wanted, each) for each in known)
+        )
+
+    def _settle_all(self) -> list[Session]:
+        """Returns those that are left with ready tasks and no workers."""
+        jobs = [each for each in self._cluster.jobs.values() if each.live]
+        sessions = dict.fromkeys(each.session for each in jobs)
+        self._settle(*sessions)
+        ready = dict.fromkeys(each.session for each in jobs if each.runnable)
+        return [each for each in ready if not self._workers_in(each.environment)]
+
+    def _settle(self, *sessions: Session) -> None:
+        left: dict[str, None] = {}
+        for session in () if self._cluster.recovering else sessions:
+            row, former = self._rows.get(session.number, _UNKNOWN), session.environment
+            if (given := self._choice(session, row)) != row.given:
+                self._commit(session, StoredEnvironment(row.wanted, given))
+            if session.tasks and session.environment != former:
+                left[former] = None
+        for each in left:
+            self._placements.hand_on(each)
+        if left:
+            self._reservations.sort_again()
+
+    def _choice(self, session: Session, row: StoredEnvironment) -> str | None:
+        wanted, given, now = row.wanted, row.given, session.environment
+        if (session.tasks or len(self._placements) == 1) and self._workers_in(now):
+            return now
+        able = [each for each in self._present() if not differing(wanted, each)]
+        if given is not None and session.tasks:
+            able = [each for each in able if parts(given).items() <= parts(each).items()]
+            if not able and self._is_over(session):
+                line_of = self._cluster.upgrades.line_of
+                return next((each for each in self._present() if given in line_of(each)), given)
+
+        def merit(each: str) -> tuple[int, bool, bool, bool, int]:
+            count, is_open = len(self._workers_in(each)), NAME not in parts(each)
+            return len(shared(wanted, each)), count > 0, each == given, is_open, count
+
+        return max(able if given is None else [*able, given], key=merit, default=None)
+
+    def _is_over(self, session: Session) -> bool:
+        """Its client has left, and its jobs have ended. Only published results can need it."""
+        is_working = any(job.active and not job.is_redoing for job in session.jobs.values())
+        return session.number not in self._cluster.sessions and not is_working
+
+    def _commit(self, session: Session, row: StoredEnvironment) -> None:
+        if session.number and (row.wanted or row.given):  # the dashboard has no number
+            self._cluster.history.replace(Shelf.ENVIRONMENT, session.number, row)
+            self.apply(session, row)
+
+    def _short_of_resources(self) -> dict[Session, str]:
+        found = {}
+        for task in self._reservations.parked() if len(self._present()) > 1 else ():
+            session = task.group.session
+            able = [each for each in self._cluster.workers.values() if has_resources(task, each)]
+            if able and all(each.environment != session.environment for each in able):
+                why = _unlike(session, able[0].environment)
+                found[session] = f"their resources are only on workers that have {why}"
+        return found
+
+    def _fail(self, session: Session, why: str) -> Chore:
+        seconds = self._cluster.settings.environment_timeout
+        for tasks in self._cluster.tasks.pages():
+            for task in [each for each in tasks if each.group.session is session]:
+                if task.state in (RESERVING, QUEUED):
+                    self._lifecycle.fail(task, Failure(Cause.UNLIKE, f"after {seconds:g} s, {why}"))
+            yield
+
+
+def _unlike(session: Session, theirs: str) -> str:
+    if text := difference(session.environment, theirs):
+        return text
+    one, other = parts(session.environment), parts(theirs)
+    extra = [f"{name} {other[name]} as well" for name in other if name not in one]
+    return "; ".join([f"no {name}" for name in one if name not in other] + extra)

@@ -1,0 +1,232 @@
+"""Which workers a client's work reaches."""
+
+import random
+
+import pytest
+
+from slackwater.core.scheduler import events
+from slackwater.core.state.stored import Shelf
+from slackwater.protocol import clients, workers
+from slackwater.protocol.base import TASK_TICKET, Cause, Output, basis_of, session_of
+from slackwater.protocol.clients import Options
+from slackwater.protocol.environments import environment_of
+from slackwater.protocol.plugins import plugin_file, plugin_name
+from slackwater.protocol.tasks import File, Recall, Run
+from tests.core.desk import Desk
+
+OLD = {"python": "3.11.7", "dask": "2026.8.0", "pandas": "2.2.3"}
+NEW = {"python": "3.13.1", "dask": "2027.1.0", "pandas": "3.1.2"}
+BARE = {"python": "3.11.7", "dask": "2026.8.0"}
+LATER = OLD | {"pandas": "3.1.2"}
+
+
+def connect(desk, number, versions, **more):
+    return desk.client(number, environment=environment_of(versions), **more)
+
+
+def sent(desk, worker):
+    return [each.key for each in desk.heard(worker, Run)]
+
+
+def lose(desk, worker):
+    desk.handle(events.WorkerSpoke(worker, [workers.Farewell()]))
+    desk.handle(events.Closed(worker))
+
+
+@pytest.mark.parametrize(
+    "versions", [OLD | {"python": "3.11.9", "pandas": "2.2.0"}, BARE, OLD | {"pyarrow": "27.0.0"}]
+)
+def test_a_patch_version_or_a_package_on_one_side_is_no_difference(versions):
+    desk = Desk()
+    desk.worker("new", versions=NEW)
+    desk.worker("old", versions=OLD)
+    assert [connect(desk, 1, versions).submit()] == sent(desk, "old")
+
+
+def test_work_that_no_worker_matches_is_refused_with_the_difference():
+    desk = Desk()
+    desk.worker("new", versions=NEW)
+    client = connect(desk, 1, OLD)
+    text = "new has Python 3.13, not 3.11; dask 2027.1, not 2026.8; pandas 3.1, not 2.2."
+    assert text in client.batch(client.spec())
+    assert text in client.heard(clients.ClientWelcome)[0].warnings[0]
+    desk.worker("old", versions=OLD)
+    assert [client.submit()] == sent(desk, "old")
+    assert "new has Python 3.13" in client.batch(client.spec(options=Options(workers=["new"])))
+
+
+@pytest.mark.parametrize("options", [None, Options(resources={"GPU": 1}), Options(workers=["old"])])
+def test_work_that_came_before_any_worker_goes_to_the_first_that_matches(options):
+    desk = Desk()
+    key = connect(desk, 1, BARE).submit(options=options)
+    desk.worker("new", versions=NEW, resources={"GPU": 1})
+    desk.worker("old", versions=OLD, resources={"GPU": 1})
+    assert (sent(desk, "new"), sent(desk, "old")) == ([], [key])
+
+
+def test_a_team_whose_workers_are_away_waits_is_told_why_and_at_last_fails():
+    desk = Desk(environment_timeout=10.0)
+    desk.worker("new", versions=NEW)
+    desk.worker("old", versions=OLD)
+    lose(desk, "old")
+    client = connect(desk, 1, OLD)
+    client.submit()
+    desk.wait(8)
+    (warning,) = client.heard(Output)
+    assert "pandas 3.1, not 2.2" in warning.text and not client.heard(clients.Failed)
+    desk.wait(5)
+    (failed,) = client.heard(clients.Failed)
+    assert failed.failure.cause is Cause.UNLIKE and "pandas 3.1" in failed.failure.text
+
+
+def test_with_no_workers_at_all_work_waits_for_ever():
+    desk = Desk(environment_timeout=1.0)
+    client = connect(desk, 1, OLD)
+    client.submit()
+    desk.wait(6)
+    assert not client.heard(clients.Failed | Output)
+
+
+def test_named_workers_are_kept_for_those_who_ask_for_them():
+    desk = Desk()
+    desk.worker("risk", versions=OLD | {"name": "risk"})
+    other = connect(desk, 1, OLD)
+    assert "the name 'risk'" in other.batch(other.spec())
+    connect(desk, 2, OLD | {"name": "ads"}).submit()  # its workers may be yet to start
+    assert [connect(desk, 3, OLD | {"name": "risk"}).submit()] == sent(desk, "risk")
+
+
+def test_a_job_that_two_environments_match_keeps_to_one_past_its_client_and_a_restart():
+    desk = Desk()
+    desk.worker("old", versions=OLD)
+    client = connect(desk, 1, BARE)
+    first = client.literal()
+    lose(desk, "old")
+    key = client.submit([first])
+    client.change(clients.Detach, [key])
+    client.say(clients.Goodbye())
+    desk.wait(2)
+    desk = desk.restarted()
+    desk.worker("later", versions=LATER)
+    desk.wait(30)
+    desk.worker("more", versions=OLD | {"pyarrow": "27.0.0"})
+    desk.wait(1)
+    assert (sent(desk, "later"), sent(desk, "more")) == ([], [key])
+
+
+def test_a_client_with_no_tasks_follows_an_upgrade_and_leaves_no_row():
+    desk = Desk()
+    desk.worker("old", versions=OLD)
+    client = connect(desk, 1, BARE)
+    lose(desk, "old")
+    desk.worker("later", versions=LATER)
+    assert [each["name"] for each in client.ask("workers", own=True).value] == ["later"]
+    client.say(clients.Goodbye())
+    desk.wait(3)
+    assert not [row for row in desk.journal.load() if row[0] == Shelf.ENVIRONMENT]
+
+
+def test_a_client_in_a_task_keeps_to_its_parents_workers():
+    desk = Desk()
+    desk.worker("old", versions=OLD, slots=2)
+    desk.worker("later", versions=LATER, slots=8)
+    parent = connect(desk, 1, OLD).submit()
+    child = connect(desk, 2, LATER, ticket=TASK_TICKET + 1).submit()
+    assert sent(desk, "old") == [parent, child]
+
+
+def test_work_of_an_unknown_environment_keeps_to_one():
+    desk = Desk()
+    desk.worker("old", versions=OLD)
+    desk.worker("new", versions=NEW)
+    client = desk.client(1)
+    client.batch(*(client.spec() for _ in range(9)))
+    assert bool(sent(desk, "old")) != bool(sent(desk, "new"))
+
+
+def plugins_on(desk, worker):
+    newest = {each.name: each.content for each in desk.heard(worker, File)}
+    return {plugin_name(name): content for name, content in newest.items() if content}
+
+
+def test_each_environment_has_its_own_plugins():
+    desk = Desk()
+    desk.worker("old", versions=OLD)
+    old, new = connect(desk, 1, OLD), connect(desk, 2, NEW)
+    old.change(clients.UploadFile, plugin_file("db"), b"old")
+    new.change(clients.UploadFile, plugin_file("db"), b"first")
+    new.change(clients.UploadFile, plugin_file("db"), b"new")
+    desk.wait(6)
+    desk.worker("new", versions=NEW)
+    assert (plugins_on(desk, "old"), plugins_on(desk, "new")) == ({"db": b"old"}, {"db": b"new"})
+    assert "several" in connect(desk, 3, LATER).change(clients.UploadFile, plugin_file("db"), b"")
+    new.change(clients.UploadFile, plugin_file("db"), b"")
+    assert (plugins_on(desk, "old"), plugins_on(desk, "new")) == ({"db": b"old"}, {})
+    assert not connect(desk, 4, NEW).heard(clients.ClientWelcome)[0].warnings
+    lose(desk, "old")
+    (warning,) = connect(desk, 5, NEW).heard(clients.ClientWelcome)[0].warnings
+    assert "'db' reaches no worker" in warning
+
+
+def test_plugins_follow_an_upgrade_and_a_client_that_did_not_is_refused_at_once():
+    desk = Desk()
+    desk.worker("w", versions=OLD)
+    connect(desk, 1, OLD).change(clients.UploadFile, plugin_file("db"), b"old")
+    desk = desk.restarted()
+    desk.worker("w", versions=LATER)
+    desk.worker("other", versions=NEW)
+    desk.wait(10)
+    assert (plugins_on(desk, "w"), plugins_on(desk, "other")) == ({"db": b"old"}, {})
+    stale = connect(desk, 2, OLD)
+    assert "pandas 3.1, not 2.2" in stale.batch(stale.spec())
+    connect(desk, 3, LATER).change(clients.UploadFile, plugin_file("db"), b"")
+    assert not plugins_on(desk, "w")
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_rule_of_placement_crosses_between_environments(seed):
+    """Random graphs with every option, on workers that are slow, fail tasks and give them back."""
+    rng, desk, teams = random.Random(seed), Desk(), {1: OLD, 2: NEW}
+    names = {f"w{n}": 1 + n % 2 for n in range(6)}
+    for process, (name, team) in enumerate(names.items(), 1):
+        desk.worker(name, versions=teams[team], process=process, resources={"GPU": 1})
+    members, keys, done = {n: connect(desk, n, each) for n, each in teams.items()}, [], set()
+    for turn in range(300):
+        if turn < 20:
+            client = members[1 if rng.random() < 0.8 else 2]
+            choices = [
+                {},
+                {"team": (rng.randrange(4), 4)},
+                {"resources": {"GPU": 1}},
+                {"urgent": True},
+                {"workers": ["w0", "w1"]},
+                {"workers": [rng.choice([*names])], "allow_other_workers": True},
+            ]
+            specs = [
+                client.spec(
+                    rng.sample(keys, min(len(keys), rng.randrange(3))),
+                    options=Options(retries=99, **rng.choice(choices)),
+                )
+                for _ in range(10)
+            ]
+            assert client.batch(*specs, job=turn + 1) is None
+            keys += [each.key for each in specs]
+        for name in rng.sample([*names], 3):
+            runs = desk.heard(name, Run)
+            recalled = {key for each in desk.heard(name, Recall) for key in each.keys}
+            desk.mail[name].clear()
+            for run in runs:
+                assert session_of(run.key) == names[name]
+                if run.key in recalled:
+                    report = workers.Returned([run.key], runs=[run.number])
+                elif rng.random() < 0.05:
+                    report = workers.Erred(run.key, clients.Failure(Cause.RAISED, "no"), run.number)
+                else:
+                    basis = basis_of(each.checksum for each in run.inputs)
+                    report = workers.Done(
+                        run.key, run.number, 1 << 20, 7, basis, 0.5, run=run.number
+                    )
+                    done.add(run.key)
+                desk.handle(events.WorkerSpoke(name, [report]))
+        desk.wait(0.2)
+    assert done == set(keys)
