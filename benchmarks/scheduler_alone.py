@@ -113,6 +113,7 @@ def main() -> None:
         if options.tasks:
             slots = options.workers * options.slots
             figures["floor seconds"] = round(figures["tasks"] * pace / slots, 1)
+        figures["stand-ins' longest delay ms"] = round(1000 * max(fleet.late))
         figures["reconnections"] = sum(fleet.links) - options.workers
         print(json.dumps(figures), flush=True)
     fleet.end()
@@ -151,6 +152,7 @@ def run_crowd(client: slackwater.Client, pid: int, fleet: Fleet, crowd: Crowd) -
         "small jobs": len(waits),
         "small job median seconds": round(waits[len(waits) // 2], 3),
         "small job p99 seconds": round(waits[len(waits) * 99 // 100], 3),
+        "small task's longest wait for a slot": round(max(fleet.waited), 3),
     }
 
 

@@ -27,6 +27,7 @@ from slackwater.core.replicas.interface import (
     View,
 )
 from slackwater.core.scheduler import chores
+from slackwater.core.scheduler import tuning as scheduler_tuning
 from slackwater.core.scheduler.again import rescue
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.running import saving, transitions
@@ -166,6 +167,11 @@ def _thin_slices(seed: int) -> ExitStack:
         (transfers, "WATCHED_SECONDS", [0.0]),  # these results are small, and so are soon sent
         (rescue, "LEAST_STRANDED_SECONDS", [0.0, 5.0]),
         (rescue, "SICK_DISK", [1, 8]),
+        (tuning, "BUSY_SHARE", [0.5, -1.0]),  # so that reports linger
+        (tuning, "LINGER_A_WORKER", [0.1]),
+        (tuning, "LINGERING_JOB", [0]),
+        (scheduler_tuning, "SHELVING_TASKS", [0, 250_000]),
+        (scheduler_tuning, "LEAST_SHELVED_BYTES", [1]),
     ):
         patches.enter_context(patch.object(module, name, random.choice(values)))
     return patches

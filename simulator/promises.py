@@ -237,7 +237,7 @@ class SchedulerWatch:
         if self._cluster.recovering:
             raise Violation(f"promise 1: {worker.name} must free {result} before recovery ends")
         holders = result.holders or {}
-        only_on_workers = result.data is None and not result.literal
+        only_on_workers = not result.is_at_scheduler
         real = worker.alive and self._heard[worker].get(result.key) == holders[worker]
         if result.refs and result.checksum and only_on_workers and real:
             others = (each for each in holders.items() if each[0] is not worker)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import struct
 from collections import deque
 from collections.abc import Iterable
 from functools import partial
@@ -14,13 +15,15 @@ from simulator.clock import Action, Process, Violation
 from simulator.network import Socket
 from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
+from simulator.work import checksum_of
 from simulator.worker import Worker
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.state import records
-from slackwater.core.state.stored import Row
+from slackwater.core.state.facts import kept_in
+from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Ping
 from slackwater.protocol.store import Errand
@@ -120,6 +123,11 @@ class Scheduler(Process):
         source = self.machine.source(transfer.key, transfer.checksum)
         if source is not None and (source.literal or source.data):
             self._send(transfer, source.size)
+        elif source is not None and source.batch is not None:
+            rows = self.journal.shelves[Shelf.FACTS, source.batch]
+            kept = kept_in(blob for _, blob in rows)
+            assert checksum_of(kept[transfer.key]) == transfer.checksum, "other bytes were shelved"
+            self._send(transfer, source.size)
         elif source is not None and source.stored:
             errand = Errand("read", source.stored)
             self.world.store.run(
@@ -142,7 +150,7 @@ class Scheduler(Process):
         have_waited = bool(engine.failures.spreading)
         behind = world.behind > 0 and world.random.random() < world.behind
         ready = self.machine.ready(self.clock.now, behind)
-        self.journal.recent.extend(ready.recent)
+        self.journal.recent.extend(struct.iter_unpack("4q", ready.recent))
         for socket, mail in ready.mail:
             self._post(socket, mail)
         for socket in ready.close:

@@ -37,8 +37,8 @@ class Listener:
         self, sock: socket.socket, token: str, handle: Handler, max_connections: int, port: int = 0
     ) -> None:
         self.port: int = port or sock.getsockname()[1]
-        # Is offered each worker's connection with its preamble, and closes those that it takes.
-        self.divert: Callable[[Channel, bytes], Awaitable[None]] | None = None
+        # Is offered each worker's connection, preamble and need of TLS, and closes any it takes.
+        self.divert: Callable[[Channel, bytes, bool], Awaitable[None]] | None = None
         self.only_for: Purpose | None = None  # all others are then hung up on, ungreeted
         self._socket = sock
         self._token = token
@@ -138,7 +138,7 @@ class Listener:
             raise ConnectionError("it came for something that is not served here")
         self._strangers.limit_stay(guest, _PROVING_TICKS)
         if applicant.is_worker and self.divert is not None:
-            await self.divert(channel, preamble)
+            await self.divert(channel, preamble, applicant.needs_tls)
             if channel.closed:
                 raise ConnectionError("it was handed over")
         if applicant.needs_tls:

@@ -43,6 +43,7 @@ class Run(Message):
     weight: float = 1.0
     group: int = 0  # to which its slot time is charged
     most_scratch: int = 0  # that any similar task has needed lately
+    linger_ms: int = 0  # for which its Done may wait for others, as the scheduler is busy
     # Its particulars, which are sent only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator

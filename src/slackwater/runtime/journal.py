@@ -282,15 +282,21 @@ class Journal:
         row.checksums = [checksum, row_checksum(shelf, name, blob)]
         return row
 
-    def find(self, shelf: int, name: int, checksums: list[int]) -> bytes:
-        """The blob of a whole row that has one of these checksums, or b""."""
-        query = "SELECT checksum, blob FROM entries WHERE shelf = ? AND name = ?"
+    def whole_rows(self, shelf: int, name: int) -> list[tuple[int, bytes]]:
+        """The checksums and blobs of those with this name, in order, less any that are damaged."""
+        query = "SELECT checksum, blob FROM entries WHERE shelf = ? AND name = ? ORDER BY position"
         with self._refusing(), self._connect() as database:
             latest = [row[2:] for row in begin_reading(database)[1] if row[:2] == (shelf, name)]
-            for checksum, blob in chain(latest, database.execute(query, (shelf, name))):
-                if checksum in checksums and checksum == row_checksum(shelf, name, blob):
-                    return bytes(blob)
-        return b""
+            return [
+                (checksum, blob)
+                for checksum, blob in chain(database.execute(query, (shelf, name)), latest)
+                if type(blob) is bytes and checksum == row_checksum(shelf, name, blob)
+            ]
+
+    def find(self, shelf: int, name: int, checksums: list[int]) -> bytes:
+        """The blob of a whole row that has one of these checksums, or b""."""
+        rows = self.whole_rows(shelf, name)
+        return next((blob for checksum, blob in rows if checksum in checksums), b"")
 
     async def repair(self, row: DamagedRow, blob: bytes) -> bool:
         """False unless this is the blob that it had."""

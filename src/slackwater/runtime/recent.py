@@ -11,8 +11,6 @@ import mmap
 import os
 import struct
 from array import array
-from collections.abc import Sequence
-from itertools import chain
 from pathlib import Path
 
 from slackwater.protocol.workers import Made
@@ -33,8 +31,9 @@ class Recent:
         rings = _ENTRY.iter_unpack(self._results), _MEANING.iter_unpack(self._meanings)
         return [entry + meaning for entry, meaning in zip(*rings, strict=True) if entry[0]]
 
-    def add(self, entries: Sequence[Made]) -> None:
-        numbers = array("q", chain.from_iterable(entries))  # every supported CPU is little-endian
+    def add(self, entries: bytes) -> None:
+        """As in `Ready.recent`."""
+        numbers = array("q", entries)  # every supported CPU is little-endian
         _write(self._meanings, numbers[3::4].tobytes())
         del numbers[3::4]
         _write(self._results, numbers.tobytes())

@@ -29,6 +29,7 @@ from slackwater.runtime.mending import Mending, keep_checking
 from slackwater.runtime.packs import Opened
 from slackwater.runtime.saves import Saves
 from slackwater.runtime.serving import Errands
+from slackwater.runtime.shelved import Shelved
 from slackwater.runtime.store_keeper import StoreKeeper
 from slackwater.runtime.uploads import Uploads
 
@@ -50,6 +51,7 @@ class Relay:
         self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
+        self._shelved = Shelved(journal)
         self._pool = Pool(token, 0)
         self._leading = leading
         self._mending = Mending(journal.literals, self)
@@ -134,6 +136,7 @@ class Relay:
             await channel.send_bytes(memoryview(data))
         else:
             read = self._from_disk if source.literal else self._from_holder
+            read = read if source.batch is None else self._from_journal
             async with contextlib.aclosing(read(key, checksum, source)) as pieces:
                 await send_slowly(channel, source.size, pieces)
 
@@ -157,6 +160,14 @@ class Relay:
             self._journal.literals.distrust(key)
             self._errands.start(self._mend(key, checksum))
             raise ConnectionError("a literal is damaged")
+
+    async def _from_journal(
+        self, key: int, checksum: int, source: Source
+    ) -> AsyncGenerator[memoryview, None]:
+        if (data := await self._shelved.read(source.batch or 0, key, checksum)) is not None:
+            yield memoryview(data)
+        elif (still := self._machine.source(key, checksum)) and still.batch is not None:
+            self._handle(events.LiteralDamaged(key))
 
     async def _from_holder(
         self, key: int, checksum: int, source: Source

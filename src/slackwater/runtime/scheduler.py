@@ -111,7 +111,7 @@ class Scheduler:
         self._now = now()
         self._awake = False
         self._alarm: asyncio.TimerHandle | None = None
-        self._backlog = self._tick_took = 0.0
+        self._backlog = self._tick_took = self._steps_took = 0.0
 
     async def run(self, ready: Callable[[int, int], None], porter_bytes: int = 0) -> None:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
@@ -272,9 +272,11 @@ class Scheduler:
         self._awake = False
         if self._stopped.done():
             return
-        self._workers.read(time.monotonic() + READING_SECONDS)
+        began = time.monotonic()
+        self._workers.read(began + READING_SECONDS)
         behind = self._workers.has_news
         self._perform(ready := self._machine.ready(self._now, behind))
+        self._steps_took += time.monotonic() - began
         if behind or ready.again_in == 0:
             self._wake()
         elif ready.again_in is not None and self._alarm is None:
@@ -350,7 +352,9 @@ class Scheduler:
             self._now = began = now()
             late = max(began - due, self._workers.waited)
             heard, is_deaf = self._workers.tick()
-            self._handle(events.Tick(heard, late, self._tick_took, is_deaf))
+            busy = min(self._steps_took / (max(began - due, 0) + TICK_SECONDS), 1.0)
+            self._steps_took = 0.0
+            self._handle(events.Tick(heard, late, self._tick_took, is_deaf, busy))
             self._tick_took = now() - began
             self._ping()
             self._sidecars.sweep(self._machine.cluster.sessions)

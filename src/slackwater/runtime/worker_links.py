@@ -30,7 +30,9 @@ from slackwater.system.cgroups import usable_cores
 log = logging.getLogger(__name__)
 
 FEW_WORKERS = 32  # whose links it keeps itself, so a small cluster starts no process and has no hop
+FEW_ENCRYPTED = 2  # TLS would take a fifth of its time for each task
 MOST_PROCESSES = 6  # two carry 2,000 workers, but after a takeover all shake hands at once
+LEAST_LINKS = 6  # that are handed over before a further process is started
 RETRY_SECONDS = 60.0  # after one has failed to start; the scheduler keeps new links meanwhile
 NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
 # Each turn of the scheduler has a fixed cost. So the more workers are busy, the longer their
@@ -148,12 +150,13 @@ class WorkerLinks:
         else:
             self._wake()
 
-    async def divert(self, channel: Channel, preamble: bytes) -> None:
+    async def divert(self, channel: Channel, preamble: bytes, needs_tls: bool = False) -> None:
         """Hands a worker's new connection to a link process and closes it here, or leaves it."""
         self._kept = {each for each in self._kept if not each.closed}
-        if len(self._kept) < FEW_WORKERS:
+        if len(self._kept) < (min(FEW_ENCRYPTED, FEW_WORKERS) if needs_tls else FEW_WORKERS):
             return self._kept.add(channel)
-        if len(self._trunks) < self._most_trunks and time.monotonic() >= self._next_start:
+        wanted = min(1 + self._diverted // LEAST_LINKS, self._most_trunks)
+        if len(self._trunks) < wanted and time.monotonic() >= self._next_start:
             self._start()
         if trunks := self._trunks:
             self._diverted += 1

@@ -37,7 +37,7 @@ class Exposure:
 
 def can_be_kept(result: Result) -> bool:
     """A `repeatable` one may stand for something that is gone by the time it is used again."""
-    is_elsewhere = result.data is not None or result.literal or result.stays
+    is_elsewhere = result.is_at_scheduler or result.stays
     return result.ready and not (is_elsewhere or result.task.is_repeatable)
 
 

@@ -87,7 +87,7 @@ class Node:
 
 
 def _is_held(record: records.Result) -> bool:
-    is_elsewhere = record.data is not None or record.literal or record.stays
+    is_elsewhere = record.is_at_scheduler or record.stays
     return not is_elsewhere and is_held_by_user(record)
 
 

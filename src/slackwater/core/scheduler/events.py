@@ -87,6 +87,7 @@ class Tick(Event[None]):
     late: float = 0.0  # seconds, for which this tick or a report has waited
     last_took: float = 0.0  # seconds that the previous tick took to handle
     is_deaf: bool = False  # the driver is behind with some links, so silence means nothing now
+    busy: float = 0.0  # the share of the time since the last that went on reports and `ready`
 
 
 @dataclass(slots=True)
@@ -117,6 +118,7 @@ class Source:
     literal: bool
     holders: Sequence[str]  # addresses
     stored: Object | None = None
+    batch: int | None = None  # whose facts in the journal have it, if it is shelved
 
 
 @dataclass(slots=True)
@@ -179,7 +181,9 @@ class Write:
 class Ready:
     """What the driver must do, in this order."""
 
-    recent: Sequence[workers.Made] = ()  # note these where they outlive the process
+    recent: bytes = (
+        b""  # each a Made, as native 64-bit numbers. Note them where they outlive the process
+    )
     mail: list[tuple[Link, list[Message]]] = field(default_factory=list)
     close: list[Link] = field(default_factory=list)  # each after its mail
     write: Write | None = None

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections import Counter
 
+from slackwater.core.scheduler import tuning
 from slackwater.core.state.attempts import NOTING, SENT, STOPPED, STOPPING, STRAY
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -90,9 +91,10 @@ def _check_result(cluster: Cluster, result: Result) -> None:
     task = result.task
     assert cluster.result(result.key) is result, f"{result} can't be found"
     assert result.ready == (task.state == DONE), f"{result} disagrees with {task}"
-    assert result.data is not None or not result.kept, f"{result} is kept, and has no bytes"
+    is_short = result.size < tuning.LEAST_SHELVED_BYTES
+    assert not (result.is_shelved and is_short), f"{result} is kept, and has no bytes"
     if result.ready:
-        kept = result.holders or result.data is not None or result.literal
+        kept = result.holders or result.is_at_scheduler
         kept = kept or cluster.objects.of(result) is not None
         assert result.checksum and (kept or task.exchange is not None), f"{result} is nowhere"
     elif result.holders:

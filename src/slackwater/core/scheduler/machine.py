@@ -18,6 +18,7 @@ from slackwater.core.scheduler.links import Links
 from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.naming.fencing import is_beside
 from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.placement.windows import size_windows
 from slackwater.core.scheduler.recovering.interlude import Interlude
 from slackwater.core.scheduler.running.intake import Intake
 from slackwater.core.scheduler.serving.clients import Clients
@@ -118,7 +119,7 @@ class SchedulerMachine:
         self.questions.advance()
         ready = Ready(listening=history.written >= self._first_write or bool(history.error))
         if history.recent:
-            ready.recent = list(history.recent)
+            ready.recent = bytes(history.recent)
             history.recent.clear()
         self.links.collect_mail(ready)
         ready.write = self._next_write(now)
@@ -150,7 +151,8 @@ class SchedulerMachine:
         addresses = [worker.address for worker in reachable]
         is_out_of_reach = all(worker.unreachable for worker in reachable)
         stored = self.cluster.objects.of(result) if is_out_of_reach else None
-        return events.Source(result.size, data or None, result.literal, addresses, stored)
+        batch = result.batch.key if result.is_shelved else None
+        return events.Source(result.size, data or None, result.literal, addresses, stored, batch)
 
     def orphans(self, uploads: list[int]) -> list[int]:
         """Those that no task refers to, and no client is about to."""
@@ -258,6 +260,7 @@ class SchedulerMachine:
         cluster.longest_stall = max(cluster.longest_stall, event.late)
         waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
+        size_windows(cluster, event.busy)
         self.links.excuse_silence(event.heard)
         self.engine.membership.is_deaf = event.is_deaf
         self.engine.tick()

@@ -46,7 +46,9 @@ RELIEF_SECONDS = 2.0  # after one job has failed, for the room that it frees to 
 # --- Keeping results, so that their tasks don't run again
 
 ALWAYS_KEPT_BYTES = 128  # None, a number or a path: less than its task's own row
-MOST_KEPT_BYTES = 256 * MIB  # of one user's results. Those that come in reports are in memory too
+MOST_KEPT_BYTES = 256 * MIB  # of one user's results
+# With more tasks than this on record, a kept result that nothing needs is left in the journal.
+SHELVING_TASKS, LEAST_SHELVED_BYTES = 250_000, 128
 MOST_SAVED_BYTES = 256 * KIB  # of a marked result; a wide Parquet file's footer has 132 KB
 LEAST_FILE_BYTES = 16 * KIB  # that such a one counts for, which bounds the files and their syncs
 RETRY_INPUTS_SHARE = 1 / 32  # of the workers' room, for the shared inputs of failed tasks

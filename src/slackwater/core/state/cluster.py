@@ -40,9 +40,12 @@ ASSUMED_NETWORK_RATE = 250e6  # bytes a second, until workers have measured it
 LOGGED_ACTIONS = frozenset({"lost", "pause", "policy-error", "error", "old-folder"})
 
 
-@laid_out()
+@laid_out("in_memory", "last_run")
 class Cluster:
     """Indexes the records and carries mail. Only its methods change who holds what."""
+
+    in_memory: int
+    last_run: int
 
     def __init__(self, settings: SchedulerSettings, now: float) -> None:
         self.settings = settings
@@ -96,6 +99,7 @@ class Cluster:
         self.network_rate = ASSUMED_NETWORK_RATE
         self.totals = Totals()
         self.lag = 0.0  # how late the scheduler has lately been, which any move suffers too
+        self.window_seconds = self.linger = 0.0  # see `placement.windows`
         self.longest_cycle = self.longest_stall = 0.0  # timed by the driver
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
         self.warnings: list[str] = []  # for the log

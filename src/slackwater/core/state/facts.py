@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
 from enum import IntEnum
 from functools import partial
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch, Job, Meaning, Result, Task
+from slackwater.core.state.stored import Shelf, decode
 from slackwater.protocol.base import COUNTER_BITS, Failure
 
 
@@ -60,6 +62,12 @@ class Begun(IntEnum):
 
 def process_mark(process: int) -> int:
     return 1 + process % (1 << 62)
+
+
+def kept_in(rows: Iterable[bytes]) -> dict[int, bytes]:
+    """The latest kept bytes of each key, from one batch's rows of facts in their order."""
+    facts = (each for row in rows for each in decode(Shelf.FACTS, 0, row).value)
+    return {key: value for fact, key, value in facts if fact == Fact.KEPT}
 
 
 def note_built_on(task: Task) -> None:

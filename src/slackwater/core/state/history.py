@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -14,7 +14,6 @@ from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Answer, ToClient
-from slackwater.protocol.workers import Made
 
 encode = msgspec.msgpack.Encoder().encode
 _LIST = b"\xdd"  # MessagePack's tag for one whose length follows in four bytes
@@ -25,6 +24,7 @@ class _Waiting:
     """What follows from one write."""
 
     size: int = 0
+    to_shelve: Sequence[tuple[Result, bytes]] = ()
     callbacks: list[Callable[[], object]] = field(default_factory=list)
     replies: list[tuple[Session, ToClient]] = field(default_factory=list)
 
@@ -40,7 +40,8 @@ class History:
         self.error = ""  # why the disk takes no writes, while it doesn't
         self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
         self.unwritten_bytes = 0
-        self.recent: deque[Made] = deque(maxlen=1 << 15)  # the driver notes these before any mail
+        self.recent = bytearray()  # see Ready.recent
+        self.to_shelve: list[tuple[Result, bytes]] = []  # kept, and released since the last write
         self.dead_literals: list[int] = []
         self.dead_batches: list[Batch] = []
         self._batches: dict[int, bytes] = {}
@@ -52,7 +53,7 @@ class History:
 
     @property
     def pending(self) -> bool:
-        rows = self._batches or self._changed or self._values or self.dead_batches
+        rows = self._batches or self._changed or self._values or self.dead_batches or self.to_shelve
         return bool(rows or self.dead_literals or self._next.callbacks or self.awaited)
 
     def submitted(self, key: int, blob: bytes) -> None:
@@ -118,6 +119,7 @@ class History:
         for batch in self.dead_batches:
             rows += [(Shelf.BATCH, batch.key, None), (Shelf.FACTS, batch.key, None)]
         self._next.replies += [(session, Ack(session.seq)) for session in self._sessions]
+        self._next.to_shelve, self.to_shelve = self.to_shelve, []
         self._in_flight.append(self._next)
         self.taken += 1
         self._batches, self._changed, self._values, self._sessions = {}, [], {}, {}
@@ -132,6 +134,9 @@ class History:
             self.written += 1
             waiting = self._in_flight.popleft()
             self.unwritten_bytes -= waiting.size
+            for result, data in waiting.to_shelve:
+                if result.data is data and result.kept and not result.ready:
+                    result.data = None
             for callback in waiting.callbacks:
                 callback()
             replies += waiting.replies

@@ -95,6 +95,15 @@ class Result:
         return self.cancelled or self.task.failure
 
     @property
+    def is_shelved(self) -> bool:
+        """Kept, but only in the journal, from which it is served as a literal is from its file."""
+        return self.kept and self.data is None and not self.literal
+
+    @property
+    def is_at_scheduler(self) -> bool:
+        return self.data is not None or self.literal or self.kept
+
+    @property
     def waiter_count(self) -> int:
         return self.refs if self.cancelled else self.refs - self.holds
 
@@ -248,7 +257,7 @@ class Meaning:
     checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
-@laid_out("live", "kept", "made_in", "fact_count")
+@laid_out("live", "kept", "made_in", "fact_count", "files")
 @dataclass(slots=True, eq=False)
 class Batch:
     """One Submit. Its rows leave the journal when its last task is forgotten."""
@@ -267,7 +276,7 @@ class Batch:
     fact_count: int = 0
 
 
-@laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size")
+@laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size", "number")
 @dataclass(slots=True, eq=False, repr=False)
 class Group:
     """Similar tasks of one job, and what has been learnt of them."""
@@ -403,7 +412,7 @@ class Wait(Enum):
     JOURNAL = "the end of a writer that it follows is not yet on disk"
 
 
-@laid_out("in_memory", "busy_since", "pace", "pace_lapses")
+@laid_out("slots", "in_memory", "busy_since", "pace", "pace_lapses")
 @dataclass(slots=True, eq=False, repr=False)
 class Worker:
     """One incarnation of a worker: a reconnection makes a new record."""

@@ -9,7 +9,7 @@ import xxhash
 from slackwater.core.state.native import laid_out
 
 
-@laid_out("stored", "retained")
+@laid_out("number", "stored", "retained")
 @dataclass(slots=True, eq=False, repr=False)
 class User:
     """One record for each name, however many clients use it."""

@@ -168,6 +168,7 @@ class WorkerMachine:
         if self._connecting is not None:
             self.store.refuse_incoming()  # a Locate made while disconnected was never heard
             self._outbox.clear()
+            self._tasks.lingering.forget()
             self.store.connected = True
             self.slots.connected(self.settings, self._connecting.address)
             jury = self._leasing.jury.number if self._leasing.jury else 0
@@ -180,6 +181,10 @@ class WorkerMachine:
             self._leasing.advance()
         else:
             self._leasing.rest()
+        queued = len(self.slots.queue) / self.settings.slots
+        if self._outbox and self._tasks.lingering.holds(len(self._outbox), queued, now):
+            effects, self._effects[:] = self._effects.copy(), []
+            return Ready(None, effects, [])
         if self._outbox and now - self._reported_at > self._heartbeat / 2:
             self._report_health()  # a frame costs the scheduler more than a message does
         elif self._outbox and not self.assigned:

@@ -11,6 +11,7 @@ from slackwater.core.worker.board import Board, Cards
 from slackwater.core.worker.effects import Copy, Cull
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.lingering import Lingering
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.queueing import Queueing
@@ -52,6 +53,7 @@ class Tasks:
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.unreported: list[link.Erred] = []  # raised with no scheduler to tell
         self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
+        self.lingering = Lingering()
         self.board = Board(store, slots, cards, self.finish)
         self._queueing = Queueing(slots.queue)
         self._ledger = store.ledger
@@ -282,6 +284,8 @@ class Tasks:
             )
         )
         self._outbox.append(self.recent[-1])
+        if run.linger_ms:
+            self.lingering.finished(run, self.recent[-1], self._store.now)
         if run.once:
             self.begun.append(run.key)
 

@@ -140,7 +140,7 @@ class Reachability:
         worker.unreachable = True
         self._membership.shun(worker)
         for each in affected:
-            if not (each.ready and each.refs) or each.data is not None or each.literal:
+            if not (each.ready and each.refs) or each.is_at_scheduler:
                 continue
             if not _is_out_of_reach(each):
                 self._arbiter.drop(each, worker, "it can't be read there")

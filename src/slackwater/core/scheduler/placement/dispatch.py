@@ -24,6 +24,7 @@ from slackwater.core.scheduler.placement.tuning import (
     STUCK_TIMES,
 )
 from slackwater.core.scheduler.placement.turns import Turns
+from slackwater.core.scheduler.placement.windows import size_windows
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_parked
@@ -58,6 +59,7 @@ class Placement:
         self._stealing = Stealing(cluster, self._backlogs)
         self.pacing = Pacing(cluster)
         self.turns = Turns()
+        size_windows(cluster)
         self._stirred = False  # some worker was filled in this policy cycle
 
     @property

@@ -43,6 +43,11 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 WINDOW_SECONDS = 0.06  # of work beyond a task a slot, to cover a round trip to a busy scheduler
 # A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
+# While tasks take more of the scheduler's time than this, reports may linger for longer and longer.
+BUSY_SHARE, LINGER_STEP = 0.5, 0.02  # the latter in seconds a tick, times the excess
+LINGER_A_WORKER, LONGEST_LINGER = 4e-4, 0.4  # seconds. A lease is renewed that often anyway
+LEAST_LINGER = 0.02  # for which workers' reports do by themselves, if their tasks are short
+LINGERING_JOB = 1_000  # active tasks. A smaller one's reports never do
 # The least and most tasks that are queued at a worker for each of its slots.
 LEAST_QUEUED, MOST_QUEUED = 1 / 3, 127
 WINDOW_ROOM = 1 / 6  # of a worker's room, for the results of the tasks that it is sent

@@ -175,7 +175,7 @@ class Claims:
     def check_left(self, result: Result, worker: Worker | None, reason: str) -> None:
         """Has a result made again if it is nowhere."""
         cluster = self._cluster
-        if result.holders is not None or result.data is not None or result.literal:
+        if result.holders is not None or result.is_at_scheduler:
             return
         if result.ready and cluster.objects.of(result):
             return

@@ -220,7 +220,9 @@ class Saving:
 
     def _can_be_saved(self, result: Result) -> bool:
         task = result.task
-        plain = task.exchange is None and not (result.stays or result.cancelled)
+        plain = task.exchange is None and not (
+            result.stays or result.cancelled or result.is_shelved
+        )
         return result.ready and not result.literal and plain
 
     def _let_go(self, result: Result) -> None:

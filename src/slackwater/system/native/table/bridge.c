@@ -175,7 +175,7 @@ Any find(Any dict, Any key) {
 }
 
 Any take(Any dict, Any key) {
-    Any value = find(dict, key);
+    Any value = length(dict) ? find(dict, key) : NULL;
     if (value) pin(value), checked(PyDict_DelItem(dict, key));
     return value;
 }

@@ -22,13 +22,15 @@ typedef struct {
 
 static Any map_type, cursor_type;
 
+enum { PAST_NEIGHBOURS = 9 }; /* it is odd, so every place is tried */
+
 /* Neighbours stay in one line of the cache. */
 static uint32_t first_try(i64 key) { return (((uint64_t)key >> 3) * 0x9e3779b97f4a7c15u >> 32) + (key & 7); }
 
 static uint32_t *place_of(ByKey *map, i64 key) {
     uint32_t *places = (uint32_t *)(map->pairs + map->room), mask = 2 * map->room - 1;
     uint32_t at = first_try(key);
-    while (places[at & mask] && map->pairs[places[at & mask] - 1].key != key) at++;
+    while (places[at & mask] && map->pairs[places[at & mask] - 1].key != key) at += PAST_NEIGHBOURS;
     return &places[at & mask];
 }
 

@@ -5,13 +5,17 @@ static void begin_fact(Packer *out, Result *result, int fact) {
     pack_list(out, 3), pack_int(out, fact), pack_int(out, result->key);
 }
 
+void add_bytes(Any bytearray, Text text) {
+    if (type_of(bytearray) != &PyByteArray_Type) throw(PyExc_TypeError, "not a bytearray");
+    ssize_t used = ((SizedObject *)bytearray)->size;
+    checked(PyByteArray_Resize(bytearray, used + text.size));
+    memcpy(PyByteArray_AsString(bytearray) + used, text.bytes, text.size);
+}
+
 /* Adds it to its batch's next row. */
 static void end_fact(Packer *out, Any history, Result *result, int fact) {
-    Any batch = result->task->batch, row = GET(batch, facts);
-    if (type_of(row) != &PyByteArray_Type) throw(PyExc_TypeError, "not a bytearray");
-    ssize_t used = length(row);
-    checked(PyByteArray_Resize(row, used + out->size));
-    memcpy(PyByteArray_AsString(row) + used, out->bytes, out->size);
+    Any batch = result->task->batch;
+    add_bytes(GET(batch, facts), (Text){out->bytes, out->size});
     if (ADD(batch, fact_count, 1) == 1) append(GET(history, _changed), batch);
     if (fact == CHECKSUM) SET_INT(batch, made_in, INT(history, taken) + 1);
 }
@@ -64,6 +68,11 @@ static void apply_kept(Result *result, Any data) {
 
 NATIVE(_apply_kept, 2) { return apply_kept(as_result(args[0]), args[1]), None; }
 
+bool is_worth_shelving(Any cluster, Result *result) {
+    return result->data != None && result->size >= WHOLE(TUNING, LEAST_SHELVED_BYTES) &&
+           !result->holds && length(GET(cluster, tasks)) > WHOLE(TUNING, SHELVING_TASKS);
+}
+
 void record_checksum(Any cluster, Result *result, i64 checksum) {
     note_number(GET(cluster, history), result, CHECKSUM, checksum);
     apply_checksum(cluster, result, checksum);
@@ -94,9 +103,10 @@ NATIVE(Holds_apply_all, 1) {
         if (!result) continue;
         if (as_int(fact) == CHECKSUM && type_of(value) == &PyLong_Type)
             apply_checksum(cluster, result, as_int(value));
-        else if (as_int(fact) == KEPT && type_of(value) == &PyBytes_Type)
+        else if (as_int(fact) == KEPT && type_of(value) == &PyBytes_Type) {
             apply_kept(result, value);
-        else
+            if (is_worth_shelving(cluster, result)) store(&result->data, None);
+        } else
             CALL(self, apply, pin(result), fact, value);
     }
     return None;

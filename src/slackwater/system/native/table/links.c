@@ -16,24 +16,21 @@ static void hear(Any self, Any worker, Any messages) {
 
 NATIVE(Engine_worker_said, 2) { return hear(self, args[0], args[1]), None; }
 
-enum { AHEAD = 16, LINE = 64 };
-
-static void fetch(const void *record, int lines) {
-    while (lines--) __builtin_prefetch((void *)((uintptr_t)record + lines * LINE));
-}
-
 /* A report's records have long left the cache. This asks for those of the next few frames, a step
- * further in each pass, so that their misses overlap. It changes nothing. */
-static void fetch_ahead(Any self, Any frames, ssize_t first) {
-    Any workers[AHEAD], index = GET(GET(self, _cluster), tasks);
-    Task *tasks[AHEAD];
+ * further in each pass, so that their misses overlap. It changes nothing, and returns where it stopped. */
+static ssize_t fetch_ahead(Any self, Any frames, ssize_t next) {
+    Any workers[2 * AHEAD], index = GET(GET(self, _cluster), tasks);
+    Task *tasks[2 * AHEAD];
     int count = 0;
-    for (ssize_t at = first, end = MIN(first + AHEAD, length(frames)); at < end; at++) {
-        Any frame = item(frames, at), messages = item(frame, 1);
-        if (!length(messages) || type_of(item(messages, 0)) != FROM(MESSAGES, Done)) continue;
-        workers[count] = find(GET(self, workers), item(frame, 0));
-        tasks[count] = index_get(index, key_of(GET(item(messages, 0), key)));
-        if (workers[count] && tasks[count]) fetch(workers[count], 7), fetch((Result *)tasks[count++] - 1, 5);
+    for (; next < length(frames) && count < AHEAD; next++) {
+        Any frame = item(frames, next), messages = item(frame, 1), worker = find(GET(self, workers), item(frame, 0));
+        fetch(worker, 7);
+        for (ssize_t at = 0; worker && at < MIN(length(messages), (ssize_t)AHEAD); at++) {
+            Any message = item(messages, at);
+            if (type_of(message) != FROM(MESSAGES, Done)) continue;
+            if ((tasks[count] = index_get(index, key_of(GET(message, key)))))
+                fetch((Result *)tasks[count] - 1, 5), workers[count++] = worker;
+        }
     }
     for (int at = 0; at < count; at++) {
         Any worker = workers[at];
@@ -41,7 +38,7 @@ static void fetch_ahead(Any self, Any frames, ssize_t first) {
         fetch(GET(worker, runs), 1), fetch(GET(worker, held), 1), fetch(GET(worker, assigned), 1);
         fetch(GET(worker, seceded), 1), fetch(GET(worker, outbox), 1), fetch(GET(worker, struck), 1);
         fetch(GET(worker, on_disk), 1), fetch(GET(worker, health), 1);
-        fetch(task->batch, 2), fetch(task->result->waiters, 2);
+        fetch(task->group, 3), fetch(task->batch, 2), fetch(task->result->waiters, 2);
         for (int each = 0; each < MIN(task->degree, 8); each++) fetch(task->deps[each], 2);
     }
     for (int at = 0; at < count; at++) {
@@ -51,12 +48,13 @@ static void fetch_ahead(Any self, Any frames, ssize_t first) {
         fetch_place(GET(worker, assigned), key);
     }
     for (int at = 0; at < count; at++) fetch(listed(GET(workers[at], runs), tasks[at]->key), 1);
+    return next;
 }
 
 NATIVE(Links_workers_spoke, 1) {
-    for (ssize_t at = 0; at < length(args[0]); at++) {
+    for (ssize_t at = 0, fetched = 0; at < length(args[0]); at++) {
         SCOPE;
-        if (at % AHEAD == 0 && length(args[0]) > 1) fetch_ahead(self, args[0], at);
+        if (at == fetched && length(args[0]) > 1) fetched = fetch_ahead(self, args[0], at);
         Any frame = pin(item(args[0], at)), worker = find(GET(self, workers), item(frame, 0));
         if (worker)
             hear(GET(self, _engine), pin(worker), item(frame, 1));

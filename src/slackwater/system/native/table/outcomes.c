@@ -27,18 +27,30 @@ static void start(Any self, Task *task, Any worker, Any urgent, Any overflows) {
     if (IS(GET(cluster, speeds), slow) && takes_from_slow_worker(task)) CALL(self, _rescue_inputs, task);
     Any run = make_run(task, INT(cluster, last_run) + 1, truth(urgent), cluster, false, overflows);
     if (run == None) return (void)CALL(self, _await_input, task);
-    ADD(cluster, last_run, 1);
-    Any number = pin(GET(cluster, last_run));
+    Any number = integer(ADD(cluster, last_run, 1));
     bool is_wary = task->has_effect || (task->options != None && IS(task->options, once));
     if (is_wary && truth(CALL(self, _notes_first, task, worker, number, urgent))) return;
     begin_run(GET(self, _states), task, number, FROM(ATTEMPTS, SENT));
     tell(cluster, worker, run);
 }
 
+/* As `fetch_ahead` does for reports. */
+static void fetch_assigned(Any assignments, ssize_t first) {
+    Task *tasks[AHEAD];
+    int count = MIN(length(assignments) - first, (ssize_t)AHEAD);
+    for (int at = 0; at < count; at++) fetch((Result *)(tasks[at] = item(item(assignments, first + at), 0)) - 1, 6);
+    for (int at = 0; at < count; at++) {
+        Task *task = as_task(tasks[at]);
+        fetch(task->group, 3), fetch(task->batch, 1), fetch(task->pattern, 6), fetch(task->result->dependents, 2);
+        for (int each = 0; each < MIN(task->degree, 8); each++) fetch(task->deps[each], 2);
+    }
+}
+
 NATIVE(Outcomes__start_all, 1) {
     Any assignments = args[0], overflows = new_dict();
     for (ssize_t at = 0; at < length(assignments); at++) {
         SCOPE;
+        if (at % AHEAD == 0) fetch_assigned(assignments, at);
         Any each = pin(item(assignments, at));
         start(self, as_task(pin(item(each, 0))), item(each, 1), item(each, 2), overflows);
     }
@@ -71,7 +83,7 @@ NATIVE(made_from_current_inputs, 2) {
     return boolean(is_from_current_inputs(as_task(args[0]), clamped(args[1], INT64_MAX)));
 }
 
-static bool is_writer(Task *task) {
+bool is_writer(Task *task) {
     return task->options != None && (IS(task->options, writes) || IS(task->options, once));
 }
 
@@ -145,9 +157,10 @@ NATIVE(Outcomes_done, 2) {
     record_copy(cluster, result, worker, GET(done, copy));
     keep(GET(self, _keeping), task, done), finish(states, task);
     /* A checksum alone would have it run again, and not what followed it. */
-    if (!result->kept && !task->has_effect && !IS(done, progress))
-        CALL(GET(GET(cluster, history), recent), append,
-             TUPLE(key, GET(done, checksum), GET(done, basis), GET(done, meaning)));
+    if (!result->kept && !task->has_effect && !IS(done, progress)) {
+        i64 made[] = {task->key, INT(done, checksum), INT(done, basis), INT(done, meaning)};
+        add_bytes(GET(GET(cluster, history), recent), (Text){(char *)made, sizeof made});
+    }
     CALL(GET(GET(self, _manager), changed), append, result);
     if (has_key(GET(cluster, steered), task->key)) CALL(self, _drop_stranded, result);
     if (result->watched) put(GET(GET(self, _saving), changed), GET(task->group, session), result);

@@ -2,7 +2,7 @@
 #include "packing.h"
 
 #define RUNS "core.scheduler.running.runs"
-enum { INPUT_FIELDS = 7, COMMON_FIELDS = 19 }; /* of a Run; its particulars come after those */
+enum { INPUT_FIELDS = 7, COMMON_FIELDS = 20 }; /* of a Run; its particulars come after those */
 
 /* A table or a model, not a partition. It is worth keeping loaded even if it isn't hot. */
 static bool is_single(Result *result) {
@@ -74,6 +74,8 @@ Any make_run(Task *task, i64 number, bool urgent, Any cluster, bool whole, Any o
     pack_int(out, number), pack_int(out, INT(task->batch, files));
     pack_int(out, INT(user, number)), pack_real(out, REAL(user, weight));
     pack_int(out, INT(group, number)), pack_int(out, INT(needs, most));
+    i64 linger_ms = urgent || task->made || is_writer(task) ? 0 : 1000 * REAL(cluster, linger);
+    pack_int(out, linger_ms && INT(job_of(task), active) > WHOLE(PLACING, LINGERING_JOB) ? linger_ms : 0);
     for (ssize_t at = 0; at < more; at++) pack_raw(out, text_of(item(particulars, at)));
     return APPLY(FROM("protocol.tasks", PackedRun), own(PyBytes_FromStringAndSize(out->bytes, out->size)));
 }

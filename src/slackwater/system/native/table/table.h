@@ -66,6 +66,13 @@ typedef struct { char *bytes; ssize_t size; } Text;
 
 static inline Any bytes_of(Text text) { return own(PyBytes_FromStringAndSize(text.bytes, text.size)); }
 
+enum { AHEAD = 16, LINE = 64 };
+
+/* Into the cache. */
+static inline void fetch(const void *record, int lines) {
+    while (record && lines--) __builtin_prefetch((void *)((uintptr_t)record + lines * LINE));
+}
+
 /* bridge.c */
 Any define_type(Any types, TypeSpec *spec);
 void free_object(Any object);
@@ -117,6 +124,8 @@ void tell(Any cluster, Any worker, Any message);
 /* facts.c */
 enum { CHECKSUM = 0, RELEASED = 3, DELIVERED = 5, KEPT = 22 }; /* as in Fact, and in state folders */
 void note_number(Any history, Result *result, int fact, i64 value);
+bool is_worth_shelving(Any cluster, Result *result);
+void add_bytes(Any bytearray, Text text);
 void record_checksum(Any cluster, Result *result, i64 checksum);
 void record_kept(Any cluster, Result *result, Any data), deliver(Any cluster, Result *result);
 
@@ -136,6 +145,9 @@ Task *next_in(Slice *slice); /* or NULL */
 
 /* runs.c */
 Any make_run(Task *task, i64 number, bool urgent, Any cluster, bool whole, Any overflows); /* or None */
+
+/* outcomes.c */
+bool is_writer(Task *task);
 
 /* following.c */
 i64 last_use(Result *result);

@@ -36,6 +36,14 @@ static void deactivate(Any states, Task *task) {
 
 NATIVE(Transitions__deactivate, 1) { return deactivate(self, as_task(args[0])), None; }
 
+/* A small job's tasks never queue behind many of large jobs, however many of those wake at once. */
+static void check_later(Any states, Task *task) {
+    Any unchecked = GET(states, unchecked);
+    bool is_crowd = length(unchecked) > WHOLE(TRANSITIONS, CROWD) &&
+                    INT(job_of(task), active) > WHOLE(TRANSITIONS, SMALL_JOB);
+    enqueue(is_crowd ? GET(states, crowd) : unchecked, task);
+}
+
 void begin_waiting(Any states, Task *task, Any idle_inputs) {
     if (task->result->kept) return finish(states, task);
     move(task, WAITING), activate(task);
@@ -56,12 +64,8 @@ void begin_waiting(Any states, Task *task, Any idle_inputs) {
         enqueue(GET(states, doomed), task);
     else if (awaited && awaited->task->state != FAILED)
         add_task(&awaited->waiters, task);
-    else {
-        Any unchecked = GET(states, unchecked);
-        bool is_crowd = length(unchecked) > WHOLE(TRANSITIONS, CROWD) &&
-                        INT(job_of(task), active) > WHOLE(TRANSITIONS, SMALL_JOB);
-        enqueue(is_crowd ? GET(states, crowd) : unchecked, task);
-    }
+    else
+        check_later(states, task);
 }
 
 NATIVE(Transitions_wait, 2) { return begin_waiting(self, as_task(args[0]), args[1]), None; }
@@ -120,7 +124,7 @@ static void wake(Any states, Result *result) {
     Any crowd = take_crowd(&result->waiters);
     if (crowd) CALL(states, _wake_crowd, crowd);
     for (ssize_t at = 0; at < count_tasks(result->waiters); at++)
-        enqueue(GET(states, unchecked), task_at(result->waiters, at));
+        check_later(states, task_at(result->waiters, at));
     store(&result->waiters, NULL);
 }
 
@@ -152,9 +156,12 @@ void finish(Any states, Task *task) {
 NATIVE(Transitions_finish, 1) { return finish(self, as_task(args[0])), None; }
 
 static void withdraw(Any states, Result *result) {
-    Any transfers = GET(states, transfers);
+    Any transfers = GET(states, transfers), cluster = GET(states, _cluster);
     result->ready = false;
-    if (!result->kept) store(&result->data, None);
+    if (!result->kept)
+        store(&result->data, None);
+    else if (is_worth_shelving(cluster, result))
+        append(GET(GET(cluster, history), to_shelve), TUPLE(result, result->data));
     if (has_key(GET(transfers, _trees), result->key)) CALL(transfers, gone, result);
     if (find(GET(states, _exchanges_of), result)) CALL(states, _lose_block, result);
 }

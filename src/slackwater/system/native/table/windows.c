@@ -2,12 +2,10 @@
  * Python stocks the backlog from the lanes. */
 #include "table.h"
 
-/* The one rule for how many tasks like this one a worker is sent, counting those that run: so many
- * seconds of work, and bytes of room. [short-tasks, tiny-tasks] */
-static i64 window_of(Task *task, Any worker, double lag) {
+/* Counts the tasks like this one that fit in a worker's window, with those that run: so many seconds
+ * of work (see placement/windows.py), and bytes of room. [short-tasks, tiny-tasks] */
+static i64 window_of(Task *task, Any worker, double seconds) {
     i64 slots = INT(worker, slots), size = INT(task->group, size), room = INT(GET(worker, health), room);
-    double seconds = NUMBER(PLACING, WINDOW_SECONDS) +
-                     MIN(NUMBER(PLACING, LAGS_COVERED) * lag, NUMBER(PLACING, MOST_LAG_SECONDS));
     double each = REAL(task->group, seconds) + seconds / NUMBER(PLACING, MOST_QUEUED);
     i64 queued = slots * (1 + (i64)(seconds / each));
     bool is_known = size;
@@ -85,11 +83,11 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
     bool any_step = from_lanes && first_step(lanes, share);
     if (has(GET(GET(self, _stealing), stuck), worker) || (slow != None && REAL(slow, tasks) > 1))
         whole_window = false;
-    i64 most = INT(worker, slots);
+    i64 most = INT(worker, slots), in_a_row = whole_window && IS(GET(self, _cluster), linger) ? most : 1;
     for (Task *task; (task = first_in(queue));) {
         SCOPE;
         pin(task);
-        if (whole_window && task->group != group) most = window_of(task, worker, REAL(GET(self, _cluster), lag));
+        if (whole_window && task->group != group) most = window_of(task, worker, REAL(GET(self, _cluster), window_seconds));
         group = task->group;
         if (count_listed(GET(worker, assigned)) >= most) return false;
         if (GET(worker, spared) != None && (rival = CALL(self, _relief, task, share, worker, rival)) != None) {
@@ -108,7 +106,7 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
         enter_window(self, task, share, worker);
         if (length(GET(GET(group, session), jobs)) > 1 && !IS(share, depth) && follower(task))
             CALL(self, _hurry_partners, task, worker, queue);
-        if (length(queue) && !no_other_waits) return true;
+        if (length(queue) && !no_other_waits && --in_a_row <= 0) return true;
     }
     checked(PyDict_DelItem(queues, share));
     return true;

@@ -1,0 +1,46 @@
+"""Reads back the kept results that the scheduler has left in its journal."""
+
+from __future__ import annotations
+
+import asyncio
+import sqlite3
+
+import xxhash
+
+from slackwater.core.state.facts import kept_in
+from slackwater.core.state.stored import Shelf
+from slackwater.protocol.base import as_checksum
+from slackwater.runtime import StartError
+from slackwater.runtime.journal import Journal
+
+CACHED_BATCHES = 16  # of 2 MiB at most. Neighbours are wanted together
+
+
+class Shelved:
+    def __init__(self, journal: Journal) -> None:
+        self._journal = journal
+        self._cached: dict[int, dict[int, bytes]] = {}
+        self._turn = asyncio.Lock()
+
+    async def read(self, batch: int, key: int, checksum: int) -> bytes | None:
+        """None if its row is damaged. Raises ConnectionError if the journal can't be read now."""
+        async with self._turn:
+            kept = self._cached.pop(batch, {})
+            if not _matches(kept.get(key), checksum):
+                kept = await asyncio.to_thread(self._load, batch)
+            self._cached[batch] = kept
+            if len(self._cached) > CACHED_BATCHES:
+                del self._cached[next(iter(self._cached))]
+        return kept[key] if _matches(kept.get(key), checksum) else None
+
+    def _load(self, batch: int) -> dict[int, bytes]:
+        try:
+            return kept_in(blob for _, blob in self._journal.whole_rows(Shelf.FACTS, batch))
+        except StartError as error:
+            if isinstance(error.__cause__, OSError | sqlite3.OperationalError):
+                raise ConnectionError(str(error)) from error
+            return {}
+
+
+def _matches(data: bytes | None, checksum: int) -> bool:
+    return data is not None and as_checksum(xxhash.xxh3_64_intdigest(data)) == checksum
