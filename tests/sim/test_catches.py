@@ -133,7 +133,9 @@ def test_random_seeds_find_a_broken_system(breakage, monkeypatch):
     [(Claims, "inventory", "only partly joined"), (Membership, "_lose_copies", "still a holder")],
 )
 def test_random_seeds_find_a_chore_that_dawdles(owner, name, expected, monkeypatch):
-    def dawdle(*arguments, chore=getattr(owner, name)):
+    chore = getattr(owner, name)
+
+    def dawdle(*arguments):
         yield from [None] * 100
         yield from chore(*arguments)
 

@@ -12,7 +12,9 @@ def test_its_link_may_have_the_number_that_it_reserves(tmp_path, monkeypatch):
     with theirs:
         moved = socket.socket(fileno=fcntl.fcntl(theirs, fcntl.F_DUPFD_CLOEXEC, _VIEW))
     pairs, make_pair = [(ours, moved)], socket.socketpair
-    monkeypatch.setattr(socket, "socketpair", lambda: pairs.pop() if pairs else make_pair())
+    monkeypatch.setattr(
+        socket, "socketpair", lambda **how: pairs.pop() if pairs else make_pair(**how)
+    )
     worker = FakeWorker(tmp_path)
     is_running = worker.process.poll() is None
     worker.close()
