@@ -11,6 +11,7 @@ from slackwater.bench.audit import read_counters
 from slackwater.config.limits import GIB, MIB, PAGE
 from slackwater.serialization import serialize
 from slackwater.system import pages
+from slackwater.system.copying import stream
 from slackwater.system.linux import is_in_heap, memfd_create
 from slackwater.task import filling
 from slackwater.task.filling import fill
@@ -123,3 +124,13 @@ def test_a_result_that_takes_threads_stays_within_the_allowance(worker):
     result = worker.run(lambda: np.arange(35 * MIB), grant=320 * MIB)
     assert (result == np.arange(35 * MIB)).all()
     assert not worker.waits
+
+
+def test_streaming_copies_every_byte_and_no_other():
+    rng = np.random.default_rng(0)
+    source = rng.integers(1, 256, 1000, np.uint8)
+    for start, at, size in rng.integers(0, [70, 70, 400], (500, 3)).tolist():
+        target, expected = np.zeros((2, 500), np.uint8)
+        expected[at : at + size] = source[start : start + size]
+        stream(target.ctypes.data + at, source.data[start : start + size])
+        assert (target == expected).all()

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import ctypes
 import mmap
 import sys
 import weakref
@@ -17,6 +16,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import Serialized
 from slackwater.system import pages
 from slackwater.system.cgroups import usable_cores
+from slackwater.system.copying import stream
 from slackwater.system.linux import is_in_heap
 from slackwater.task.prefault import in_threads
 
@@ -24,7 +24,7 @@ PIECE_BYTES = 32 * MIB
 BYTES_A_HELPER = 128 * MIB
 MOST_HELPERS = 4
 LEAST_CONSUMED = 32 * MIB
-_SMALL_PART = 256 * KIB  # not worth releasing the GIL for
+_SMALL_PART = 64 * KIB  # not worth releasing the GIL for
 _CACHED = 512 * KIB  # so much is still in the core's cache to be copied, once it has been hashed
 
 _Piece = tuple[int, list[memoryview]]  # an address, and the bytes that go there
@@ -104,7 +104,7 @@ def _write(address: int, views: list[memoryview], digest: xxh3_64 | None) -> Non
         if len(view) < _SMALL_PART:
             target[at : at + len(view)] = view
         else:
-            ctypes.memmove(address + at, pages.address_of(view), len(view))
+            stream(address + at, view)
         at += len(view)
     pages.unmap_pages(address, size)
 
