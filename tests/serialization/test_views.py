@@ -15,7 +15,7 @@ import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
 from slackwater.config.limits import KIB
-from slackwater.serialization import deserialize, in_former_way, serialize, serialize_result
+from slackwater.serialization import deserialize, in_former_way, serialize, serialize_result, values
 
 
 def round_trip(value):
@@ -206,3 +206,17 @@ def test_a_task_of_an_earlier_release_stores_views_and_masks_as_it_did():
         assert round_trip(pd.DataFrame(matrix, copy=False).iloc[:, 1:]).values.flags.forc
     finally:
         in_former_way.reset(token)
+
+
+@pytest.mark.parametrize("dtype", ["i4", "u1", "M8[s]", "f4"])
+def test_a_view_has_the_same_bytes_in_runs_as_in_a_copy(dtype, monkeypatch):
+    rng, in_runs = np.random.default_rng(1), 0
+    for _ in range(100):
+        view = random_view(rng, dtype)
+        monkeypatch.setattr(values, "_LONG_RUN", sys.maxsize)
+        copied = serialize([view])
+        monkeypatch.setattr(values, "_LONG_RUN", 1)
+        assert serialize([view]).tobytes() == copied.tobytes()
+        assert (round_trip(view) == view).all()
+        in_runs += len(serialize([view]).parts) > len(copied.parts)
+    assert in_runs or dtype == "f4"

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import ctypes
 import functools
+import math
 import pickle
 import struct
 from collections.abc import Callable, Collection
@@ -56,6 +57,7 @@ _RECORDS = 8  # a flag: the pickle is followed by records, which count in its le
 _NAMING = pickle.STACK_GLOBAL[0]  # a pickle with no such byte names no class
 _ZEROS = memoryview(bytes(ALIGNMENT))
 _IN_BAND_BYTES = 256  # a smaller array isn't worth its padding
+_LONG_RUN = 64 * KIB
 _LONG_TEXT = 1024 * KIB
 _LONG_TABLE = 10_000
 _WRITABLE = bytearray()
@@ -148,7 +150,7 @@ def _as_records(value: Any, dense: bool) -> Serialized | None:
         return None
     flags = _RECORDS | _SORTED_SETS * output.has_ids
     stream = [records.MARK, *chunks, written.data]
-    result = _assemble(flags, stream, [[each] for each in output.buffers])
+    result = _assemble(flags, stream, output.buffers)
     result.kinds = output.kinds.union(written.kinds) - {records.Records}
     return result
 
@@ -167,7 +169,7 @@ def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = 
     if sort and looks_first:
         output.buffers.clear()
         output = dump(value, start, sort)
-    result = _assemble(_SORTED_SETS if sort else 0, chunks, [[each] for each in output.buffers])
+    result = _assemble(_SORTED_SETS if sort else 0, chunks, output.buffers)
     result.has_sets, result.kinds = has_sets, output.kinds
     if output.has_former_meaning:
         result.meaning = as_checksum(_digest(value, sort, masks.former_meaning))
@@ -292,7 +294,8 @@ def _digest(value: Any, sort: bool = False, masked: canonical.Reducer | None = N
         return _Storing(digest.update, False, masked)
 
     for buffer in dump(value, start, sort).buffers:
-        digest.update(buffer)
+        for part in buffer:
+            digest.update(part)
     return digest.intdigest()
 
 
@@ -331,8 +334,22 @@ def is_array(kind: type) -> bool:
 
 
 def _bytes_of(array: Any) -> memoryview:
-    """A C-contiguous array's memory, even if its type (datetime64) has no buffer format."""
+    """An array's bytes in C order, even if its type (datetime64) has no buffer format."""
     return memoryview(array.ravel().view("B"))
+
+
+def _runs_of(array: Any) -> list[memoryview]:
+    """Its bytes in C order. Long runs of them, as in a trimmed block, are not copied."""
+    run = array
+    while run.ndim > 1 and not run.flags.c_contiguous:
+        run = run[0]
+    if run is array or not run.flags.c_contiguous or run.nbytes < _LONG_RUN:
+        return [_bytes_of(array)]
+    return [part for each in array for part in _runs_of(each)]
+
+
+def _strides_of_a_copy(array: Any) -> list[int]:
+    return [array.itemsize * math.prod(array.shape[axis + 1 :]) for axis in range(array.ndim)]
 
 
 def dtype_code(dtype: Any) -> str | None:
@@ -366,12 +383,12 @@ class _Storing(Output):
         first: canonical.Reducer | None = None,
     ) -> None:
         self._write, self._first = write, first
-        self.buffers: list[memoryview] = []
+        self.buffers: list[list[memoryview]] = []  # each in parts
         self.has_former_meaning = False
         self.kinds: set[type] = set()
         self._is_former, self._dense, self._masked = in_former_way.get(), dense, masked
         self.names_nans = not self._is_former
-        self._arrays: dict[int, memoryview] = {}  # by the id of the buffer that stands in
+        self._arrays: dict[int, list[memoryview]] = {}  # by the id of the buffer that stands in
 
     def write(self, data: Any) -> None:
         self._write(data)
@@ -383,8 +400,7 @@ class _Storing(Output):
         return table and (list(members), table)
 
     def take(self, buffer: pickle.PickleBuffer) -> None:
-        view = self._arrays.pop(id(buffer), None)
-        self.buffers.append(buffer.raw() if view is None else view)
+        self.buffers.append(self._arrays.pop(id(buffer), []) or [buffer.raw()])
 
     def reduce(self, value: Any, usual: canonical.Reducer) -> Any:
         if self._first is not None and (reduced := self._first(value)) is not NotImplemented:
@@ -423,8 +439,8 @@ class _Storing(Output):
             if all(array.strides if self._is_former else array.squeeze().strides):
                 axes.sort(key=lambda axis: -abs(array.strides[axis]))
             dense = array.transpose(axes)
-            dense = dense if dense.flags.c_contiguous else dense.copy()
-            strides = tuple(dense.strides[axes.index(axis)] for axis in range(array.ndim))
+            steps = dense.strides if dense.flags.c_contiguous else _strides_of_a_copy(dense)
+            strides = tuple(steps[axes.index(axis)] for axis in range(array.ndim))
         if canonical.is_padded(array.dtype):
             dense = canonical.without_padding(_bytes_of(dense), array.dtype)
         data: Any
@@ -433,6 +449,6 @@ class _Storing(Output):
         else:
             # Pickle marks read-only buffers as such, so it is shown a writable stand-in.
             data = pickle.PickleBuffer(_WRITABLE)
-            self._arrays[id(data)] = _bytes_of(dense)
+            self._arrays[id(data)] = _runs_of(dense)
         dtype = dtype_code(array.dtype) or array.dtype
         return type(array), (array.shape, dtype, data, 0, strides)
