@@ -38,6 +38,7 @@ class _Share:
 
     copies: OrderedDict[int, Copy] = field(default_factory=OrderedDict)
     written: OrderedDict[int, Copy] = field(default_factory=OrderedDict)  # on disk too; not hot
+    others: OrderedDict[int, Copy] = field(default_factory=OrderedDict)  # that may need no write
     unwritten: list[tuple[int, int]] = field(default_factory=list)  # a heap; entries go stale
     size: int = 0
     horizon: float = float("-inf")  # the latest last use of a result that was read back since
@@ -53,6 +54,9 @@ class _Share:
                 heapify(self.unwritten)
         elif copy.disk >= 0 and not copy.hot:
             self.written[copy.key] = copy
+            return
+        if copy.elsewhere or copy.was_kept or copy.disk >= 0:
+            self.others[copy.key] = copy
 
     def farthest_unwritten(self) -> Copy | None:
         while self.unwritten:
@@ -75,8 +79,12 @@ class Eviction:
         self._owners: dict[int, tuple[int, float]] = {}  # each session's user, and their weight
         self._now = 0.0
 
-    def __iter__(self) -> Iterator[Copy]:
-        return (copy for share in self._shares.values() for copy in share.copies.values())
+    def likely_spares(self) -> Iterator[Copy]:
+        """All that may be able to go without a write. Those that need no one's leave come first."""
+        for share in self._shares.values():
+            yield from share.written.values()
+        for share in self._shares.values():
+            yield from share.others.values()
 
     def owned(self, key: int, user: int, weight: float) -> None:
         """Says whose a key's session is. Until then, a session counts as a user of its own."""
@@ -102,6 +110,7 @@ class Eviction:
         if share.copies.get(copy.key) is copy:
             del share.copies[copy.key]
             share.written.pop(copy.key, None)
+            share.others.pop(copy.key, None)
             share.size -= copy.size
             if not share.copies:
                 del self._shares[owner]

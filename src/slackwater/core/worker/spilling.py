@@ -81,7 +81,7 @@ class Spilling(Tier):
             if self.push_out(victim):
                 if victim.busy is Busy.WRITING and victim.size <= MOST_PACKED:
                     self._write_more_small()
-            elif spare := next(filter(self._is_spare, self.eviction), None):
+            elif spare := next(filter(self._is_spare, self.eviction.likely_spares()), None):
                 self.push_out(spare)
             elif not ((packed := self._flushed_before(None)) and self.flush(packed)):
                 return False
