@@ -33,7 +33,7 @@ We had expected the scheduler to. But it mostly used half a core.
   found why. [On one machine](night-by-phase.md), larger windows and more read-ahead did not help.
 - **Uneven machines.** The fastest wrote four times as much as the slowest, and so has more to read back.
   In the run of 153.6 s it filled its disk, and 49 s later was given up as silent for 4 s, so its results
-  were made again. Its log was empty, and the cause of that silence is not known.
+  were made again. [Two possible causes](bugs/full-disk-silences-a-worker.md) have since been fixed.
 - **1,000 paced nodes** take 0.4 to 0.5 of the deciding core, where version 0.4 took 0.9. The floor is 154 s.
 
 ## Further questions for real machines

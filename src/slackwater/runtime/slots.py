@@ -111,6 +111,7 @@ class SlotDriver:
         self._errands = Errands()
         self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
         self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
+        self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
         self._lease, self._suspended = 0.0, _seconds_suspended()
         shutil.rmtree(self._files, ignore_errors=True)
         self._measure()
@@ -178,7 +179,9 @@ class SlotDriver:
     def find_stuck(self, seconds: float) -> list[int]:
         """The processes that have long been in one call to the disk. Time is counted in ticks."""
         calls = (
-            (index, each.gate.disk_call) for index, each in self._processes.items() if each.is_up
+            (index, each.gate.disk_call or -(index in self._behind_punches))
+            for index, each in self._processes.items()
+            if each.is_up
         )
         self._on_disk = {call: self._on_disk.get(call, 0.0) + seconds for call in calls if call[1]}
         return [index for (index, _), took in self._on_disk.items() if took > UNREADABLE_SECONDS]
@@ -299,7 +302,14 @@ class SlotDriver:
             if slot.output is not None and slot.output.offset >= 0:
                 self._arena.claim(slot.output.offset, slot.output.size)
             elif slot.output is not None:
-                self._spill.finish_punching()
+                self._behind_punches[index] = asyncio.create_task(self._let_write(process, message))
+                return
+            process.tell(message)
+
+    async def _let_write(self, process: TaskProcess, message: ToSlot) -> None:
+        await self._spill.finish_punching()
+        self._behind_punches.pop(process.index, None)
+        if process.is_up:
             process.tell(message)
 
     def _recount(self, process: TaskProcess) -> None:

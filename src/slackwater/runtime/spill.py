@@ -274,10 +274,10 @@ class SpillFile:
     def punch(self, offset: int, size: int) -> None:
         self._punching = self._puncher.submit(punch_hole, self.descriptor, offset, size)
 
-    def finish_punching(self) -> None:
+    async def finish_punching(self) -> None:
         """Must come before another process is told to write to the file."""
         if self._punching is not None:
-            self._punching.result()
+            await asyncio.shield(asyncio.wrap_future(self._punching))
 
     async def stream(self, copy: Copy) -> AsyncGenerator[memoryview, None]:
         """Yields a spilled copy piece by piece. Raises OSError, at the latest before the last."""
