@@ -51,13 +51,14 @@ WORKER_ATTRIBUTES = {
 
 NAMES = {
     **dict.fromkeys(("Actor", "ActorFuture", "BaseActorFuture"), _ACTORS),
-    **dict.fromkeys(("CondaInstall", "Environ", "InstallPlugin", "PipInstall"), _PLUGIN),
+    **dict.fromkeys(("CondaInstall", "InstallPlugin", "PipInstall"), _PLUGIN),
+    "Environ": "client.job_environment",
     **dict.fromkeys(("NannyPlugin", "SchedulerPlugin"), _PLUGIN),
     **dict.fromkeys(("Nanny", "Scheduler", "Worker"), _COMMANDS),
     **dict.fromkeys(("SpecCluster", "SSHCluster", "SubprocessCluster"), _COMMANDS),
     **dict.fromkeys(("get_task_metadata", "get_task_stream"), _REPORT),
     **dict.fromkeys(
-        ("UploadDirectory", "UploadFile"), "client.upload_file, with a .zip for a folder"
+        ("UploadDirectory", "UploadFile"), "client.upload_file, which takes a folder too"
     ),
     "Adaptive": "cluster.adapt()",
     "Reschedule": "retries=N",

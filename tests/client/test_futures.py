@@ -256,8 +256,9 @@ def test_upload_file_adds_and_replaces_a_module(client, tmp_path):
         (tmp_path / "uploaded_for_a_test.py").write_text(f"ANSWER = {answer}")
         client.upload_file(tmp_path / "uploaded_for_a_test.py")
         assert list(client.run(ask).values()) == [answer] * 2
-    (tmp_path / "big.zip").write_bytes(bytes(5 << 20))
-    with pytest.raises(ValueError, match="at most"):
+    with (tmp_path / "big.zip").open("wb") as file:
+        file.truncate((256 << 20) + 1)
+    with pytest.raises(ValueError, match="over 256 MiB"):
         client.upload_file(tmp_path / "big.zip")
 
 

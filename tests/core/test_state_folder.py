@@ -112,7 +112,8 @@ def test_a_task_keeps_the_file_that_it_was_submitted_with(desk):
     ann.change(clients.Cancel, [early])
     ann.change(Release, [early])
     desk.wait(6)
-    assert [contents[each.version] for each in desk.heard("a", ForgetFile)] == [b"first"]
+    forgotten = [each.version for each in desk.heard("a", ForgetFile) if each.version]
+    assert [contents[each] for each in forgotten] == [b"first"]
 
 
 def test_all_batches_of_one_graph_see_the_same_files(desk):

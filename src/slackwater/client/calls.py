@@ -23,7 +23,7 @@ from slackwater.client.connection import Connection
 from slackwater.client.executor import ClientExecutor
 from slackwater.client.futures import Future
 from slackwater.client.gangs import Gangs, new_gang
-from slackwater.client.naming import call_token, shared_token, unique_token
+from slackwater.client.naming import call_token, shared_token, token_of, unique_token
 from slackwater.dask_compat.marks import current_mark
 from slackwater.graph.annotations import resource_amounts
 from slackwater.protocol.clients import Options
@@ -165,6 +165,8 @@ class Calling(Connection):
         shared = shared_token(func, kwargs, bulletin := Bulletin()) + "".join(
             self._uploaded.values()
         )
+        if kit := self.kits.current():
+            shared += token_of(kit)
         if mark := current_mark():  # it must not share the run of an unmarked call
             shared += str(mark)
         return (f"{prefix}-{call_token(shared, args, bulletin)}" for args in rows)

@@ -37,6 +37,7 @@ from slackwater.client.results import collect
 from slackwater.client.scheduler_handle import SchedulerHandle
 from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.client.setup import SettingUp
+from slackwater.client.shipping import Shipping
 from slackwater.client.sidecar import RunningOnScheduler
 from slackwater.dask_compat.collections import plan as plan_collections
 from slackwater.dask_compat.delayeds import is_collection
@@ -58,7 +59,7 @@ WAITING_METHODS = (
 )
 
 
-class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn):
+class Client(Calling, SettingUp, Shipping, Debugging, Sharing, RunningOnScheduler, StandIn):
     """A connection to a cluster, with dask.distributed's methods. Threads may share it."""
 
     runs_exchanges = True  # so graphs that are built while it is Dask's scheduler declare them
@@ -75,6 +76,7 @@ class Client(Calling, SettingUp, Debugging, Sharing, RunningOnScheduler, StandIn
         session = self.session
         session.holds.cancel_all(CancelledError("the client was restarted"))
         session.commit(Reset(UNNUMBERED))
+        self._upload_again()
 
     def gather(self, futures: Any, errors: str = "raise", **unsupported: Any) -> Any:
         """Replaces the futures in nested lists, tuples, sets and dicts by their results.

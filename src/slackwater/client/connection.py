@@ -18,6 +18,7 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
+from slackwater.client.kits import Kits
 from slackwater.client.link import Link
 from slackwater.client.session import UNNUMBERED, Session, pieces
 from slackwater.config.settings import check_environment_name
@@ -98,6 +99,7 @@ class Connection(MaybeAsynchronous):
         self._environment = _own_environment(environment, address, ignore_versions)
         self.cluster: Any = None
         self._uploaded: dict[str, str] = {}  # a token of each file's contents, by its name
+        self.kits = Kits(inherits=isinstance(address, str))
         self._callbacks = ThreadPoolExecutor(1, "slackwater-callbacks")
         self._for_coroutines = bool(asynchronous)
         connect = partial(self._connect, address, token, set_as_default, kwargs)

@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import os
 import time
 from math import inf
-from pathlib import Path
 from typing import Any
 
 from slackwater.client.arguments import (
@@ -17,16 +15,12 @@ from slackwater.client.arguments import (
     worker_names,
 )
 from slackwater.client.connection import Connection, version_differences
-from slackwater.client.errors import LimitExceeded
 from slackwater.client.futures import await_ends, futures_of, usable
 from slackwater.client.holds import Lease
-from slackwater.client.naming import token_of
 from slackwater.client.results import Deadline
-from slackwater.client.session import UNNUMBERED, pieces
-from slackwater.config.limits import MAX_FILE_BYTES
+from slackwater.client.session import pieces
 from slackwater.config.versions import versions
 from slackwater.observe.job_report import JobReport
-from slackwater.protocol.clients import UploadFile
 
 LONGEST_POLL_SECONDS = 0.5
 
@@ -133,20 +127,6 @@ class Operations(Connection):
         leaving = self._workers(workers)
         self.ask("retire", workers=[each["address"] for each in leaving.values()], missing_ok=True)
         return leaving
-
-    def upload_file(self, filename: str | os.PathLike[str], load: bool = True) -> None:
-        """Puts a .py, .zip or .egg file on the import path of all workers, present and future.
-
-        Modules are imported when a task first needs them, whatever `load` is.
-        """
-        path = Path(filename)
-        if (size := path.stat().st_size) > MAX_FILE_BYTES:
-            raise LimitExceeded(
-                f"{path} has {size:,} bytes, and upload_file takes {MAX_FILE_BYTES:,} at most"
-            )
-        contents = path.read_bytes()
-        self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
-        self._uploaded = self._uploaded | {path.name: token_of(contents)}
 
     def _await_workers(self, wanted: int, timeout: Timeout, patience: float = inf) -> None:
         """Without a `timeout`, `patience` applies. It runs only while the scheduler answers."""

@@ -47,6 +47,7 @@ class Job:
     def __init__(self, session: Session, number: int, name: str = "") -> None:
         self.session = session
         self.name, self.steps = name, 0
+        self.kit = b""
         self.began = time.monotonic()
         self._number = number
         self._first_id = session.next_id
@@ -108,6 +109,7 @@ class Job:
             hold,
             batch.release,
             age=time.monotonic() - self.began,
+            kit=self.kit,
         )
         if batch.uploads:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
@@ -199,6 +201,7 @@ def _submit_in(
 ) -> list[Future[Any]]:
     """Calls with equal keys, here or among the client's live futures, are run once."""
     session, options = job.session, _at_depth(client, options)
+    job.kit = client.kits.current()
     if (mark := current_mark()) and not (options and (options.sets_up or options.incidental)):
         options = with_mark(options, mark, job.name)
     distinct = dict(zip(map(itemgetter(0), calls), calls, strict=True))
@@ -290,6 +293,7 @@ def _graph_job(
     session, options = client.session, _at_depth(client, options)
     name = span_name(graph) if name is None else checked_name(name)
     with session.job() as (number, failed), Job(session, number) as job:
+        job.kit = client.kits.current()
         known = KnownKeys(client, session)
         annotations = get_annotations()
         survey = cache(partial(_survey, client))

@@ -50,6 +50,7 @@ class Purpose(IntEnum):
     PROBE = 5  # a control link on which the leader first gives its own address
     SCHEDULERS = 6  # asks a worker which its last leader named
     VACANCY = 7  # asks a scheduler why it waits for an operator, or ends that wait
+    PACKAGE = 8  # asks the scheduler who has one, or a worker for its bytes
 
 
 class Verdict(IntEnum):

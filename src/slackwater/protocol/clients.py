@@ -118,6 +118,7 @@ class Submit(Change):
     user: str = ""  # set by the scheduler
     age: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # seconds since the client began on this job
     by_token: bool = False  # set by the scheduler: its user's own token is behind it
+    kit: bytes = b""  # see `protocol.kits`. The scheduler moves it to the file that `files` names
 
 
 class PackedSubmit(Submit, tag="Submit"):

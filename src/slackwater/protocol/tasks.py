@@ -108,7 +108,7 @@ class File(Message):
 
 
 class ForgetFile(Message):
-    """No task can use this version any more."""
+    """No task can use this version any more. One of 0 follows the files of a new connection."""
 
     version: int
 

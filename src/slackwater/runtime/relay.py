@@ -26,6 +26,7 @@ from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Leading
 from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import Mending, keep_checking
+from slackwater.runtime.package_sources import PackageSources
 from slackwater.runtime.packs import Opened
 from slackwater.runtime.saves import Saves
 from slackwater.runtime.serving import Errands
@@ -56,6 +57,7 @@ class Relay:
         self._leading = leading
         self._mending = Mending(journal.literals, self)
         self._errands = Errands()
+        self.packages = PackageSources(machine.is_worker)
         self.store = StoreKeeper(machine.cluster.settings.store, handle)
         self.saves = Saves(machine.source, self._reading, journal.literals, self._uploads, handle)
 

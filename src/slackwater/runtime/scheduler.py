@@ -185,6 +185,8 @@ class Scheduler:
         try:
             if purpose is Purpose.DATA:
                 return await self._relay.serve(channel)
+            if purpose is Purpose.PACKAGE:
+                return None if channel.ticket else await self._relay.packages.serve(channel)
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:

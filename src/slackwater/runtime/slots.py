@@ -49,6 +49,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import anonymous_memory
+from slackwater.runtime.packages import Packages
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.recorder import Recorder
 from slackwater.runtime.serving import Errands
@@ -104,6 +105,7 @@ class SlotDriver:
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
+        self.packages = Packages(self._files, schedulers, token, self._package_stored)
         self._watchdog = Watchdog(settings.memory_limit, slots=settings.slots)
         self._processes: dict[int, TaskProcess] = {}
         self.recorder = Recorder(settings.memory_limit, self._running)
@@ -246,10 +248,12 @@ class SlotDriver:
                 self._cull(effect.slot)
             case effects.Leased():
                 self._renew(effect.until)
+            case effects.Install() if effect.package:
+                self.packages.install(effect.package)
             case effects.Install():
                 self._install(effect)
                 self._loop.call_soon(self._step)
-            case effects.Uninstall():
+            case effects.Uninstall() if not self.packages.uninstall(effect.folder):
                 self._unstored.pop(effect.folder, None)
                 shutil.rmtree(self._files / effect.folder, ignore_errors=True)
 
@@ -380,6 +384,11 @@ class SlotDriver:
         self._machine.collect(time.monotonic())
         self._report(died)
         self._step()
+
+    def _package_stored(self, folder: str, problem: str) -> None:
+        if not self._closed:
+            self._report(events.Installed(folder, problem))
+            self._step()
 
     def _install(self, file: effects.Install) -> None:
         """No task is given the file until the machine has heard that it is whole."""

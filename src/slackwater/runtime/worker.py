@@ -167,7 +167,7 @@ class Worker:
             self._bound = _resolve(settings)  # once, as a later look-up may fail for a while
             peers = count_links(settings.memory_limit) + COPY_LINKS
             self._listener = await listen_or_refuse(
-                settings.host, settings.port, self._token, self._peers.serve, peers
+                settings.host, settings.port, self._token, self._serve_peer, peers
             )
             self._act_on(events.Signal.TICK)
             gc.freeze()
@@ -184,6 +184,11 @@ class Worker:
             self._spill.close()
             self._depositing.close()
             await self._close_slots()
+
+    async def _serve_peer(self, channel: Channel, purpose: links.Purpose) -> None:
+        if purpose is links.Purpose.PACKAGE and not channel.ticket:
+            return await self._slots.packages.serve(channel)
+        await self._peers.serve(channel, purpose)
 
     async def _close_slots(self) -> None:
         """Teardowns may outlast its link, so it tells of them on another: see LastWords."""
@@ -239,6 +244,7 @@ class Worker:
             channel.favour()
             self._channel = channel
             self._gathering.address = address = self._address(channel)
+            self._slots.packages.address = address
             self._act_on(events.Connected(address, self._process_id, known))
             await channel.pump(_TO_WORKER, self._hear)
             self._channel = None

@@ -10,6 +10,7 @@ import sys
 from types import ModuleType
 
 from slackwater import program
+from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.slots import INSTALLED
 
 ARCHIVES = (".zip", ".egg", ".whl")
@@ -112,10 +113,14 @@ class Code:
             source = os.path.join(self._folder, file)
             link = os.path.join(view, os.path.basename(source))
             path += installed if file == INSTALLED else [source] * file.endswith(ARCHIVES)
+            if is_folder := file != INSTALLED and os.path.isdir(source):
+                # Not by way of the links, or a fork's packages would lead to its parent's.
+                at = path.index(view)
+                path[at:at] = [source] * (not _is_package(source)) + [os.path.dirname(source)]
             try:
-                if file != INSTALLED:
+                if file != INSTALLED and not file.endswith(KIT_FILE):
                     os.makedirs(view, exist_ok=True)
-                    os.link(source, link)
+                    (os.symlink if is_folder else os.link)(source, link)
                     self._show(link)
             except OSError as error:
                 if file in own:
@@ -141,6 +146,9 @@ class Code:
 
     def _modules_in(self, file: str) -> set[str]:
         path = os.path.join(self._folder, file)
+        if file != INSTALLED and os.path.isdir(path):
+            inside = [] if _is_package(path) else [each.path for each in os.scandir(path)]
+            return set(filter(None, map(_module_at, [path, *inside])))
         if not file.endswith(ARCHIVES):
             return {os.path.basename(file).partition(".")[0]} if file.endswith(MODULES) else set()
         import zipfile  # few processes need it
@@ -149,6 +157,20 @@ class Code:
             code = (name for name in archive.namelist() if name.endswith((".py", ".pyc")))
             return {name.partition("/")[0].partition(".")[0] for name in code}
         return set()
+
+
+def _is_package(folder: str) -> bool:
+    return os.path.exists(os.path.join(folder, "__init__.py"))
+
+
+def _module_at(path: str) -> str:
+    """Any folder can be imported, but only a package hides an installed module."""
+    name = os.path.basename(path)
+    if not os.path.isdir(path):
+        name = name.partition(".")[0] * name.endswith(MODULES)
+    elif not (name.isidentifier() and (_is_package(path) or not _is_installed(name))):
+        return ""
+    return "" if name == "__main__" else name
 
 
 def _is_installed(name: str) -> bool:

@@ -7,6 +7,7 @@ from collections.abc import Mapping, MutableMapping
 from functools import cache
 
 from slackwater.config.limits import MIB
+from slackwater.protocol.kits import KIT_VARIABLE
 from slackwater.system.build import NATIVE, library
 from slackwater.system.gate_page import GATE_VARIABLE
 
@@ -18,6 +19,7 @@ _DEFAULTS = {
     "ARROW_IO_THREADS": "2",
     "ORT_DISABLE_TELEMETRY": "1",  # its open database would keep the process from being forked
 }
+_READ_AT_START = ("GLIBC_TUNABLES", "PYTHONHASHSEED", "PYTHONHOME", "PYTHONPATH", GATE_VARIABLE)
 MODEST_HEAP = 8 * MIB, 32 * MIB, MIB // 8  # for a task's children; see `keep_heap`
 LEAST_FOR_HUGE_PAGES = 384 * MIB  # for each slot; they add a few MiB to a process
 _HUGE_PAGES = ":glibc.malloc.hugetlb=1"  # since glibc 2.35
@@ -37,7 +39,13 @@ def task_environment(base: Mapping[str, str], share: int) -> dict[str, str]:
     environment = {**_DEFAULTS, **base, **required}
     environment.pop("SLACKWATER_TOKEN", None)
     environment.pop(GATE_VARIABLE, None)
+    environment.pop(KIT_VARIABLE, None)
     return environment
+
+
+def is_read_at_start(name: str) -> bool:
+    """By Python, the C library or a shared import, so setting it for a job would do nothing."""
+    return name in _READ_AT_START or name in _DEFAULTS or name.startswith(("LD_", "MALLOC_"))
 
 
 def prepare_for_programs(environment: MutableMapping[str, str]) -> None:

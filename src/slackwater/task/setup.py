@@ -32,6 +32,7 @@ from slackwater.task.code import Code
 from slackwater.task.loops import awaited
 from slackwater.task.plugins import Plugins, attempt, current, errors
 from slackwater.task.seeds import Seeds
+from slackwater.task.variables import Variables
 from slackwater.task.worker import Worker, get_worker
 
 _CLOSED = re.compile("(?i)connection|broken pipe|closed|EOF")
@@ -69,6 +70,7 @@ class SetUp:
         after_import("pyarrow._s3fs", claims.claim_arrows_objects, needed_by="pyarrow.fs")
         after_import("pyarrow.dataset", claim_datasets, needed_by="pyarrow.dataset")
         self.code = Code(folder)
+        self.variables = Variables(folder)
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
         current_worker.folder.path = self.code.local_directory
@@ -84,6 +86,7 @@ class SetUp:
     def use(self, context: Context) -> bool:
         """False if a repeat has left this process half set up, and a new fork would be whole."""
         self._worker.describe(context.identity)
+        self.variables.lift()
         self.code.use(context.code)
         self.plugins.use(context)
         for repeat in context.repeats[self._repeated :]:
@@ -97,6 +100,8 @@ class SetUp:
                 self._environment_before.pop(name, None)
             else:
                 os.environb[name] = self._environment_before[name] = value
+        if self.plugins.serves_tasks:
+            self.variables.apply(context.code)
         self._context = context
         program.keep_class_attributes()
         return self._report()

@@ -153,6 +153,7 @@ class Slot:
                 self._close(order)
 
     def _close(self, order: Close) -> NoReturn:
+        self._setup.variables.lift()
         self._link.send(self._setup.plugins.close(order.owes))
         while True:
             self._link.receive()

@@ -7,6 +7,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from slackwater.protocol.exchanges import Holders, MeasureSections
+from slackwater.protocol.kits import Package
 from slackwater.protocol.memory import ToGate
 from slackwater.protocol.slots import Execute, ToSlot
 from slackwater.protocol.truces import Plea
@@ -234,6 +235,7 @@ class Install(Struct, gc=False):
     folder: str
     name: str
     content: bytes
+    package: Package | None = None  # to fetch and unpack there instead
 
 
 class Uninstall(Struct, gc=False):

@@ -12,6 +12,7 @@ from xxhash import xxh3_128
 from slackwater.core.worker.effects import Effect, Install, Uninstall
 from slackwater.core.worker.events import Installed
 from slackwater.protocol.base import session_of
+from slackwater.protocol.kits import KIT_FILE, read_kit
 from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of, plugin_name
 from slackwater.protocol.slots import INSTALLED
 from slackwater.protocol.tasks import File, Run
@@ -41,12 +42,19 @@ class _Plugin:
         return self.file.user if owner_of(self.file.name) else EVERYONE
 
 
+@dataclass(frozen=True, slots=True)
+class _Kit:
+    installs: list[Install]  # of itself, and then of its packages
+    variables: str  # their digest, or "" if it has none
+
+
 class Files:
     """A task sees the files that were there when it was submitted.
 
     Of each name it sees the newest that its own client uploaded, or else its user, or else anyone.
     Only its own client's and user's take the place of an installed module.
     Plugins come as files too. The newest of each name applies to its owner's tasks, or to all.
+    So do kits. Only its own tasks see one, and it is installed when the first of those comes.
     """
 
     def __init__(self, emit: Callable[[Effect], None]) -> None:
@@ -58,6 +66,9 @@ class Files:
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
         self._emit = emit
         self._versions: dict[tuple[int, str], _Version] = {}
+        self._kits: dict[int, _Kit] = {}  # by version
+        self._unconfirmed: set[int] = set()  # those that this scheduler has not sent
+        self._unsourced: set[str] = set()  # unfinished, though a kit has been forgotten
         self._installed: set[str] = set()
         self.code = lru_cache(maxsize=1024)(self._resolve)
 
@@ -65,6 +76,8 @@ class Files:
         digest = xxh3_128(file.name.encode() + b"/")
         digest.update(file.content)
         name, folder = file.name.rpartition("/")[2], digest.hexdigest()
+        if name == KIT_FILE:
+            return self._add_kit(file, folder)
         if not name.endswith(PLUGIN_SUFFIX):
             self._versions[file.version, name] = _Version(name, file.session, file.user, folder)
             self.code.cache_clear()
@@ -75,10 +88,33 @@ class Files:
             self._plugins[file.name] = plugin = _Plugin(replace(file, content=b""), path)
             self._uploads[path] = plugin.file
             self._order_plugins()
-        if folder not in self._installed:
+        self._install(Install(folder, name, file.content))
+
+    def _add_kit(self, file: File, folder: str) -> None:
+        kit = read_kit(file.content)
+        installs = [Install(each.digest, each.name, b"", each) for each in kit.packages]
+        variables = xxh3_128(repr(kit.variables).encode()).hexdigest() if kit.variables else ""
+        self._unconfirmed.discard(file.version)
+        own = Install(folder, KIT_FILE, file.content)
+        self._kits[file.version] = _Kit([own, *installs], variables)
+        self.code.cache_clear()
+
+    def _install(self, install: Install) -> None:
+        """Two clients may ship the same bytes, and only a live kit's pieces can be fetched."""
+        folder, package = install.folder, install.package
+        is_renewed = package and folder in self._unsourced
+        if folder not in self._installed or is_renewed:
+            self._unsourced.discard(folder)
+            self._refused.pop(folder, None)
             self._installed.add(folder)
             self._unstored.add(folder)
-            self._emit(Install(folder, name, file.content))
+            self._emit(install)
+
+    def variables_of(self, run: Run) -> str:
+        return kit.variables if self._kits and (kit := self._kits.get(run.files)) else ""
+
+    def may_be_wanted(self, variables: str | None) -> bool:
+        return not variables or any(each.variables == variables for each in self._kits.values())
 
     def registered(self) -> list[tuple[str, str]]:
         return [(each.file.name, each.file.user_name) for each in self._in_order()]
@@ -106,8 +142,10 @@ class Files:
     def installed(self, event: Installed, now: float) -> None:
         """The driver goes on trying after an error."""
         since, _ = self._refused.pop(event.folder, (now, ""))
-        if event.error:
+        if event.error and event.folder in self._installed:
             self._refused[event.folder] = since, event.error
+        if not event.error:
+            self._unsourced.discard(event.folder)
         if not event.error or now > since + STORING_SECONDS:
             self._unstored.discard(event.folder)
 
@@ -128,6 +166,9 @@ class Files:
         return not (newest and newest.file.is_new)
 
     def holds_up(self, run: Run) -> bool:
+        if self._kits and (kit := self._kits.get(run.files)):
+            for each in kit.installs:
+                self._install(each)
         return bool(self._unstored) and self._lacks(self._of(run))
 
     def usable(self, run: Run) -> tuple[Code, str]:
@@ -152,13 +193,19 @@ class Files:
     def forget_all(self) -> None:
         """For a new connection, on which the scheduler sends every version again."""
         self._versions.clear()
+        self._unconfirmed = set(self._kits)  # but no task may start without its own meanwhile
         self.code.cache_clear()
 
     def forget(self, version: int, running: list[Code]) -> None:
         """Deletes the files of forgotten versions, but for those that processes are using."""
         self._versions = {at: each for at, each in self._versions.items() if at[0] != version}
         self.code.cache_clear()
+        gone, self._unconfirmed = [version, *self._unconfirmed], set()
+        unfinished = {*self._unstored, *self._refused}
+        for kit in filter(None, (self._kits.pop(each, None) for each in gone)):
+            self._unsourced |= unfinished.intersection(each.folder for each in kit.installs)
         kept = {each.folder for each in self._versions.values()}
+        kept.update(each.folder for kit in self._kits.values() for each in kit.installs)
         in_use = {path for paths in (*running, *self.plugins.values()) for path in paths}
         kept.update(path.partition("/")[0] for path in in_use)
         self._uploads = {path: file for path, file in self._uploads.items() if path in in_use}
@@ -167,6 +214,7 @@ class Files:
             self._emit(Uninstall(folder))
         self._installed &= kept
         self._unstored &= kept
+        self._unsourced &= kept
 
     def _of(self, run: Run) -> Code:
         return self.code(run.files, session_of(run.key), run.user)
@@ -176,8 +224,12 @@ class Files:
 
     def _resolve(self, newest: int, session: int, user: int) -> Code:
         seen = [each for at, each in sorted(self._versions.items()) if at[0] <= newest]
+        installs = kit.installs if (kit := self._kits.get(newest)) else []
+        shipped = {each.name: f"{each.folder}/{each.name}" for each in installs}
+        seen = [each for each in seen if each.name not in shipped]
         seen.sort(key=lambda each: (each.session == session, each.user == user))
         chosen = sorted({each.name: each for each in seen}.values(), key=lambda each: each.name)
         paths = {f"{e.folder}/{e.name}": e.session == session or e.user == user for e in chosen}
         others = [path for path, is_own in paths.items() if not is_own]
-        return (*filter(paths.get, paths), *([INSTALLED, *others] if others else []))
+        own = (*shipped.values(), *filter(paths.get, paths))
+        return (*own, *([INSTALLED, *others] if others else []))

@@ -148,6 +148,7 @@ class Slots(Pool):
             order.is_missed = not line.parent and bool(self.setup.lasting_lines())
             line.began(context)
         else:
+            self.note_variables(slot, task)
             if task.stored:
                 self.sharing.mark(task, placed or [])
             if task.reused:

@@ -212,6 +212,8 @@ class Durable:
 
     def _set_file(self, version: int, file: StoredFile | None) -> None:
         self.files.apply(version, file)
+        kit = self.files.kits.get(version)
+        self.holds.hold_for_row(Shelf.FILE, version, kit.keys if kit else ())
         if file is None:
             self._quota.refund(Shelf.FILE, version)
         else:

@@ -4,11 +4,16 @@ from __future__ import annotations
 
 from collections import Counter
 
+from msgspec import DecodeError
+
+from slackwater.config.limits import MAX_PAYLOAD_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
+from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Submit
+from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.tasks import File, ForgetFile
 
@@ -18,11 +23,15 @@ _View = tuple[int, int, str]
 
 class Files:
     """Of each name, a task sees the newest version that was there when it was submitted: its own
-    session's if there is one, or else its user's, or else anyone's."""
+    session's if there is one, or else its user's, or else anyone's. A kit is a version that only
+    its own batches name."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.versions: dict[int, StoredFile] = {}
         self.newest = 0
+        self.kits: dict[int, Kit] = {}
+        self._newest_for_all = 0
+        self._kit_versions: dict[tuple[str, bytes], int] = {}  # the latest, by user and content
         self._cluster = cluster
         self._batches: dict[int, _View] = {}
         self._views: Counter[_View] = Counter()
@@ -30,10 +39,18 @@ class Files:
 
     def apply(self, version: int, file: StoredFile | None) -> None:
         if file is None:
-            self.versions.pop(version, None)
+            old = self.versions.pop(version, None)
+            self.kits.pop(version, None)
+            if old and self._kit_versions.get((old.user, old.content)) == version:
+                del self._kit_versions[old.user, old.content]
         else:
             self.versions[version] = file
             self.newest = max(self.newest, version)
+            if file.name == KIT_FILE:
+                self.kits[version] = read_kit(file.content)
+                self._kit_versions[file.user, file.content] = version
+            else:
+                self._newest_for_all = max(self._newest_for_all, version)
             if file.name.endswith(PLUGIN_SUFFIX):
                 cluster = self._cluster
                 cluster.plugins.uploaded(file.name, version, not file.content, cluster.now)
@@ -57,9 +74,28 @@ class Files:
         names = ((self.versions[version].name, version) for version in sorted(self.versions))
         return {name: version for name, version in names if name.endswith(PLUGIN_SUFFIX)}
 
-    def version_for(self, job: Job | None) -> int:
-        """All the batches of one graph see the same files."""
-        return self._arriving[job][0] if job in self._arriving else self.newest
+    def version_for(self, job: Job | None, user: str, kit: bytes) -> int | None:
+        """None if the kit must be stored first. All the batches of one graph see the same files."""
+        if job in self._arriving:
+            return self._arriving[job][0]
+        if not kit:
+            return self._newest_for_all
+        version = self._kit_versions.get((user, kit), 0)
+        return version if version > self._newest_for_all else None
+
+    def fault_of(self, kit: bytes) -> str:
+        if len(kit) > MAX_PAYLOAD_BYTES:
+            return "the job has too many variables and packages"
+        try:
+            packages = read_kit(kit).packages
+        except (DecodeError, ValueError) as error:
+            return f"the job's variables and packages can't be read: {error}"
+        for package in packages:
+            for key, _, checksum in package.pieces:
+                piece = self._cluster.result(key)
+                if not (piece and piece.literal and piece.ready and piece.checksum == checksum):
+                    return f"this cluster does not have the package {package.name}: ship it again"
+        return ""
 
     def batch_added(self, key: int, submit: Submit, job: Job) -> None:
         view = self._batches[key] = submit.files, job.session.number, submit.user
@@ -80,14 +116,24 @@ class Files:
         for job in [job for job in self._arriving if job.session.number not in sessions]:
             del self._arriving[job]
         by_name: dict[str, list[int]] = {}
-        for version in sorted(self.versions, reverse=True):
+        for version in sorted(self.versions.keys() - self.kits.keys(), reverse=True):
             by_name.setdefault(self.versions[version].name, []).append(version)
-        return [
+        return self._unused_kits() + [
             version
             for versions in by_name.values()
             if len(versions) > 1
             for version in sorted(set(versions) - self._visible(versions))
         ]
+
+    def _unused_kits(self) -> list[int]:
+        """One stays for each package that its client holds, so that workers keep that too."""
+        held = {}
+        for version, kit in sorted(self.kits.items()):
+            for key in (each.pieces[0][0] for each in kit.packages):
+                if (session := self._cluster.sessions.get(session_of(key))) and key in session.held:
+                    held[key] = version
+        in_use = {view[0] for view in (*self._views, *self._arriving.values())}
+        return sorted(self.kits.keys() - in_use - set(held.values()))
 
     def _visible(self, newest_first: list[int]) -> set[int]:
         files = [(version, self.versions[version]) for version in newest_first]

@@ -23,6 +23,7 @@ from slackwater.protocol.clients import FORMAT_1_FILES, Publish
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.slots import OUTDATED_PLUGIN
 from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
+from slackwater.protocol.tasks import ForgetFile
 
 REMEMBERED_INSTANCES = 64
 WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
@@ -113,6 +114,11 @@ class Names:
         self._durable.commit(Shelf.FILE, stamp := self._stamp(Shelf.FILE, file.name), file)
         self._set_version(Shelf.FILE, file.name, stamp)
 
+    def add_kit(self, file: StoredFile) -> int:
+        """Returns its version. It goes by no name, so there is nothing for workers to remember."""
+        self._durable.commit(Shelf.FILE, version := self._next_stamp(), file)
+        return version
+
     def set_user(self, user: User, stored: StoredUser) -> None:
         if user.ticket and not stored.ticket:
             for file in ending_set_up(self._durable.files, user.name):
@@ -167,6 +173,7 @@ class Names:
         files = self._durable.files
         for version in sorted(files.versions):
             self._cluster.tell(worker, files.message(version, worker))
+        self._cluster.tell(worker, ForgetFile(0))  # and with it, all that went while it was away
         if self._on_disk.newest:
             self._cluster.tell(worker, replace(self._on_disk, current=self._current))
 

@@ -21,6 +21,7 @@ from slackwater.core.state.specs import Specs
 from slackwater.core.state.stored import Shelf, StoredFile
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 
 
@@ -184,13 +185,23 @@ class Intake:
             if mismatch := self._environments.objection(session, specs.unusual.values()):
                 raise _Mismatch(mismatch)
             submit.user, submit.by_token = session.user, session.by_token
-            submit.files = self._durable.files.version_for(session.jobs.get(submit.job))
-            blob, uploaded = encode(submit), sum(size for _, size in specs.uploaded_literals())
+            submit.files = self._files_for(session, submit)
+            blob = encode(replace(submit, kit=b"") if submit.kit else submit)
+            uploaded = sum(size for _, size in specs.uploaded_literals())
             if objection := self._quota.objection(session.principal, len(blob), uploaded):
                 raise NoRoom(objection)
             self._durable.commit_batch(specs, blob)
             self._names.work_accepted()
         self._release(session, submit.release)
+
+    def _files_for(self, session: Session, submit: link.Submit) -> int:
+        job, kit = session.jobs.get(submit.job), submit.kit
+        if (version := self._durable.files.version_for(job, session.user, kit)) is not None:
+            return version
+        if fault := self._durable.files.fault_of(kit):
+            raise _Refusal(fault)
+        self._check_room(session, len(kit))
+        return self._names.add_kit(StoredFile(0, KIT_FILE, kit, session.number, session.user))
 
     def _check_batch(self, session: Session, specs: Specs) -> None:
         lowest, highest, is_reused = _check_keys(specs.keys, self._cluster.tasks)
@@ -244,7 +255,7 @@ def _check_keys(keys: array[int], known: KeyMap[Task], /) -> tuple[int, int, boo
 
 def _check_file(upload: link.UploadFile) -> None:
     name = upload.name.rpartition("/")[2] if upload.name.endswith(PLUGIN_SUFFIX) else upload.name
-    if name in ("", ".", "..") or "/" in name or "\0" in name:
+    if name in ("", ".", "..", KIT_FILE) or "/" in name or "\0" in name:
         raise _Refusal(f"{name!r} is not a file's name")
     if len(upload.content) > MAX_FILE_BYTES:
         raise _Refusal(f"an uploaded file may have at most {MAX_FILE_BYTES:,} bytes")

@@ -7,6 +7,7 @@ can't be forked, only as many processes are used as fit.
 from __future__ import annotations
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.files import Files
 from slackwater.core.worker.processes.holders import Holders
 from slackwater.core.worker.processes.process import Process, Value
 from slackwater.core.worker.records import Task
@@ -22,11 +23,12 @@ _STAND_IN = Input(CACHE_KEY, 0, 0)
 
 
 class Caches:
-    def __init__(self, holders: Holders, store: Store, slots: int) -> None:
+    def __init__(self, holders: Holders, files: Files, store: Store, slots: int) -> None:
         self._holders = holders
         self._ledger = store.ledger
         self._slots = slots
-        self._known: dict[int, tuple[Value, int]] = {}  # by session, with the group that made it
+        self._files = files
+        self._known: dict[tuple[int, str], tuple[Value, int]] = {}  # with the group that made it
 
     def note_gain(self, process: Process, task: Task, queue: list[Task]) -> None:
         """The task has just ended, and its process holds more than it did."""
@@ -40,13 +42,13 @@ class Caches:
             return
         if process.holder and not process.holder.values.isdisjoint(process.taken):
             return  # it may only have copied their pages
-        if self._known.get(session := session_of(run.key), (None, None))[1] != run.group:
-            self._known[session] = Value(CACHE_KEY, 0, gain, is_reused=True), run.group
+        if self._known.get(owner := self._owner(task), (None, None))[1] != run.group:
+            self._known[owner] = Value(CACHE_KEY, 0, gain, is_reused=True), run.group
             if len(self._known) > MOST_REMEMBERED:
                 del self._known[next(iter(self._known))]
             for each in queue:
                 self.add_to(each)
-        process.values = {self._known[session][0]}
+        process.values = {self._known[owner][0]}
 
     def add_to(self, task: Task) -> None:
         if self._known and self.of(task) and _STAND_IN not in task.reused:
@@ -59,8 +61,11 @@ class Caches:
 
     def of(self, task: Task) -> list[Value]:
         """A client's other tasks may want it too, but are not expected to make it."""
-        value, group = self._known.get(session_of(task.run.key), (None, None))
+        value, group = self._known.get(self._owner(task), (None, None))
         if value is None or task.run.sets_up or any(each.stays for each in task.stored):
             return []
         is_held = any(value in each.values for each in self._holders.sound())
         return [value] if is_held or group == task.run.group else []
+
+    def _owner(self, task: Task) -> tuple[int, str]:
+        return session_of(task.run.key), self._files.variables_of(task.run)

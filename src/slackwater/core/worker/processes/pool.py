@@ -91,9 +91,11 @@ class Pool:
             must_be_new = any(each.refusals and not each.is_apart for each in values)
             must_be_new &= not (holder and holder.values.issuperset(values))
         is_full = bool(setup.common.repeated) and setup.is_full(line)
+        variables = None, self.files.variables_of(task.run)
         for each in self.all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
             is_ready = is_ready and not (is_full and not each.repeated_size)
+            is_ready = is_ready and each.variables in variables
             if is_ready and self._is_of(each, holder, line) and each.is_open_to(user):
                 return each
         if not is_full:
@@ -111,6 +113,12 @@ class Pool:
                 if each.holds_up_tasks() or (task.run.sets_up and each is line):
                     return True
         return self.files.holds_up(task.run)
+
+    def note_variables(self, process: Process, task: Task) -> None:
+        """One that has to serve two kits, as it keeps an input, takes no task that it need not."""
+        variables = self.files.variables_of(task.run)
+        process.is_spent |= process.variables not in (None, variables)
+        process.variables = variables
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
@@ -174,8 +182,10 @@ class Pool:
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             others = (other for other in self.all if other is not each and not other.kept)
+            others = (e for e in others if (e.variables or "") == (each.variables or ""))
             line = self.setup.lines.get(each.line)
             is_last = not any(line and self._is_of(other, each.holder, line) for other in others)
+            is_last = is_last and self.files.may_be_wanted(each.variables)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)

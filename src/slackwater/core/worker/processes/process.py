@@ -46,6 +46,7 @@ class Process(Account):
     # What decides which tasks it suits.
     line: int = 0  # the number of the line that it descends from, or has come to serve
     epoch: int = 0  # the latest of the worker's set-ups that it has inherited
+    variables: str | None = None  # those of its tasks' kit, which its imports may have read
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has values or caches

@@ -43,7 +43,7 @@ LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose 
 class Sharing:
     def __init__(self, tree: Tree, setup: SetUp, files: Files, store: Store, slots: int) -> None:
         self.holders = Holders(tree, store)
-        self.caches = Caches(self.holders, store, slots)
+        self.caches = Caches(self.holders, files, store, slots)
         self.partitions = Partitions(tree, store)
         self._tree = tree
         self._setup = setup
@@ -88,6 +88,7 @@ class Sharing:
         room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         for each in holders:
             is_own = each.process.users == {user} and setup.is_current(each.process)
+            is_own = is_own and each.process.variables == self._files.variables_of(task.run)
             fits = each.size < room and len(each.values) < MOST_STACKED
             if is_own and fits and self.holders.is_light(each, values):
                 return each

@@ -1,0 +1,49 @@
+"""The variables and packages that a client's next tasks are given: see `protocol.kits`."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import lru_cache
+from pathlib import Path
+
+from msgspec.msgpack import encode
+
+from slackwater.protocol.kits import KIT_VARIABLE, Kit, Package, read_kit
+
+_blocks: ContextVar[tuple[tuple[Kits, Kit], ...]] = ContextVar("kits", default=())
+
+
+class Kits:
+    """A block's own win over what the client has uploaded, and that over its task's kit."""
+
+    def __init__(self, inherits: bool) -> None:
+        self.uploaded: dict[str, Package] = {}
+        self._inherits = inherits
+
+    @contextmanager
+    def block(self, kit: Kit) -> Iterator[None]:
+        entered = _blocks.set((*_blocks.get(), (self, kit)))
+        try:
+            yield
+        finally:
+            _blocks.reset(entered)
+
+    def current(self) -> bytes:
+        """Empty if there is none."""
+        blocks, inherited = _blocks.get(), self._inherits and os.environ.get(KIT_VARIABLE)
+        if not (blocks or inherited or self.uploaded):
+            return b""
+        layers = [_read(inherited)] if inherited else []
+        layers += [Kit({}, [*self.uploaded.values()]), *(kit for of, kit in blocks if of is self)]
+        variables = {name: value for each in layers for name, value in each.variables.items()}
+        packages = {package.name: package for each in layers for package in each.packages}
+        kit = Kit(dict(sorted(variables.items())), list(packages.values()))
+        return encode(kit) if variables or packages else b""
+
+
+@lru_cache(maxsize=4)
+def _read(path: str) -> Kit:
+    return read_kit(Path(path).read_bytes())

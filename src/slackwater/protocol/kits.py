@@ -1,0 +1,54 @@
+"""A kit is the environment variables and packages that some tasks were submitted with.
+
+A package is an archive, cut into literals. The scheduler stores a kit as an uploaded file, which
+holds those, and which only the tasks whose `files` is its very version see.
+"""
+
+from __future__ import annotations
+
+import struct
+from typing import Annotated
+
+from msgspec import Meta
+from msgspec.msgpack import Decoder
+
+from slackwater.protocol.base import Message, Record
+
+KIT_FILE = ".slackwater-kit"
+KIT_VARIABLE = "_SLACKWATER_KIT"  # in a task, the path of its kit, for the clients that it starts
+# In an archive, before each path and its bytes: the length of the path, its mode, and their count.
+ENTRY = struct.Struct("<HIQ")
+
+_Natural = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class Package(Record):
+    name: Annotated[str, Meta(pattern=r"^(?!\.\.?$)[^/\x00]+$")]
+    digest: Annotated[str, Meta(pattern="^[0-9a-f]{32}$")]  # of its archive, which has that name
+    pieces: Annotated[list[tuple[_Natural, _Natural, _Natural]], Meta(min_length=1)]
+    """The key, size and checksum of each."""
+
+
+class Kit(Record):
+    variables: dict[str, str] = {}
+    packages: list[Package] = []
+
+    @property
+    def keys(self) -> list[int]:
+        return [key for each in self.packages for key, _, _ in each.pieces]
+
+
+_KIT = Decoder(Kit)
+
+
+def read_kit(content: bytes) -> Kit:
+    return _KIT.decode(content) if content else Kit()
+
+
+class Seek(Message):
+    """Asks the scheduler where to fetch a package. In its turn, the answer is a worker's address,
+    or "" for the scheduler. The asker then sends None while it goes on, and whether it has it."""
+
+    digest: str
+    address: str  # its own
+    failures: int

@@ -1,0 +1,143 @@
+"""A job's own environment variables and packages, on real processes."""
+
+import importlib
+import os
+import shutil
+import subprocess
+import sys
+import time
+import zlib
+
+import dask
+import pytest
+
+from slackwater import Client, LimitExceeded, fire_and_forget, get_worker, worker_client
+from slackwater.config.limits import MIB
+
+
+def package(folder, version, weights=b""):
+    (root := folder / "teamlib").mkdir(parents=True, exist_ok=True)
+    (root / "__init__.py").write_text(f"import os\nVERSION = {version}\nSEEN = os.getenv('STAGE')")
+    (root / "late.py").write_text(f"VERSION = {version}")
+    (root / "weights.bin").write_bytes(weights)
+    return root
+
+
+def reader(name, module="teamlib"):
+    return lambda *_: getattr(importlib.import_module(module), name)
+
+
+def weigher():
+    def weigh():
+        with open(f"{get_worker().local_directory}/teamlib/weights.bin", "rb") as file:
+            return zlib.crc32(file.read()), os.environ["STAGE"]
+
+    return weigh
+
+
+def test_variables_reach_only_their_own_jobs_tasks(client):
+    def nested():
+        with worker_client() as inner:
+            return inner.submit(os.getenv, "STAGE").result()
+
+    def stage(_):
+        return os.getenv("STAGE")
+
+    futures = {}
+    for value in ("a", "b"):
+        with client.job_environment({"STAGE": value}):
+            futures[value] = [*client.map(stage, range(20)), client.submit(nested)]
+            futures[value].append(client.compute(dask.delayed(os.getenv)("STAGE")))
+    with client.job_environment({"STAGE": "set-up"}):
+        assert set(client.run(os.getenv, "STAGE").values()) == {None}
+    futures[None] = client.map(stage, range(20))
+    assert {key: set(client.gather(each)) for key, each in futures.items()} == {
+        key: {key} for key in futures
+    }
+
+
+def test_what_a_module_read_as_it_was_imported_reaches_no_other_job(client, tmp_path):
+    worker = min(client.nthreads())
+    with client.job_environment(packages=package(tmp_path, 1)):
+        for value in (None, "a", "b", None):
+            with client.job_environment({"STAGE": value} if value else {}):
+                assert client.submit(reader("SEEN"), workers=worker, pure=False).result() == value
+
+
+def test_packages_of_one_name_do_not_collide(cluster, client, tmp_path):
+    futures = {}
+    with Client(cluster, set_as_default=False) as other:
+        for version, each in enumerate([client, other, client]):
+            with each.job_environment(packages=[package(tmp_path, version)]):
+                futures[version] = each.map(reader("VERSION"), range(20))
+                futures[version] += each.map(reader("VERSION", "teamlib.late"), range(20))
+        for version, own in futures.items():
+            assert {each.result() for each in own} == {version}
+    with pytest.raises(ModuleNotFoundError):
+        client.submit(reader("VERSION")).result()
+
+
+def test_a_projects_folder_is_on_the_path_and_keeps_its_programs(cluster, tmp_path):
+    package(project := tmp_path / "my-project", 7)
+    (project / "loop").symlink_to(project)
+    (project / "venv").mkdir()
+    (project / "venv" / "pyvenv.cfg").touch()
+    (project / "tool").write_text("#!/bin/sh\nls $(dirname $0)")
+    (project / "tool").chmod(0o755)
+
+    def use_tool():
+        folder = os.path.realpath(f"{get_worker().local_directory}/my-project")
+        return subprocess.check_output([f"{folder}/tool"], text=True).split()
+
+    with Client(cluster, set_as_default=False) as client:
+        client.upload_file(project)
+        client.restart()
+        assert client.submit(reader("VERSION")).result() == 7
+        assert client.submit(use_tool).result() == ["teamlib", "tool"]
+
+
+def test_mistakes_are_refused_before_anything_is_sent(client, tmp_path):
+    os.truncate((large := package(tmp_path, 1)) / "weights.bin", 256 * MIB + 1)
+    numbered = client.session.next_id
+    for error, text, arguments in [
+        (LimitExceeded, "over 256 MiB", {"packages": [sys.executable, large]}),
+        (FileNotFoundError, "absent", {"packages": tmp_path / "absent"}),
+        (TypeError, "'N' must have text", {"variables": {"N": 1}}),
+        (ValueError, "where workers are started", {"variables": {"LD_PRELOAD": "x"}}),
+        (LimitExceeded, "32 KiB", {"variables": {"N": "n" * MIB}}),
+    ]:
+        with pytest.raises(error, match=text), client.job_environment(**arguments):
+            pass
+    assert client.session.next_id == numbered
+
+
+def test_a_package_outlasts_its_client_and_a_restart_and_is_then_deleted(fleet):
+    client, weights = fleet.start(workers=0), os.urandom(9 * MIB)
+    with client.job_environment({"STAGE": "a"}, package(fleet.folder / "laptop", 1, weights)):
+        futures = [client.submit(weigher(), workers=f"w{n}", pure=False) for n in range(3)]
+    client.publish_dataset(futures, name="weighed")
+    fire_and_forget(futures)
+    client.close()
+    shutil.rmtree(fleet.folder / "laptop")
+    fleet.kill("scheduler")
+    fleet.scheduler("--client-grace=5")  # its goodbye may not be on disk
+    client = fleet.client()
+    first, second, third = client.get_dataset("weighed")
+    fleet.worker("w0")
+    assert first.result() == (zlib.crc32(weights), "a")
+
+    fleet.worker("w1", machine=1, flags=["--log-level=info"])
+    assert second.result() == first.result()
+    assert "fetched 'teamlib' from 127.0.1.1:" in fleet.log("w1")
+
+    for piece in fleet.folder.glob("spill-*/*-files/*.pieces/0"):
+        with piece.open("r+b") as file:
+            file.write(b"damage")
+    fleet.worker("w2", machine=2)
+    assert third.result() == first.result()
+
+    assert len(list(fleet.folder.glob("spill-*/*-files/*.pieces"))) == 3
+    client.unpublish_dataset("weighed")
+    client.close()
+    while any(fleet.state.glob("blobs/*")) or any(fleet.folder.glob("spill-*/*-files/*.pieces")):
+        time.sleep(0.1)
