@@ -48,6 +48,7 @@ QUESTIONS = {
     "replicate": ({"keys": []}, EVERYONE),
     "rebalance": ({}, EVERYONE),
     "cancel_job": ({"job": "2-0"}, OWNERS),
+    "script": ({"step": {"type": "List"}}, EVERYONE),  # test_scripts.py has the other steps
     "retire": ({"workers": []}, OPERATORS),
     "give_up": ({"workers": []}, OPERATORS),
     "unclaimed": ({}, EVERYONE),

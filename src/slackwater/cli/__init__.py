@@ -41,7 +41,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         outcome_file, is_server = options.outcome_file, options.module in ("servers", "groups")
         _start_logging(options.log_level or os.environ.get("SLACKWATER_LOG_LEVEL") or "warning")
         module = importlib.import_module(f"slackwater.cli.{options.module}")
-        getattr(module, options.command)(options)
+        status = getattr(module, options.command)(options)
         sys.stdout.flush()
     except KeyboardInterrupt:
         return INTERRUPTED
@@ -55,7 +55,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         else:
             print(f"slackwater: {message}", file=sys.stderr)
         return BAD_SETUP if isinstance(error, SettingError | StartError) else FAILED
-    return 0
+    return int(status or 0)
 
 
 def _start_logging(level: str) -> None:

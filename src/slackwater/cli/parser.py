@@ -16,6 +16,7 @@ ADDRESS_HELP = (
     "the scheduler, as tcp://HOST:PORT, and any standbys after commas "
     "(default: SLACKWATER_ADDRESS, else this machine)"
 )
+WAIT_CONNECT_SECONDS = 600.0  # as for a client whose scheduler goes away later
 METAVARS: dict[type, str] = {int: "N", float: "NUMBER", str: "TEXT"}
 DASK_FLAGS = {
     "--nthreads": "--slots",
@@ -108,12 +109,31 @@ def build_parser() -> Parser:
     unclaimed = question("unclaimed", "list results that workers keep for another state folder")
     unclaimed.add_argument("--delete", action="store_true", help="give them up, for good")
     cancel = question("cancel", "cancel a job")
+    cancel.set_defaults(module="jobs")
     report = question("report", "show what a job cost, by task group")
     for about_a_job in (cancel, report):
         about_a_job.add_argument(
             "job", metavar="JOB", help="from the JOB column of `status` or `history`"
         )
     _add_search(question("history", "find past jobs, and total each user's slot time"))
+
+    _add_submit(
+        question("submit", "run a Python script on the cluster, and print its job's number")
+    )
+    _add_jobs(question("jobs", "list submitted scripts"))
+    logs = command("logs", "jobs", "print a submitted script's output")
+    logs.add_argument("--timeout", type=float, default=5, help="seconds to wait to connect")
+    wait = command("wait", "jobs", "wait for a submitted script, and exit with its status")
+    wait.set_defaults(timeout=WAIT_CONNECT_SECONDS)
+    wait.add_argument(
+        "--timeout", dest="limit", metavar="TIME", help="give up after this, as in 2h"
+    )
+    wait.add_argument("--json", action="store_true", help="print JSON")
+    for about_a_script in (logs, wait):
+        about_a_script.add_argument("job", metavar="JOB", help="its number, or its --id")
+        about_a_script.add_argument("--address", help=ADDRESS_HELP)
+        meaning = "print its output as it comes, until it ends"
+        about_a_script.add_argument("-f", "--follow", action="store_true", help=meaning)
 
     meaning = "issue, change, revoke or list users' tokens"
     user = question("user", meaning)
@@ -135,6 +155,37 @@ def build_parser() -> Parser:
 
     commands.add_parser("demo", help="run a nightly job on a local cluster, and check it")
     return parser
+
+
+def _add_submit(submit: Parser) -> None:
+    submit.set_defaults(module="jobs", timeout=30)
+    submit.usage = "slackwater submit [options] SCRIPT [ARGUMENT ...]"
+    add = submit.add_argument
+    add("script", metavar="SCRIPT", nargs=argparse.REMAINDER, help="all after it are its arguments")
+    add("--wait", action="store_true", help="wait for its end, and exit with its status")
+    add("-f", "--follow", action="store_true", help="the same, and print its output")
+    add("--id", help="a name of your own; a second submit with it only gives the first one's job")
+    add("--name", help="for lists and the history (default: the script's file name)")
+    add("--restarts", type=int, default=0, metavar="N", help="times to run it again if it is lost")
+    add(
+        "--worker",
+        action="append",
+        default=[],
+        metavar="NAME",
+        help="run it there, or on that host",
+    )
+    add(
+        "--resources", default="", metavar="TEXT", help="what it takes of its worker's, as in GPU=1"
+    )
+
+
+def _add_jobs(jobs: Parser) -> None:
+    jobs.set_defaults(module="jobs")
+    jobs.add_argument("job", metavar="JOB", nargs="?", help="only this one")
+    jobs.add_argument("--user", help="only this user's")
+    states = ["queued", "running", "finished", "failed", "cancelled"]
+    jobs.add_argument("--state", type=str.lower, choices=states)
+    jobs.add_argument("--limit", type=int, default=50, metavar="N", help="most ended ones to list")
 
 
 def _add_search(history: Parser) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import json
 import math
+import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -15,6 +16,7 @@ from slackwater.cli import CommandError, tables
 from slackwater.cli.locate import scheduler_address
 from slackwater.cli.vacancy import why_none_leads
 from slackwater.client import Client
+from slackwater.client.driver import running_scripts
 from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_size
@@ -22,7 +24,7 @@ from slackwater.net.tokens import new_ticket, user_token
 from slackwater.observe.job_report import JobReport
 from slackwater.observe.text import printable, size_text
 from slackwater.protocol.questions import MOST_QUOTA
-from slackwater.protocol.views import Explanation, Report, Status, UserView
+from slackwater.protocol.views import Explanation, Status, UserView
 
 
 def status(options: argparse.Namespace) -> None:
@@ -48,6 +50,10 @@ def retire(options: argparse.Namespace) -> None:
             retired = [{"name": name} for name in client.ask("give_up", workers=options.names)]
         else:
             retired = client.ask("workers", names=[name.strip() for name in options.names])
+            for each in running_scripts(client):
+                if any(each.worker == worker["name"] for worker in retired):
+                    note = f"{each.worker} stays until job {each.job} ({each.name}) has ended"
+                    print(f"slackwater: {printable(note)}", file=sys.stderr)
             client.retire_workers([worker["address"] for worker in retired])
     if not printed_as_json(options, retired):
         for worker in retired:
@@ -61,17 +67,6 @@ def unclaimed(options: argparse.Namespace) -> None:
         verb = "has deleted" if options.delete else "keeps"
         lines = [f"{printable(name)} {verb} {size_text(size)}" for name, size in sizes.items()]
         print("\n".join(lines) or "No connected worker keeps any unclaimed results.")
-
-
-def cancel(options: argparse.Namespace) -> None:
-    job = options.job.strip()
-    with connected(options) as client:
-        view = msgspec.convert(client.ask("report", job=job), Report).job
-        if view.state != "running" and not view.running_on:
-            raise CommandError(f"job {job} is not running; its state is {view.state}")
-        client.ask("cancel_job", job=job)
-    if not printed_as_json(options, {"cancelled": job}):
-        print(f"Cancelled {printable(job)}")
 
 
 def report(options: argparse.Namespace) -> None:

@@ -10,6 +10,7 @@ import sys
 from dataclasses import replace
 
 from slackwater.cli.locate import find_scheduler, given_token, kept_token
+from slackwater.config.limits import GIB, SCRIPT_PLACES
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
@@ -76,6 +77,8 @@ def worker(options: argparse.Namespace) -> None:
     machine.raise_file_limit()
     if not settings.memory_limit:
         settings = replace(settings, memory_limit=machine.default_cap())
+    places = max(settings.memory_limit // GIB, 1)  # unless its own resources say otherwise
+    settings = replace(settings, resources=f"{SCRIPT_PLACES}={places} {settings.resources}")
     if options.address:  # the file may be another cluster's
         settings = replace(settings, scheduler_file="")
     address, token = find_scheduler(options, settings)

@@ -34,6 +34,7 @@ if TYPE_CHECKING:
     from slackwater.client.client import Client
 
 SCHEDULER = "scheduler"
+ASKING_SECONDS = 5.0
 START_SECONDS = 120.0
 
 # Arguments of dask.distributed's LocalCluster, with the values that describe what we do anyway.
@@ -184,6 +185,8 @@ class LocalCluster:
         nodes.check_count(n)
         self._stop_adapting()
         present = self._names()
+        if 0 < n < len(present):
+            present.sort(key=self._with_scripts().__contains__, reverse=True)
         surplus = present[n:]
         self._supervisor.drain(surplus, signal.SIGUSR1)  # as no replacement is coming
         self._wait_until(
@@ -267,6 +270,18 @@ class LocalCluster:
             self._environment | {TOKEN_VARIABLE: self.token},
             self._restart,
         )
+
+    def _with_scripts(self) -> set[str]:
+        """The workers that are running submitted scripts, as far as the scheduler will say."""
+        from slackwater.client.client import Client
+        from slackwater.client.driver import running_scripts
+
+        with (
+            contextlib.suppress(OSError),
+            Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,
+        ):
+            return {each.worker for each in running_scripts(client, ASKING_SECONDS)}
+        return set()
 
     def _wait_for(self, enough: Callable[[set[str]], bool], timeout: float | None) -> None:
         from slackwater.client.client import Client

@@ -17,6 +17,7 @@ Settings = TypeVar("Settings", SchedulerSettings, WorkerSettings)
 ROLES = {SchedulerSettings: "scheduler", WorkerSettings: "worker"}
 PREFIX = "SLACKWATER_"
 OTHER_VARIABLES = [PREFIX + name for name in ("ADDRESS", "CONFIG", "LOG_LEVEL", "TOKEN")]
+OTHER_VARIABLES += [PREFIX + "JOB", PREFIX + "JOB_RUN"]  # which a submitted script is given
 
 _SIZE = re.compile(r"(\d[\d_]*\.?\d*(?:e[+-]?\d+)?|\.\d+)\s*(?:([kmgtp])(i?))?(?:b|bytes?)?")
 _SECONDS = {"ms": 0.001, "s": 1, "sec": 1, "second": 1, "m": 60, "min": 60, "minute": 60}
@@ -36,7 +37,7 @@ def parse_size(text: str) -> int:
     return int(float(number) * (1024 if binary else 1000) ** power)
 
 
-def _parse_seconds(text: str) -> float:
+def parse_seconds(text: str) -> float:
     match = re.fullmatch(rf"(.*?)(?:({'|'.join(_SECONDS)})s?)?", text.lower(), re.DOTALL)
     assert match
     return float(match[1]) * _SECONDS[match[2] or "s"]
@@ -137,7 +138,7 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
             expected = "a number such as 0.8 or 80%"
             return _parse_share(text)
         expected = "a number of seconds, or a time such as 2min"
-        return _parse_seconds(text)
+        return parse_seconds(text)
     except (ValueError, OverflowError):
         raise SettingError(f"{label} must be {expected}, not {value!r}") from None
 

@@ -60,7 +60,7 @@ class Options(Record):
     team: tuple[int, int] | None = None  # (r, K): prefers the r-th of K equal parts of the cluster
     sets_up: bool = False  # runs in the parent of a worker's task processes
     gang: tuple[int, int] | None = None  # (id, size): ranks that start together, and only once
-    depth: Annotated[int, Meta(ge=0, le=1 << 20)] = 0  # of tasks that submitted it, one in another
+    depth: Annotated[int, Meta(ge=-1, le=1 << 20)] = 0  # of tasks that submitted it; -1: a driver
     resources: dict[str, Annotated[float, Meta(ge=0, le=1e30)]] = {}  # taken while it runs
     logs: dict[str, int] | None = None  # loggers whose records go to the client, from these levels
     source_group: Count = 0  # of a wide exchange, from 1. One site makes all of its sources

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 
 from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.clients import Key
+from slackwater.protocol.scripts import Step
 
 MOST_QUOTA = 10**18  # bytes
 
@@ -131,6 +132,10 @@ class CancelJob(Question):
     job: str
 
 
+class Script(Question):
+    step: Step
+
+
 class Users(Question):
     pass
 
@@ -167,6 +172,7 @@ VERBS: dict[str, type[Question]] = {
     "unclaimed": Unclaimed,
     "delete_unclaimed": DeleteUnclaimed,
     "cancel_job": CancelJob,
+    "script": Script,
     "users": Users,
     "set_user": SetUser,
 }

@@ -75,6 +75,7 @@ REPLAY_SECONDS = 0.02  # in one turn of the loop
 SILENT_BEATS = 120  # from a leader that still holds the lease, before its link is given up
 _TO_STANDBY: Decoder[ToStandby] = Decoder(ToStandby)
 _DATA = {Shelf.BATCH, Shelf.DATASET, Shelf.FILE, Shelf.USER, Shelf.ITEM, Shelf.RECEIPT, *EXPENDABLE}
+_DATA.add(Shelf.SCRIPT)
 _NO_CHANGE = [(Shelf.HEAD, -1, None)]  # deletes no row, but takes a real write to the disk
 
 

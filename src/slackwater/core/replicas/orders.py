@@ -22,6 +22,7 @@ from slackwater.core.state.records import Result, Session, Worker
 from slackwater.core.state.stored import StoredWorker
 from slackwater.core.state.unclaimed import with_unclaimed
 from slackwater.protocol.base import COUNTER_BITS
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.workers import Stop
 
 Order = Generator[None, None, object]
@@ -204,6 +205,10 @@ class Orders:
                 if fixed := next((r for r in kept.held.values() if r.stays), None):
                     why = f"{fixed.name} can't be pickled, so it can't leave {kept.name}"
                     raise OrderFailed(f"{why}: release it first")
+                for task in kept.seceded.values():
+                    if task.options and task.options.depth == DRIVER_DEPTH:
+                        why = f"the script of job {task.group.job.id} runs on {kept.name}"
+                        raise OrderFailed(f"{why}, and no other worker could run its tasks")
                 lack = f"no other worker has room for what {kept.name} holds"
                 raise OrderFailed(with_unclaimed(lack, self._cluster.workers.values()))
             yield

@@ -279,6 +279,7 @@ class SchedulerMachine:
     def _cycle(self, elapsed: float) -> None:
         self.engine.cycle(elapsed)
         self.clients.cycle(elapsed)
+        self.questions.scripts.drivers.cycle()
         self.coordination.cycle(elapsed if self.clients.hears_anyone else 0.0)
         self.links.cycle(elapsed)
         if self.cluster.now - self._swept > SWEEP_SECONDS and not self.cluster.recovering:

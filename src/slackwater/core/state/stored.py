@@ -52,10 +52,13 @@ class Shelf(IntEnum):
     ENVIRONMENT = 28  # name: a session's number; kept while it is here, or has tasks
     UPGRADES = 29
     JURIES = 30  # those whose truces may be extending a lease
+    SCRIPT = 40  # name: its driver's key
+    OUTPUT = 41  # name: a number of its own; a piece of what a script has printed
 
 
 PRESENT, DRAINED, GIVEN_UP = range(3)  # the first are waited for after a restart
-EXPENDABLE = (Shelf.PAST_JOB, Shelf.PAST_DAY)  # no job depends on these, so damage is passed over
+# No job depends on these, so damage is passed over.
+EXPENDABLE = (Shelf.PAST_JOB, Shelf.PAST_DAY, Shelf.OUTPUT)
 
 
 class Record(NamedTuple):
@@ -142,6 +145,37 @@ class StoredReceipt(Struct, array_like=True):
     added: int = 0
     read: Item | None = None
     tentative: bool = False  # the items that were taken are not yet known to have arrived
+
+
+class StoredScript(Struct, array_like=True):
+    job: str  # its driver's
+    name: str
+    user: str
+    submitted: float
+    nonce: int  # these four are as in `protocol.scripts.Adopt`
+    id: str
+    digest: str
+    restarts: int
+    tries: int = 1  # of its driver
+    runs: int = 0  # that got as far as the script
+    runner: int = 0  # names the one that is going
+    started: float = 0.0
+    worker: str = ""
+    host: str = ""
+    process: int = 0  # that worker's
+    had_notice: bool = False  # that worker was told to stop
+    clients: dict[int, bool] = {}  # sessions, and whether each is its own, or in one of its tasks
+    code: int | None = None  # as in `Popen.returncode`
+    reason: str = ""
+    is_cancelled: bool = False
+    ended: float = 0.0
+    output_bytes: int = 0  # once it has ended
+
+
+class StoredOutput(Struct, array_like=True, gc=False):
+    script: int
+    start: int
+    data: bytes
 
 
 class StoredWorker(Struct, array_like=True):
@@ -265,6 +299,8 @@ _DECODERS: dict[int, Decoder[Any]] = {
     Shelf.JOB: Decoder(StoredAccount),
     Shelf.PAST_JOB: Decoder(StoredJob),
     Shelf.PAST_DAY: Decoder(StoredDay),
+    Shelf.SCRIPT: Decoder(StoredScript),
+    Shelf.OUTPUT: Decoder(StoredOutput),
 }
 
 

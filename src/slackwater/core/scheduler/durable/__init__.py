@@ -8,6 +8,7 @@ from itertools import chain, pairwise
 
 from slackwater.core.scheduler.durable.files import Files
 from slackwater.core.scheduler.durable.holds import Holds
+from slackwater.core.scheduler.durable.scripts import ScriptRows
 from slackwater.core.scheduler.durable.shared import Shared
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.serving.quota import LITERAL
@@ -48,6 +49,7 @@ class Durable:
         self.holds = Holds(engine)
         self.files = Files(engine.cluster)
         self.shared = Shared(self.holds, engine.quota)
+        self.scripts = ScriptRows(self.holds)
         self._engine = engine
         self._cluster = engine.cluster
         self._quota = engine.quota
@@ -104,6 +106,10 @@ class Durable:
                 self.shared.apply_item(name, value)
             case Shelf.RECEIPT:
                 self.shared.apply_receipt(name, value)
+            case Shelf.SCRIPT:
+                self.scripts.apply(name, value)
+            case Shelf.OUTPUT:
+                self.scripts.apply_piece(name, value)
             case Shelf.WORKERS if name == GIVEN_UP:
                 self._cluster.given_up = dict.fromkeys(value)
             case Shelf.WORKERS if name:

@@ -255,7 +255,7 @@ class Capacity:
         return bool(workers) and all(worker.health.out_of_room for worker in workers)
 
     def _fail_deepest(self, stuck: set[str]) -> bool:
-        nested = (t for t in self._cluster.tasks.values() if _depth(t) and t.state == QUEUED)
+        nested = (t for t in self._cluster.tasks.values() if _depth(t) > 0 and t.state == QUEUED)
         nested = (task for task in nested if task.group.session.environment in stuck)
         if deepest := max(nested, key=_depth, default=None):
             text = f"is nested in {_depth(deepest)} waiting tasks, which fill every worker's memory"

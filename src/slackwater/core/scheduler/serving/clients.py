@@ -60,6 +60,7 @@ class Clients:
         self._failing_for = 0.0
         self._heard_at = -inf
         self._culprits: set[str] = set()
+        questions.scripts.drivers.end_clients = self._end_for_good
 
     def refuse(self, names: list[str]) -> None:
         """Before recovery ends. These requests and jobs have made a scheduler fail twice."""
@@ -102,6 +103,8 @@ class Clients:
         self._connections[session] = _Connection(ticket, parent, hello.sent)
         if parent and hello.process:
             self._in_tasks[session] = hello.process
+        if parent:
+            self._questions.scripts.drivers.client_joined(session, parent)
         for former in filter(None, map(self._cluster.sessions.get, hello.former)):
             if former.user == user and former is not session:
                 self.end(former)
@@ -212,6 +215,11 @@ class Clients:
                 session.absent += elapsed
                 if session.absent > self._cluster.settings.client_grace:
                     self.end(session)
+
+    def _end_for_good(self, numbers: list[int]) -> None:
+        for session in filter(None, map(self._cluster.sessions.get, numbers)):
+            self.end(session, for_good=True)
+        self._coordination.hand_back(numbers, [])
 
     def _parent(self, ticket: int) -> Session | None:
         if ticket < TASK_TICKET:

@@ -15,6 +15,7 @@ from slackwater.core.scheduler.chores import Chore, pieces
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
+from slackwater.core.scheduler.scripts.steps import Scripts, is_promise
 from slackwater.core.scheduler.serving.reports import Reports
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import DONE, RUNNING, Job, Session, Task, Worker
@@ -56,6 +57,7 @@ class Questions:
 
     def __init__(self, engine: Engine, durable: Durable, names: Names, reports: Reports) -> None:
         self.replicated = False  # then only a write shows that this scheduler still leads
+        self.scripts = Scripts(engine, durable)
         self._cluster = engine.cluster
         self._engine = engine
         self._durable = durable
@@ -128,7 +130,8 @@ class Questions:
             self._cluster.note("error", None, None, f"{pending.question!r:.200}: {answer.error}")
         unsure = self.replicated or self._cluster.history.written < self._names.last_write
         question = pending.question
-        if isinstance(question, _JOURNALLED) or (unsure and isinstance(question, _ABOUT_NAMES)):
+        is_journalled = isinstance(question, _JOURNALLED) or is_promise(question)
+        if is_journalled or (unsure and isinstance(question, _ABOUT_NAMES)):
             self._cluster.history.reply_when_durable(pending.session, answer)
         else:
             self.release(pending.session, answer)
@@ -218,6 +221,8 @@ class Questions:
                 return self._delete_unclaimed()
             case q.CancelJob(job):
                 return self._cancel_job(asker, job)
+            case q.Script(step):
+                return self.scripts.answer(asker, step)
             case q.Users():
                 return reports.users()
             case q.SetUser():

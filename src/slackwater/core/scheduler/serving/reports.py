@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec.structs import asdict
 
-from slackwater.config.limits import HEARTBEAT_SECONDS
+from slackwater.config.limits import HEARTBEAT_SECONDS, SCRIPT_PLACES
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.accounts import is_running, job_view
 from slackwater.core.scheduler.accounts.outlook import Outlook
@@ -258,7 +258,7 @@ class Reports:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
             "versions": worker.versions,
             "environment": worker.environment,
-            "resources": worker.resources,
+            "resources": {k: n for k, n in worker.resources.items() if k != SCRIPT_PLACES},
         }
 
     def _worker_view(self, worker: Worker) -> views.WorkerView:

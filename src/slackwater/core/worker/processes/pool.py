@@ -72,7 +72,7 @@ class Pool:
             return None
         if task.run.sets_up:
             return line.idle_base()
-        if task.run.depth < self.least_depth:
+        if self.least_depth and task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
             return self.twins.idle_for(keeper, task)

@@ -69,7 +69,7 @@ class SetUp:
             if self._is_free(line) and (not line.callers or self._lacks(line)):
                 self._drop(line)
             else:
-                return None if self._lacks(line) and not run.depth else line
+                return None if self._lacks(line) and run.depth <= 0 else line
         if not (run.sets_up or (user != EVERYONE and user in self._files.plugins)):
             return everyones
         everyones.share([] if everyones.template else ["cloudpickle"])  # so that there is one

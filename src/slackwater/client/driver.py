@@ -1,0 +1,210 @@
+"""The task that runs a submitted script as a program, and reports its output and its end."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import secrets
+import select
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from slackwater.client.connection import Connection
+from slackwater.client.errors import ClusterFull, SessionLost
+from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.protocol import scripts as steps
+from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
+from slackwater.protocol.slots import Access
+from slackwater.runtime.measures import command_line, process_tree
+from slackwater.system.linux import pidfd_open
+from slackwater.task import worker
+
+PAUSE_SECONDS = 0.1  # between pieces, so that no script's output can fill the scheduler's time
+RETRY_SECONDS = 1.0
+
+
+class ScriptFailed(Exception):
+    """Makes the driver's job a failed one in the history, the log and the metrics too."""
+
+
+def ask(client: Connection, step: steps.Step, timeout: float | None = None) -> Any:
+    """Every step may be sent twice, so it outlasts the loss of the client's session."""
+    while True:
+        session = client.session
+        try:
+            return session.ask("script", {"step": step}, timeout)
+        except SessionLost:
+            if client.link.session is session:
+                raise
+
+
+def running_scripts(client: Connection, timeout: float | None = None) -> list[steps.ScriptView]:
+    views = msgspec.convert(ask(client, steps.List(), timeout), list[steps.ScriptView])
+    return [each for each in views if each.state == "running"]
+
+
+def run_script(name: bytes, source: bytes, arguments: list[bytes]) -> None:
+    assert worker.task is not None
+    worker.secede()
+    access, runner = worker.task.ask_for_access(), secrets.randbits(62) + 1
+    with Connection(
+        access.scheduler, token=access.token, timeout=None, set_as_default=False
+    ) as client:
+        begin = steps.Begin(access.key, runner, worker.get_worker().name)
+        permit = msgspec.convert(_insist(client, begin), steps.Permit)
+        backlog = Backlog(permit.start)
+        if permit.run > 1:
+            backlog.add(f"\nslackwater: run {permit.run} begins, as {permit.lost}\n".encode())
+
+        def forward() -> None:
+            while piece := backlog.take():
+                _insist(client, steps.Write(access.key, runner, *piece))
+                backlog.ended.wait(PAUSE_SECONDS)
+
+        forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
+        forwarding.start()
+        try:
+            with _written(os.fsdecode(name), source) as path:
+                command = [sys.executable, str(path), *map(os.fsdecode, arguments)]
+                code = _run(command, _environment(access, permit), backlog)
+        finally:
+            backlog.end()
+            forwarding.join()
+        _insist(client, steps.Exit(access.key, runner, code))
+    if code:
+        raise ScriptFailed(f"the script {steps.exit_words(code)}")
+
+
+class Backlog:
+    """Output that is yet to be sent. It never holds the script up, but drops what the scheduler
+    would not keep anyway."""
+
+    def __init__(self, start: int) -> None:
+        self.ended = threading.Event()
+        self._head, self._tail = bytearray(), bytearray()
+        self._size = start  # of all the output so far
+        self._changed = threading.Condition()
+
+    def add(self, data: bytes) -> None:
+        with self._changed:
+            room = max(HEAD_BYTES - self._size, 0)
+            self._head += data[:room]
+            self._tail += data[room:]
+            del self._tail[:-TAIL_BYTES]
+            self._size += len(data)
+            self._changed.notify()
+
+    def end(self) -> None:
+        with self._changed:
+            self.ended.set()
+            self._changed.notify()
+
+    def take(self) -> tuple[int, bytes] | None:
+        """Waits for the next piece, and gives it with its place. None after the last."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._head or self._tail or self.ended.is_set())
+            part = self._head or self._tail
+            start = (min(self._size, HEAD_BYTES) if self._head else self._size) - len(part)
+            data = bytes(part[:PIECE_BYTES])
+            del part[:PIECE_BYTES]
+            return (start, data) if data else None
+
+
+def _insist(client: Connection, step: steps.Step) -> Any:
+    """Waits out a state disk that is full or failing."""
+    while True:
+        try:
+            return ask(client, step)
+        except ClusterFull:
+            time.sleep(RETRY_SECONDS)
+
+
+def _environment(access: Access, permit: steps.Permit) -> dict[str, str]:
+    address = ",".join(f"tcp://{each}" for each in access.scheduler.split(","))
+    return {
+        "PYTHONUNBUFFERED": "1",
+        "PYTHONIOENCODING": "utf-8:surrogateescape",
+        **os.environ,
+        "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
+        "SLACKWATER_ADDRESS": address,
+        "DASK_SCHEDULER_ADDRESS": address,
+        TOKEN_VARIABLE: access.token,
+        "SLACKWATER_JOB": permit.job,
+        "SLACKWATER_JOB_RUN": str(permit.run),
+    }
+
+
+@contextlib.contextmanager
+def _written(name: str, source: bytes) -> Iterator[Path]:
+    """Also clears away the scripts of drivers that were killed."""
+    home = Path(worker.get_worker().local_directory, ".scripts")
+    for other in home.glob("*"):
+        if other.name == str(os.getpid()) or not Path("/proc", other.name).exists():
+            shutil.rmtree(other, ignore_errors=True)
+    folder = home / str(os.getpid())
+    folder.mkdir(parents=True)
+    try:
+        (folder / name).write_bytes(source)
+        yield folder / name
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+def _run(command: list[str], environment: dict[str, str], backlog: Backlog) -> int:
+    """The script's children may keep its pipe open, so its end is watched apart from that."""
+    earlier = set(process_tree(os.getpid()))
+    with subprocess.Popen(
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        env=environment,
+        process_group=0,  # so that it can signal its own group
+    ) as script:
+        assert script.stdout is not None
+        pipe, exited, events = script.stdout.fileno(), pidfd_open(script.pid), select.poll()
+        try:
+            events.register(pipe, select.POLLIN)
+            events.register(exited, select.POLLIN)
+            while exited not in dict(events.poll()):
+                if data := os.read(pipe, PIECE_BYTES):
+                    backlog.add(data)
+                else:
+                    events.unregister(pipe)
+            script.wait()
+        finally:
+            os.close(exited)
+            _end_processes(earlier)
+        os.set_blocking(pipe, False)
+        with contextlib.suppress(BlockingIOError):
+            while data := os.read(pipe, PIECE_BYTES):
+                backlog.add(data)
+    return script.returncode
+
+
+def _end_processes(spared: set[int]) -> None:
+    """A task process adopts orphans, so even a daemon is in its tree. The trackers of
+    `multiprocessing` end by themselves, once they have removed what the others left."""
+    seen, killed = set(spared), []
+    while found := set(process_tree(os.getpid())) - seen:
+        seen |= found
+        for pid in found:
+            if b".resource_tracker " not in command_line(pid):
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    os.kill(pid, signal.SIGSTOP)  # or it would take another's end for its input's
+                    killed.append(pid)
+    for pid in killed:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    for pid in sorted(killed):
+        with contextlib.suppress(ChildProcessError):
+            os.waitpid(pid, 0)

@@ -1,0 +1,1 @@
+"""Submitted scripts: their drivers, their output, and the questions about them."""

@@ -1,0 +1,165 @@
+"""Follows each script's driver, which is an ordinary `once` task, and acts on how that ends."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from msgspec.structs import replace
+
+from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.scripts.output import Output
+from slackwater.core.state.facts import Begun, Fact
+from slackwater.core.state.records import RESERVING, RUNNING, Session, Task
+from slackwater.core.state.stored import Shelf, StoredScript
+from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.scripts import exit_words
+
+MOST_ENDED = 10_000  # records
+LEAST_AGE = 86_400.0  # for which one is kept, however short the history is
+MOST_FALSE_STARTS = 5  # of a driver that is lost before its script has begun
+MANY_CLIENTS = 256  # of one script, past which those that have left nothing behind are struck
+SWEEP_SECONDS = 10.0
+
+
+class Drivers:
+    """A script's end goes on record only once its process is gone, and is never taken back.
+
+    Its clients are ended then, and no sooner, or their errors would unwind its `with` blocks.
+    """
+
+    end_clients: Callable[[list[int]], None]  # set by their owner
+
+    def __init__(self, engine: Engine, durable: Durable, output: Output) -> None:
+        self._cluster = engine.cluster
+        self._engine = engine
+        self._durable = durable
+        self._rows = durable.scripts
+        self._output = output
+        self._swept = self._cluster.now
+
+    def change(self, key: int, **fields: Any) -> None:
+        self._durable.commit(Shelf.SCRIPT, key, replace(self._rows.all[key], **fields))
+
+    def client_joined(self, session: Session, parent: Session) -> None:
+        """A client in a driver is its script's, and so is one in a task of such a client."""
+        cluster = self._cluster
+        for key in list(self._rows.live):
+            clients = self._rows.all[key].clients
+            is_own = parent.number == session_of(key)
+            if (is_own or parent.number in clients) and session.number not in clients:
+                if len(clients) % MANY_CLIENTS == MANY_CLIENTS - 1:
+                    working = {job.session.number for job in cluster.jobs.values() if job.active}
+                    working.update(cluster.sessions)
+                    clients = {each: clients[each] for each in clients if each in working}
+                self.change(key, clients=clients | {session.number: is_own})
+
+    def cycle(self) -> None:
+        if self._cluster.recovering:
+            return
+        for key in list(self._rows.live):
+            self._review(key, self._rows.all[key], self._cluster.tasks.get(key))
+        if self._cluster.now > self._swept + SWEEP_SECONDS:
+            self._swept = self._cluster.now
+            self._sweep()
+
+    def _review(self, key: int, script: StoredScript, task: Task | None) -> None:
+        if script.code is not None:
+            if task is None or task.state != RUNNING:
+                self._end(key, reason=f"it {exit_words(script.code)}" if script.code else "")
+        elif task is None or task.made:
+            self._end(key, reason="it has run, but this state folder does not have its exit status")
+        elif (failure := task.result.error) is None:
+            self._watch(script, task)
+        elif self._may_be_going(key):
+            return
+        elif failure.cause is Cause.CANCELLED:
+            reason = failure.text.replace(f"job {script.job}", "it")
+            self._end(key, reason=reason, is_cancelled=True)
+        elif script.runner:
+            self._stop_work(script)
+            self.change(key, runner=0, reason=self._why_lost(script, failure))
+            self._review(key, self._rows.all[key], task)
+        elif not self._may_restart(key, script, failure):
+            self._end(key, reason=script.reason or f"its driver {_first_sentence(failure)}")
+        elif not self._is_working(script):
+            self.change(key, tries=script.tries + 1)
+            self._engine.retries.retry([task.result])
+
+    def _watch(self, script: StoredScript, task: Task) -> None:
+        """A lost `once` task fails when it is next to be sent, but there may be no place for it."""
+        engine, worker = self._engine, self._cluster.workers.get(script.worker)
+        if task.group.session.is_revoked:
+            revoked = Failure(Cause.CANCELLED, f"{script.user}'s token was revoked")
+            engine.lifecycle.cancel(task.result, revoked)
+        elif task.state == RESERVING and not self._may_be_going(task.key):
+            if failure := engine.states.once.objection(task):
+                engine.lifecycle.fail(task, failure)
+        elif script.runner and worker and worker.health.draining and not script.had_notice:
+            self.change(task.key, had_notice=True)
+
+    def _may_be_going(self, key: int) -> bool:
+        return key in self._cluster.waits or key in self._cluster.inherited
+
+    def _may_restart(self, key: int, script: StoredScript, failure: Failure) -> bool:
+        """A `once` task fails if it may have begun, but the record knows whether the script has."""
+        if failure.cause is not Cause.CRASHED or self._cluster.begun.get(key) == Begun.SINCE_BACKUP:
+            return False
+        return script.runs <= script.restarts and script.tries - script.runs < MOST_FALSE_STARTS
+
+    def _why_lost(self, script: StoredScript, failure: Failure) -> str:
+        where = f"its worker {script.worker} on {script.host}"
+        worker = self._cluster.workers.get(script.worker)
+        if script.had_notice:
+            return f"{where} was told to stop, and did so before the script had ended"
+        if worker is None or worker.process != script.process:
+            return f"{where} was lost"
+        return f"on {script.worker}, its driver {_first_sentence(failure)}"
+
+    def _end(self, key: int, **fields: Any) -> None:
+        self._stop_work(self._rows.all[key])
+        size = self._output.size(key)
+        self.change(key, ended=self._cluster.now, output_bytes=size, clients={}, **fields)
+
+    def _stop_work(self, script: StoredScript) -> None:
+        """Fired tasks outlive a script that exits, as they do any client, but not one that is cut
+        short. What it has published stays."""
+        self.end_clients([number for number, is_own in script.clients.items() if is_own])
+        holds, clients = self._durable.holds, set(script.clients)
+        for result in list(holds.detached.values()) if script.code is None else ():
+            if result.group.session.number in clients:
+                holds.commit(result, Fact.DETACHED, 0)
+                self._engine.lifecycle.call_off(result)
+
+    def _is_working(self, script: StoredScript) -> bool:
+        """Whether tasks of its last run may be going. The next would write the same files."""
+        cluster, clients = self._cluster, set(script.clients)
+        if any(job.active and job.session.number in clients for job in cluster.jobs.values()):
+            return True
+        return any(session_of(key) in clients for key in cluster.waits)
+
+    def _sweep(self) -> None:
+        """Forgets old records, and then the oldest of the user who has most."""
+        oldest = self._cluster.now - max(self._cluster.settings.history_age, LEAST_AGE)
+        ended = sorted((each.ended, key) for key, each in self._rows.all.items() if each.ended)
+        by_user: dict[str, list[int]] = {}
+        for when, key in reversed(ended):
+            if when < oldest:
+                self._forget(key)
+            else:
+                by_user.setdefault(self._rows.all[key].user, []).append(key)
+        for _ in range(sum(map(len, by_user.values())) - MOST_ENDED):
+            self._forget(max(by_user.values(), key=len).pop())
+        self._output.fit()
+
+    def _forget(self, key: int) -> None:
+        self._output.forget(key)
+        self._durable.commit(Shelf.SCRIPT, key, None)
+
+
+def _first_sentence(failure: Failure) -> str:
+    """The rest is advice for a task's user."""
+    if failure.cause is Cause.RAISED:
+        return f"raised {failure.text[:500]}"
+    return failure.text.partition(". ")[0]

@@ -1,0 +1,119 @@
+"""Submitted scripts: what their users ask, what their drivers report, and what is on record."""
+
+from __future__ import annotations
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from slackwater.config.limits import KIB, MIB
+from slackwater.protocol.clients import Count, Key
+
+# Of one script's output, the first and the last so many bytes are kept.
+HEAD_BYTES, TAIL_BYTES = MIB, 7 * MIB
+PIECE_BYTES = 256 * KIB
+MOST_ID_CHARS = 200
+# Below the script's own tasks, which are then as cheap as a laptop's: see `Options.depth`.
+DRIVER_DEPTH = -1
+
+State = Literal["queued", "running", "finished", "failed", "cancelled"]
+
+
+class _Step(Struct, tag=True, forbid_unknown_fields=True):
+    pass
+
+
+class Adopt(_Step):
+    """Makes one of the asker's tasks a script's driver. Gives its view, or that of its namesake."""
+
+    key: Key
+    nonce: Key  # tells this submission from an old one whose session had the same number
+    id: Annotated[str, Meta(max_length=MOST_ID_CHARS)] = ""
+    digest: str = ""  # of what is run, which a repeat under the same id must match
+    restarts: Count = 0
+
+
+class Find(_Step):
+    """Gives the view that `Adopt` would for this id, or None if that would be a new script."""
+
+    id: str
+    digest: str
+
+
+class List(_Step):
+    """Gives the views of the scripts that the asker may see, oldest first."""
+
+    job: str | None = None  # only the one with this name or id, if there is one
+
+
+class Read(_Step):
+    """Gives an `Excerpt` of the output that is kept, from this byte on."""
+
+    job: str
+    start: Count = 0
+    waits: bool = False  # until there is some, or the script has ended
+
+
+class Wait(_Step):
+    """Gives the script's view, once its end is on disk."""
+
+    job: str
+
+
+class Begin(_Step):
+    """A driver asks whether it may start its script. Gives a `Permit`."""
+
+    key: Key
+    runner: Key  # random, for each run
+    worker: str
+
+
+class Write(_Step):
+    key: Key
+    runner: Key
+    start: Count
+    data: Annotated[bytes, Meta(max_length=PIECE_BYTES)]
+
+
+class Exit(_Step):
+    key: Key
+    runner: Key
+    code: Annotated[int, Meta(ge=-127, le=255)]  # as in `Popen.returncode`
+
+
+Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit
+
+
+class Permit(Struct):
+    job: str
+    run: int  # from 1
+    start: int  # of this run's output
+    lost: str  # why the run before it ended
+
+
+class Excerpt(Struct):
+    start: int  # past the byte that was asked for, if that is not kept
+    data: bytes
+    size: int  # of all the output so far
+    has_ended: bool
+
+
+class ScriptView(Struct):
+    job: str
+    id: str
+    name: str
+    user: str
+    state: State
+    submitted: float
+    started: float | None
+    ended: float | None
+    seconds: float
+    worker: str
+    runs: int
+    exit_status: int | None  # as a shell gives it
+    reason: str  # why it has failed or was cancelled, or why its last run was lost
+    output_bytes: int
+
+
+def exit_words(code: int) -> str:
+    return f"was killed by signal {-code}" if code < 0 else f"exited with status {code}"

@@ -1,0 +1,241 @@
+"""Submitted scripts, as their users meet them."""
+
+import json
+import os
+import random
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+from slackwater.cli import main
+from slackwater.client import driver
+from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
+from tests.cluster.fleet import TOKEN, Fleet
+from tests.deploy.processes import eventually
+
+# It says that it has begun, and goes on once the file that it is given exists.
+GATED = """
+import os, sys, time, slackwater
+client = slackwater.Client()
+held = client.submit(bytes, 100_000)
+print("run", os.environ["SLACKWATER_JOB_RUN"])
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.02)
+print(client.submit(len, held).result())
+sys.exit(7)
+"""
+
+
+class User:
+    def __init__(self, address, folder, capture, monkeypatch, token=TOKEN):
+        self.folder, self.capture = folder, capture
+        monkeypatch.setenv("SLACKWATER_ADDRESS", address)
+        monkeypatch.setenv("SLACKWATER_TOKEN", token)
+
+    def run(self, *words):
+        status = main(list(map(str, words)))
+        out, error = self.capture.readouterr()
+        return status, out, error.decode()
+
+    def submit(self, source, *arguments, flags=(), name="script.py"):
+        (path := self.folder / name).write_bytes(source.encode())
+        status, out, error = self.run("submit", *flags, path, *arguments)
+        assert status == 0, error
+        return out.decode().strip()
+
+    def outcome(self, job):
+        return self.run("wait", "--follow", "--timeout=2min", job)
+
+    def view(self, job):
+        return json.loads(self.run("jobs", "--json", "--timeout=60", job)[1])[0]
+
+    def await_output(self, job, text):
+        eventually(lambda: text in self.run("logs", "--timeout=60", job)[1])
+
+
+@pytest.fixture(scope="module")
+def small(tmp_path_factory):
+    with Fleet(tmp_path_factory.mktemp("small")) as fleet:
+        fleet.operator = fleet.start(workers=1, cap="384MiB")
+        yield fleet
+
+
+@pytest.fixture
+def user(small, tmp_path, capsysbinary, monkeypatch):
+    return User(small.address, tmp_path, capsysbinary, monkeypatch)
+
+
+@pytest.fixture
+def owner(fleet, tmp_path, capsysbinary, monkeypatch):
+    return User(fleet.address, tmp_path, capsysbinary, monkeypatch)
+
+
+def test_a_script_runs_as_python_would_run_it(user):
+    source = (
+        "\ufeffimport os, sys\r\nprint(__name__, 'é', [*map(os.fsencode, sys.argv[1:])])\r\n1/0"
+    )
+    job = user.submit(source, "--wait", "", os.fsdecode(b"\xff"), name="my \x1b[2J script.py")
+    status, out, error = user.outcome(job)
+    assert out.decode().startswith("__main__ é [b'--wait', b'', b'\\xff']\nTraceback")
+    assert status == 1 and out.count(b"File ") == 1 and "exited with status 1" in error
+    assert "\x1b" not in error and b"my \\x1b[2J script.py" in user.run("jobs")[1]
+    assert json.loads(user.run("report", "--json", job)[1])["job"]["state"] == "failed"
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"),
+    [("sys.exit()", 0), ("sys.exit('no')", 1), ("os._exit(9)", 9), ("os.killpg(0, 15)", 143)],
+)
+def test_wait_exits_as_the_script_did(user, ending, status):
+    job = user.submit(f"import os, sys; print(end='last'); {ending}", flags=["--restarts=1"])
+    got, out, _ = user.outcome(job)
+    assert (got, out.count(b"last")) == (status, 1)
+
+
+def test_huge_binary_output_keeps_its_start_and_its_end(user):
+    source = "import random, sys; sys.stdout.buffer.write(random.Random(1).randbytes(30 << 20))"
+    job = user.submit(source, flags=["--wait"])
+    _, out, error = user.run("logs", job)
+    printed = random.Random(1).randbytes(30 << 20)
+    assert out.startswith(printed[:HEAD_BYTES]) and out.endswith(printed[-TAIL_BYTES:])
+    assert f"{len(printed) - len(out):,} bytes of output are not kept" in error
+
+
+def test_output_cannot_drive_a_terminal(user, monkeypatch):
+    job = user.submit(r"import os; os.write(2, b'\x1b[2J\xc3\xa9\xff\t\n')")
+    monkeypatch.setattr(sys.stdout, "isatty", lambda: True)
+    assert user.run("logs", "-f", job)[1].decode() == "\\x1b[2Jé\\xff\t\n"
+
+
+def test_a_script_past_the_cap_fails_and_says_so(user):
+    status, _, error = user.outcome(user.submit("x = [b'x' * 2**24 for _ in range(64)]"))
+    assert status == 125 and "cap of 384 MiB" in error
+
+
+def test_scripts_share_one_slot_with_their_tasks_and_their_own_scripts(user, tmp_path):
+    (inner := tmp_path / "inner.py").write_text(GATED)
+    outer = "import sys; from slackwater.cli import main; exit(main(['submit', *sys.argv[1:]]))"
+    jobs = [user.submit(outer, "-f", inner, tmp_path), user.submit(GATED, tmp_path)]
+    for status, out, _ in map(user.outcome, jobs):
+        assert status == 7 and b"run 1\n100000\n" in out
+
+
+def test_a_repeated_submit_gives_the_first_job(user, tmp_path):
+    source, flags = "import sys; open(sys.argv[1], 'a').write('x')", ["--id=a night", "--wait"]
+    jobs = {user.submit(source, tmp_path / "runs", flags=flags) for _ in range(2)}
+    assert jobs == {user.view("a night")["job"]} and (tmp_path / "runs").read_text() == "x"
+    assert "another script" in user.run("submit", *flags, tmp_path / "script.py")[2]
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_its_end_frees_its_graphs_and_its_processes(small, user, monkeypatch, is_cancelled):
+    tokens = {name: user.run("user", "add", name)[1].decode() for name in ("ann", "bob")}
+    source = """
+import os, subprocess, sys, time, slackwater
+client = slackwater.Client()
+slow = client.submit(time.sleep, 600)
+print(client.name, subprocess.getoutput("setsid sleep 600 >/dev/null 2>&1 & echo $!"), "up")
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.02)
+os._exit(0)
+"""
+    monkeypatch.setenv("SLACKWATER_TOKEN", tokens["ann"])
+    user.await_output(job := user.submit(source, user.folder / "go"), b"up")
+    name, daemon, _ = user.run("logs", job)[1].decode().split()
+    assert name == "ann" and Path("/proc", daemon).exists()
+    assert user.run("wait", "--timeout=0.1", job)[0] == 124
+    monkeypatch.setenv("SLACKWATER_TOKEN", tokens["bob"])
+    assert [user.run(verb, job)[0] for verb in ("logs", "cancel", "wait")] == [1, 1, 126]
+    monkeypatch.setenv("SLACKWATER_TOKEN", tokens["ann"])
+    if is_cancelled:
+        assert user.run("cancel", job)[:2] == (0, f"Cancelled {job}\n".encode())
+    else:
+        (user.folder / "go").touch()
+    assert user.outcome(job)[0] == (125 if is_cancelled else 0)
+    eventually(lambda: not small.operator.ask("status")["tasks"])
+    eventually(lambda: not Path("/proc", daemon, "exe").exists())
+    assert "is not running" in user.run("cancel", job)[2]
+
+
+@pytest.mark.parametrize(
+    ("words", "complaint"),
+    [
+        (["submit"], "give a script"),
+        (["submit", "no such.py"], "can't read the script 'no such.py'"),
+        (["submit", "--id=12-3", __file__], "not look like a job's number"),
+        (["submit", "--restarts=-1", __file__], "restarts must be"),
+        (["submit", "--resources=GPU", __file__], "names with amounts"),
+        (["wait", "--timeout=soon", "x"], "timeout must be"),
+    ],
+)
+def test_a_mistake_is_named(user, words, complaint):
+    status, _, error = user.run(*words)
+    assert status == 2 and complaint in error
+
+
+def test_a_script_and_its_waiter_outlive_the_scheduler(fleet, owner, tmp_path):
+    fleet.start(1, "--worker-timeout=20", cap="384MiB")
+    owner.await_output(job := owner.submit(GATED, tmp_path / "go"), b"run 1\n")
+    waiter = fleet.spawn("waiter", "wait", "-f", job, f"--address={fleet.address}")
+    eventually(lambda: "run 1" in fleet.log("waiter"))
+    fleet.kill("scheduler")
+    (tmp_path / "go").touch()
+    fleet.restart("scheduler")
+    assert waiter.wait(120) == 7 and fleet.log("waiter").startswith("run 1\n100000\n")
+    fleet.restart("scheduler")
+    assert owner.outcome(job)[:2] == (7, b"run 1\n100000\n")
+
+
+def test_a_lost_script_fails_by_name_and_runs_again_only_if_asked(fleet, owner, tmp_path):
+    fleet.start(workers=1, cap="512MiB", flags=["--resources=scripts=2"])
+    plain = owner.submit(GATED, tmp_path / "go")
+    hardy = owner.submit(GATED, tmp_path / "go", flags=["--restarts=1"])
+    for job in plain, hardy:
+        owner.await_output(job, b"run 1\n")
+    fleet.kill("w0")
+    (tmp_path / "go").touch()
+    fleet.worker("w1", cap="384MiB", machine=1)
+    status, out, error = owner.outcome(plain)
+    assert (status, out) == (125, b"run 1\n") and "its worker w0 on 127.0.1.1 was lost" in error
+    status, out, _ = owner.outcome(hardy)
+    assert status == 7 and out.startswith(b"run 1\n") and out.endswith(b"lost\nrun 2\n100000\n")
+
+
+def test_retiring_waits_for_a_script_and_stopping_says_what_it_ended(fleet, owner, tmp_path):
+    client = fleet.start(workers=2, cap="384MiB", flags=["--drain-timeout=3"])
+    first, second = (
+        owner.submit(GATED, tmp_path / name, flags=["--worker", name]) for name in ("w0", "w1")
+    )
+    for job in first, second:
+        owner.await_output(job, b"run 1\n")
+    retiring = fleet.spawn("retiring", "retire", "w0", f"--address={fleet.address}", "--timeout=60")
+    eventually(lambda: client.ask("workers", names=["w0"])[0]["state"] == "retiring")
+    (tmp_path / "w0").touch()
+    assert owner.outcome(first)[0] == 7 and retiring.wait(120) == 0
+    assert f"w0 stays until job {first}" in fleet.log("retiring")
+    assert "no other worker could run its tasks" in owner.run("retire", "w1")[2]
+    fleet.processes["w1"].send_signal(signal.SIGTERM)
+    status, _, error = owner.outcome(second)
+    assert status == 125 and "its worker w1 on 127.0.1.2 was told to stop" in error
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_backlog_drops_only_what_would_not_be_kept(seed, monkeypatch):
+    monkeypatch.setattr(driver, "HEAD_BYTES", 100)
+    monkeypatch.setattr(driver, "TAIL_BYTES", 300)
+    monkeypatch.setattr(driver, "PIECE_BYTES", 30)
+    rng = random.Random(seed)
+    start = rng.choice([0, 0, 60, 150])
+    backlog, printed, pieces = driver.Backlog(start), bytes(start), []
+    for _ in range(rng.randrange(1, 40)):
+        backlog.add(data := rng.randbytes(rng.choice([1, 10, 90, 400])))
+        printed += data
+        pieces += [backlog.take()] if rng.random() < 0.5 else []
+    backlog.end()
+    pieces += iter(backlog.take, None)
+    sent = [each for at, data in pieces for each in enumerate(data, at)]
+    assert sent == sorted(set(sent)) and all(printed[at] == byte for at, byte in sent)
+    due = {at for at in range(start, len(printed)) if not 100 <= at < len(printed) - 300}
+    assert due <= dict(sent).keys()
