@@ -140,6 +140,7 @@ class Threads:
     """A worker's. Receiving has its own, or many readers could make its senders seem stalled."""
 
     def __init__(self, each: int) -> None:
+        self.each = each
         self.sending, self.receiving = Crew(each, "sender"), Crew(each, "receiver")
         self._looked_at = self._used = self._load = 0.0
 

@@ -22,19 +22,29 @@ from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.store import IN_STORE
-from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
+from slackwater.protocol.transfers import ABSENT, UNSTRIPED, Blob, Follow, Get, Piece
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.arena import Arena
-from slackwater.runtime.following import Arrival, pass_on, pass_on_from_disk, watch
+from slackwater.runtime.following import (
+    Arrival,
+    Stripe,
+    Unstriped,
+    pass_on,
+    pass_on_from_disk,
+    watch,
+)
 from slackwater.runtime.rates import Rate
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
 
 PEERS_AT_ONCE = 8
+MOST_LINKS = 4  # to one peer, for a broadcast or for a long queue: see journal/data-threads.md
+BYTES_A_STRIPE = 64 * MIB  # which are worth another handshake
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
 BATCH_BYTES = 8 * MIB
 EAGER_BYTES = MIB  # a smaller batch is acted on as a whole
+LEAST_SHARED_OUT = MIB // 4  # a smaller result is not worth another link
 LEAST_PACKED = MIB  # of the largest result in a batch
 _Request = Get | Follow | GetSections | Plea | Fence
 _REQUEST: Decoder[_Request] = Decoder(_Request)
@@ -55,6 +65,7 @@ class Peers:
     ) -> None:
         """`report` tells the machine of an event, and `step` has it act on those so far."""
         self._threads = threads
+        self._links_a_peer = min(threads.each, MOST_LINKS)
         self.sent = 0  # bytes, to other machines, as they leave: a busy link must not look idle
         self._rates = {False: Rate(), True: Rate()}  # by whether the link leaves the machine
         self._arena = arena
@@ -66,7 +77,7 @@ class Peers:
         self._answer = answer
         self._pool = Pool(token, IDLE_LINKS)
         self._turns = asyncio.Semaphore(PEERS_AT_ONCE)
-        self._queues: dict[str, tuple[deque[Copy], asyncio.Task[None]]] = {}
+        self._queues: dict[str, tuple[deque[Copy], set[asyncio.Task[None]]]] = {}
         self._arrivals: dict[Copy, Arrival] = {}
         self._following: dict[Copy, asyncio.Task[None]] = {}
 
@@ -85,9 +96,11 @@ class Peers:
                 former.cancel()
             self._following[copy] = asyncio.create_task(self._follow(copy, address))
             return
-        if address not in self._queues:
-            self._queues[address] = deque(), asyncio.create_task(self._fetch_all(address))
-        self._queues[address][0].append(copy)
+        queue, links = self._queues.setdefault(address, (deque(), set()))
+        queue.append(copy)
+        wants_more = address and copy.size >= LEAST_SHARED_OUT and len(links) < self._links_a_peer
+        if not links or (wants_more and len(self._queues) * (len(links) + 1) <= PEERS_AT_ONCE):
+            links.add(asyncio.create_task(self._fetch_all(address)))
 
     async def serve(self, channel: Channel, purpose: Purpose) -> None:
         channel.threads = self._threads
@@ -102,11 +115,11 @@ class Peers:
             elif isinstance(request, Plea | Fence):
                 channel.send(self._answer(request))
             elif isinstance(request, Follow):
-                send = partial(self._pass_on, channel, request.start, request.worth)
+                send = partial(self._pass_on, channel, request)
                 if not await self.lend(request.key, request.checksum, send, True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
-                in_pieces = partial(self._pass_on, channel, 0, request.worth)
+                in_pieces = partial(self._pass_on, channel, Follow(0, 0, 0, request.worth))
                 send = in_pieces if request.worth else partial(self._send, channel)
                 for key, checksum in request.wanted:
                     if not await self.lend(key, checksum, send):
@@ -145,13 +158,17 @@ class Peers:
             self._step()
         return True
 
-    async def _pass_on(self, channel: Channel, start: int, worth: float, copy: Copy) -> None:
+    async def _pass_on(self, channel: Channel, asked: Follow, copy: Copy) -> None:
+        start, worth = asked.start, asked.worth
         if not 0 <= start < copy.size:
             raise ConnectionError(f"{channel.peer_host} asked for a piece that does not exist")
         if copy.ready or copy.disk < 0:
             view = memoryview(copy.data or self._arena.view(copy.offset, copy.size))
             arrival = Arrival(copy, view) if copy.ready else self._arrival_of(copy)
-            await pass_on(channel, arrival, view, start, worth)
+            stripe = Stripe(copy.size, start, asked.stripe, asked.stripes)
+            await pass_on(channel, arrival, view, stripe, worth)
+        elif asked.stripes > 1:  # each would read all of it
+            channel.send(Piece(UNSTRIPED, 0, copy.size))
         else:
             async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
                 await pass_on_from_disk(channel, copy.size, pieces, start, worth)
@@ -182,18 +199,33 @@ class Peers:
         self._report(Received(copy, address or "", intact))
         self._step()
 
-    async def _receive(self, arrival: Arrival, address: str, fresh: bool = False) -> bool:
+    async def _receive(
+        self, arrival: Arrival, address: str, fresh: bool = False, links: int = MOST_LINKS
+    ) -> bool:
         if address.startswith(IN_STORE):  # its broadcast has ended, so the scheduler will relay
             return False
         reused, began, had = False, time.monotonic(), arrival.arrived
+        if had == arrival.copy.size:  # its sender was changed as the last stripe ended
+            return True
+        count = min(links, 1 + (arrival.copy.size - had) // BYTES_A_STRIPE) if address else 1
         try:
-            async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
-                reused, link.threads, worth = link.reused, self._threads, self._worth(link)
-                intact = await (arrival.follow(link, worth) if address else arrival.get(link))
+            async with contextlib.AsyncExitStack() as stack:
+                channels: list[Channel] = []
+                while len(channels) < count:
+                    opening = self._pool.channel(address or self._schedulers.leader, fresh=fresh)
+                    channels.append(link := await stack.enter_async_context(opening))
+                    reused, link.threads = reused or link.reused, self._threads
+                    count = count if link.encrypted else 1
+                worth = self._worth(link)
+                intact = await (
+                    arrival.follow(*channels, worth=worth) if address else arrival.get(link)
+                )
+        except Unstriped:
+            return await self._receive(arrival, address, fresh, 1)
         except ConnectionError:
             if not reused:
                 raise
-            return await self._receive(arrival, address, fresh=True)
+            return await self._receive(arrival, address, True, links)
         if intact and not arrival.waited:
             self._rates[link.encrypted].add(arrival.arrived - had, time.monotonic() - began)
         return intact
@@ -218,34 +250,33 @@ class Peers:
             await channel.send_bytes(memoryview(copy.data))
 
     async def _fetch_all(self, address: str) -> None:
-        queue, fresh = self._queues[address][0], False
-        while queue:
+        """Runs one of the links to a peer."""
+        (queue, links), batch, fresh = self._queues[address], deque[Copy](), False
+        while batch or queue:
             reused = False
             try:
                 target = address or self._schedulers.leader
                 async with self._turns, self._pool.channel(target, fresh=fresh) as channel:
                     reused, fresh, channel.threads = channel.reused, False, self._threads
-                    await self._fetch_some(channel, address, queue)
+                    if batch := batch or _next_batch(queue, len(links)):
+                        await self._fetch_some(channel, address, batch)
             except OSError as error:
                 # The peer may have closed a pooled link as idle just as it was used.
                 fresh = reused and isinstance(error, ConnectionError)
-                while queue and not fresh:
-                    self._report(Received(queue.popleft(), address, intact=False))
+                while (failed := batch or queue) and not fresh:
+                    self._report(Received(failed.popleft(), address, intact=False))
                 self._step()
-        del self._queues[address]
+        links.difference_update([asyncio.current_task()])
+        if not links:
+            del self._queues[address]
 
-    async def _fetch_some(self, channel: Channel, address: str, queue: deque[Copy]) -> None:
-        batch: list[Copy] = []
-        size = 0
-        for copy in queue:
-            if len(batch) == BATCH_RESULTS or size > BATCH_BYTES:
-                break
-            batch.append(copy)
-            size += copy.size
+    async def _fetch_some(self, channel: Channel, address: str, batch: deque[Copy]) -> None:
+        """Takes each copy off the batch as it reports it."""
+        size = sum(copy.size for copy in batch)
         is_large = max(copy.size for copy in batch) >= LEAST_PACKED
         worth = self._worth(channel) if address and is_large else 0.0
         channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], worth))
-        for copy in batch:
+        for copy in list(batch):
             view, rate = self._arena.view(copy.offset, copy.size), self._rates[channel.encrypted]
             if worth:
                 began, arrival = time.monotonic(), Arrival(copy, view)
@@ -253,6 +284,15 @@ class Peers:
                     rate.add(copy.size, time.monotonic() - began)
             else:
                 intact = await receive_result(channel, view, copy.checksum, rate.add)
-            self._report(Received(queue.popleft(), address, intact))
-            if copy is batch[-1] or size > EAGER_BYTES:
+            self._report(Received(batch.popleft(), address, intact))
+            if not batch or size > EAGER_BYTES:
                 self._step()
+
+
+def _next_batch(queue: deque[Copy], links: int) -> deque[Copy]:
+    """Takes up to one link's share."""
+    batch, size, most = deque[Copy](), 0, min(-(-len(queue) // links), BATCH_RESULTS)
+    while len(batch) < most and size <= BATCH_BYTES:
+        batch.append(queue.popleft())
+        size += batch[-1].size
+    return batch
