@@ -375,6 +375,23 @@ def test_heap_that_was_only_read_is_not_taken_to_be_warm(worker):
     assert worker.overshoot < MIB
 
 
+@pytest.mark.parametrize("is_trimmed", [True, False], ids=["trimmed", "discarded"])
+def test_heap_that_has_lost_its_pages_is_no_longer_taken_to_be_warm(worker, is_trimmed):
+    def task():
+        libc, block = ctypes.CDLL(None), np.ones(SIZE // 4, "B")
+        os.pinned = np.ones(SIZE // 4, "B")  # so that the heap's end stays where it is
+        del block  # which is found to have all its pages
+        if is_trimmed:
+            libc.malloc_trim(0)
+        block = np.empty(SIZE // 4, "B")
+        if not is_trimmed:
+            start = ctypes.c_size_t(block.ctypes.data + -block.ctypes.data % mmap.PAGESIZE)
+            libc.madvise(start, ctypes.c_size_t(SIZE // 4 - MIB), mmap.MADV_DONTNEED)
+
+    worker.run(task)
+    assert worker.gate.lower().free_heap < SIZE // 8
+
+
 def test_shared_memory_that_is_mapped_many_times_is_charged_once(worker):
     def fill_and_map_again(file):
         file.truncate(SIZE)

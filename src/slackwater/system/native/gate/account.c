@@ -122,6 +122,7 @@ static void measure(int64_t allocated) {
         return;
     }
     int64_t growth = (statm[1] - statm[2]) * page_size - resident;
+    if (growth < 0) losses++;
     resident += growth, present = statm[1] * page_size;
     int64_t filled = MAX(growth - copying, 0);
     if (copying) copying = MAX(copying - MAX(growth, 0), 0);
@@ -355,7 +356,10 @@ static void before_fork(void) {
     me->covered = lent;
 }
 
+static void share_heap(void) { losses++; }
+
 static void after_fork(void) {
+    share_heap();
     lock = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
     me = NULL;
     is_root = 0;
@@ -383,7 +387,7 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     page = (struct page *)next, is_root = as_root, page_size = getpagesize();
     if (old && (old->shared + old->correction || old->paid_for[2].size)) disown_shared_memory();
     if (old) munmap(old, sizeof *page);
-    else begin(), start_ticking(), pthread_atfork(before_fork, NULL, after_fork);
+    else begin(), start_ticking(), pthread_atfork(before_fork, share_heap, after_fork);
     start_obeying();
     if (as_root) mark_family(page), start_trimmer(), measure(0), pending = 0;
     inside = 0;

@@ -140,6 +140,8 @@ extern cell credit;            /* what may be allocated before measuring again *
 extern cell arriving;          /* allocations that have begun and are not yet settled */
 extern cell copying;           /* what a realloc that is under way may still touch */
 extern cell reopened;          /* heap without pages that has been allocated, less what was freed */
+extern cell losses;            /* rises whenever the heap may have lost pages, or shared them */
+extern void *__curbrk;         /* libc's: the heap's end, as sbrk(0) gives it */
 extern cell trimmed;           /* since the last measure, which leaves holes in the heap */
 extern cell threads;
 extern int is_root;            /* the task process itself */

@@ -16,13 +16,39 @@
 
 #define LEAST_LOOKED_AT (2 * MIB) /* looking at a smaller block costs more than it saves */
 #define EXCLUSIVE 56              /* pagemap's bit for a page that no other mapping has */
+#define STRETCHES 4
+
+cell losses;
 
 int is_in_heap(void *block) { return is_root && block && block < sbrk(0); }
 
+/* Stretches of the heap that this thread has found to have all their pages, and when. A loop's
+ * temporary arrays come back to the same places, and a look costs a tenth of filling one. */
+static PER_THREAD struct stretch { char *start, *end; int64_t losses; } full[STRETCHES];
+static PER_THREAD unsigned noted;
+
+static int is_known_full(char *start, char *end) {
+    for (struct stretch *each = full; each < full + STRETCHES; each++)
+        if (each->losses == losses && each->start <= start && end <= each->end) return 1;
+    return 0;
+}
+
+static void note_full(struct stretch found) {
+    struct stretch *place = NULL;
+    for (struct stretch *each = full; each < full + STRETCHES; each++) {
+        if (each->losses != found.losses || each->end < found.start || found.end < each->start) continue;
+        found.start = MIN(found.start, each->start), found.end = MAX(found.end, each->end);
+        place = each;
+    }
+    *(place ? place : &full[noted++ % STRETCHES]) = found;
+}
+
 /* What writing to all of a block would add. mincore would miss zero pages, and a parent's. */
 static int64_t absent_from(char *block, int64_t size) {
+    if (is_known_full(block, block + size)) return 0;
     uint64_t entries[512];
     int64_t unit = getpagesize(), own = 0, end = (uintptr_t)(block + size + unit - 1) / unit, got;
+    struct stretch pages = {block - (uintptr_t)block % unit, (char *)(end * unit), losses};
     int saved = errno, file = syscall(SYS_openat, AT_FDCWD, "/proc/self/pagemap", O_CLOEXEC);
     for (int64_t at = (uintptr_t)block / unit; at < end; at += got / 8) {
         if ((got = syscall(SYS_pread64, file, entries, 8 * MIN(end - at, 512), 8 * at)) <= 0) break;
@@ -30,6 +56,7 @@ static int64_t absent_from(char *block, int64_t size) {
     }
     syscall(SYS_close, file);
     errno = saved;
+    if (own * unit == pages.end - pages.start && is_in_heap(block)) note_full(pages);
     return MAX(size - own * unit, 0);
 }
 
@@ -56,13 +83,19 @@ void *zeroed(char *block, int64_t size) {
     return block;
 }
 
+static void let_go(void *block) {
+    void *end = __curbrk;
+    NEXT(free)(block);
+    if (__curbrk < end) losses++;
+}
+
 EXPORT void free(void *block) {
     int64_t size = is_root ? malloc_usable_size(block) : 0;
     if (size >= LARGE) leave_trace();
-    if (size < LARGE || !is_in_heap(block)) return NEXT(free)(block);
+    if (size < LARGE || !is_in_heap(block)) return let_go(block);
     int64_t absent = size < LEAST_LOOKED_AT ? 0 : absent_from(block, size);
     char *end = sbrk(0);
-    NEXT(free)(block);
+    let_go(block);
     int64_t released = MAX(end - (char *)sbrk(0), 0);
     page->free_heap = MAX(page->free_heap + size - absent - released, 0);
     if (released) trimmed = 1;
@@ -71,9 +104,9 @@ EXPORT void free(void *block) {
 
 EXPORT int malloc_trim(size_t pad) {
     if (is_root) page->free_heap = 0;
-    trimmed = 1;
+    losses++, trimmed = 1;
     int released = NEXT(malloc_trim)(pad);
-    leave_trace(), trimmed = 1;
+    leave_trace(), losses++, trimmed = 1;
     return released;
 }
 

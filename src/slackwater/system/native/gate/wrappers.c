@@ -76,14 +76,21 @@ EXPORT void *calloc(size_t count, size_t each) {
     ALLOCATE(size, NEXT(calloc)(count, each), NULL, outcome);
 }
 
-static void *resize(void *block, size_t size) {
+static void *move(void *block, size_t size) {
+    void *end = __curbrk;
     block = NEXT(realloc)(block, size);
+    if (__curbrk < end) losses++;
+    return block;
+}
+
+static void *resize(void *block, size_t size) {
+    block = move(block, size);
     if (copying) copying = 0;
     return block;
 }
 
 EXPORT void *realloc(void *block, size_t size) {
-    if (size <= batch) return batch -= size, NEXT(realloc)(block, size);
+    if (size <= batch) return batch -= size, move(block, size);
     if (is_refused(size)) return NULL;
     size_t old = malloc_usable_size(block), growth = size - MIN(old, size);
     int may_copy = growth > BATCH / 16 && (old <= MOST_COPIED || is_in_heap(block));
@@ -111,7 +118,9 @@ static int has_slack_for_huge_pages(void) {
 EXPORT int madvise(void *at, size_t size, int advice) {
     int is_paid_for = (char *)at >= latest.start && (char *)at < latest.start + latest.size;
     if (advice == MADV_HUGEPAGE && !is_paid_for && !has_slack_for_huge_pages()) return 0;
-    return syscall(SYS_madvise, at, size, advice);
+    int error = syscall(SYS_madvise, at, size, advice);
+    if (advice != MADV_HUGEPAGE && is_in_heap(at)) losses++;
+    return error;
 }
 
 EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, off_t offset) {
