@@ -8,7 +8,7 @@ import gc
 import time
 from collections import deque
 
-from msgspec.msgpack import Decoder, encode
+from msgspec.msgpack import encode
 
 from slackwater.client.session import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
@@ -17,14 +17,13 @@ from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSp
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import basis_of
+from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.tasks import unpacked
 
 WORKERS = 2_000
 FIRST_KEY = 1 << 32
 BATCH_INPUTS = 50_000
 REPORTS_AT_ONCE = 256
-FROM_CLIENT = Decoder(list[clients.FromClient])
 
 
 class Run:
@@ -48,7 +47,8 @@ class Run:
         frame, machine = encode([message]), self.machine
         what = type(message).__name__
         self.time(
-            what, lambda: machine.handle(ClientSpoke("client", FROM_CLIENT.decode(frame)), 0.0)
+            what,
+            lambda: machine.handle(ClientSpoke("client", clients.FROM_CLIENT.decode(frame)), 0.0),
         )
         self.settle()
 
@@ -164,8 +164,43 @@ def rejoin(run, size):
     run.settle()
 
 
+def retry(run, size):
+    _, keys = run.star(size)
+    name, key = run.runs.popleft()
+    run.hear(name, workers.Erred(key, Failure(Cause.RAISED, "it raised")))
+    run.say(clients.Retry(run.session.seq + 1, keys[:1]))
+    assert run.machine.cluster.tasks[keys[-1]].active
+
+
+def restart(run, size):
+    run.star(size)
+    run.say(clients.Reset(run.session.seq + 1))
+
+
+def rebalance(run, size):
+    held = [workers.Held(key, key, 1024, key, 0, False) for key in run.submit([[]] * size)]
+    for at in range(0, size, INVENTORY_PAGE):
+        run.hear("w", workers.Inventory(held[at : at + INVENTORY_PAGE]))
+    run.hear("w", workers.Register("w", "w:1", -1, 1, GIB, {}, [], [], [], workers.Health()))
+    run.say(clients.Ask(1, "rebalance"))
+    for _ in range(size // 1000):
+        run.settle()
+
+
+def undo(run, size):
+    """What all the rest came from is lost, and comes out differently."""
+    centre, _ = run.star(size)
+    run.finish()
+    (holder,) = run.machine.cluster.tasks[centre[0]].result.holders
+    run.time("a lost worker", lambda: run.machine.handle(Closed(holder.name), 0.0))
+    run.settle()
+    name, key = run.runs.popleft()
+    run.hear(name, workers.Done(key, 2, MIB, 1, 0, 1e-4))
+
+
 CASES = fan_out, fan_out_released, fan_out_cancelled, job_cancelled, chain_lost, all_to_all
-CASES = {case.__name__: case for case in (*CASES, fan_in, gather, rejoin)}
+CASES += fan_in, gather, rejoin, retry, restart, rebalance, undo
+CASES = {case.__name__: case for case in CASES}
 
 
 def main():

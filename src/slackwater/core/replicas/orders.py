@@ -8,7 +8,7 @@ from __future__ import annotations
 
 from bisect import bisect_left
 from collections.abc import Callable, Generator, Iterable, Iterator
-from heapq import heapify, heappop, heappush
+from heapq import heapify, heappop, heappush, heapreplace
 from itertools import islice
 from typing import Protocol
 
@@ -25,6 +25,7 @@ from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.workers import Stop
 
+PLANNED_AT_ONCE = 20_000  # results that a rebalance looks at in one turn
 Order = Generator[None, None, object]
 
 
@@ -175,24 +176,27 @@ class Orders:
     def rebalance(self, results: list[Result] | None, names: list[str] | None) -> Order:
         cluster, arbiter = self._cluster, self._arbiter
         pool = cluster.find_workers(names) if names else list(cluster.workers.values())
-        held = {w: sum(result.size for result in w.held.values()) for w in pool if w.open}
+        held = {w: w.stored for w in pool if w.open}
         only = None if results is None else set(results)
         capacity = sum(worker.memory_limit for worker in held)
         total = sum(held.values())
         excess = {w: size - total * w.memory_limit // capacity for w, size in held.items()}
-        moves = []
-        for source in [worker for worker in held if excess[worker] > 0]:
-            for result in source.held.values():
+        moves, looked = [], 0
+        neediest = sorted((size, at, w) for at, (w, size) in enumerate(excess.items()) if size <= 0)
+        for source in [worker for worker in held if excess[worker] > 0 and neediest]:
+            for result in list(source.held.values()):
+                if not (looked := looked + 1) % PLANNED_AT_ONCE:
+                    yield
                 movable = not result.hot and (only is None or result in only)
-                if movable and result.size <= 2 * excess[source]:
-                    target = min(excess, key=excess.__getitem__)
-                    gain = excess[source] - excess[target] > result.size
-                    if gain and result.key not in target.held:
+                if movable and result.size <= 2 * excess[source] and result.key in source.held:
+                    lack, at, target = neediest[0]
+                    if excess[source] - lack > result.size and result.key not in target.held:
                         excess[source] -= result.size
-                        excess[target] += result.size
+                        heapreplace(neediest, (lack + result.size, at, target))
                         moves.append((result, source, target))
-        for start in range(0, len(moves), ORDERED_AT_ONCE):
-            batch = moves[start : start + ORDERED_AT_ONCE]
+        moves.reverse()
+        while moves:
+            batch = [moves.pop() for _ in moves[:ORDERED_AT_ONCE]]
             for result, source, target in batch:
                 arbiter.add(result, target, "a user asked", instead_of=source, to_disk=True)
             while any(t.key in arbiter.coming or t.key in arbiter.dropping for t, _, _ in batch):

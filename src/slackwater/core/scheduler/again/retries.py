@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from slackwater.core.replicas.checkpoints import Checkpoints
 from slackwater.core.scheduler.again.descent import too_late
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.recovering.absences import Absence
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
@@ -50,7 +51,7 @@ class Retries:
         self._lifecycle = lifecycle
         self._failures = failures
         self._inputs: dict[Result, tuple[int, list[Task]]] = {}  # its size, and who failed with it
-        self._bytes = 0
+        self._bytes = self._under_way = 0
         self._stalled: dict[Job, _Stalled] = {}
         failures.timed_out = self._timed_out
 
@@ -95,8 +96,18 @@ class Retries:
             stalled.held.append(result)
             self._lifecycle.hold(result)
 
-    def retry(self, results: list[Result]) -> None:
-        retried = self._failures.retry(results)
+    def retry(self, results: list[Result]) -> Chore:
+        retried, idle = list[Task](), list[Task]()
+
+        def cleared(task: Task) -> None:
+            self._states.once.clear(task)  # in the same write
+            self.steer(task)
+            retried.append(task)
+
+        self._under_way += 1
+        yield from self._failures.retry(results, cleared, idle)
+        self._under_way -= 1
+        self._states.wanted += idle
         for session in dict.fromkeys(task.group.session for task in retried):
             for result in self._checkpoints.release(session):
                 if result.ready and not result.literal:
@@ -106,13 +117,10 @@ class Retries:
         for result in [each for each in inputs if each not in needed and each.refs == 1]:
             self._let_go(result)
             self._lifecycle.undo(result.task)
-        for task in retried:
-            self._states.once.clear(task)
-            self.steer(task)
 
     def tick(self) -> None:
-        if self._lifecycle.activating:  # so a retried task may not have taken its inputs yet
-            return
+        if self._under_way or self._lifecycle.activating:
+            return  # a retried task may not have taken its inputs yet
         for job, stalled in list(self._stalled.items()):
             while stalled.unmade and stalled.unmade[-1].state != FAILED:
                 stalled.after.discard(stalled.unmade.pop())

@@ -5,16 +5,28 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from operator import attrgetter
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.placement.constraints import candidates, tied_to
 from slackwater.core.scheduler.recovering.absences import Absence, Absences
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.records import FAILED, IDLE, MISSING, RUNNING, Job, Result, Task
+from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.records import (
+    FAILED,
+    FORGOTTEN,
+    IDLE,
+    MISSING,
+    RUNNING,
+    Job,
+    Result,
+    Task,
+)
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.coordination import Process
 
@@ -133,49 +145,63 @@ class Failures:
         if task.failure is not None:
             self._facts.record(task.result, Fact.CLEARED, 1)
             self.revived += task.results
-        self._clear_dependents(task, failure)
+        list(self._clear_dependents(task, failure, self._states.wanted))
 
-    def retry(self, results: list[Result]) -> list[Task]:
+    def retry(
+        self, results: list[Result], cleared: Callable[[Task], None], idle: list[Task]
+    ) -> Chore:
         """Takes back the failures that these come from, wherever running again could help.
 
-        Returns the tasks whose own failures those were.
+        `cleared` is told of each task whose own failure that was. Those and their heirs are added
+        to `idle`. None may be wanted before the end, or it would inherit the old failure again.
         """
-        stack, retried = [result.task for result in results], []
-        seen = set(stack)
+        spend, retried = self._states.chores.spend, []
+        stack, failed = [result.task for result in results], []
+        seen = KeyMap[Task]()
         while stack:
-            task = stack.pop()
+            if (task := stack.pop()).key in seen:
+                continue
+            yield from spend(1)
+            seen[task.key] = task
+            failed += [task] * (task.failure is not None)
             for dep in task.deps:
-                in_play = dep.task.state != IDLE or self._cluster.recovering
-                if in_play and not dep.ready and dep.task not in seen:
-                    seen.add(dep.task)
+                if (dep.task.state != IDLE or self._cluster.recovering) and not dep.ready:
                     stack.append(dep.task)
         # Inputs first, so that what inherited a failure is cleared with its cause.
-        for task in sorted(seen, key=lambda each: each.key):
-            if (failure := task.failure) is not None and _may_run_again(task, failure):
+        for task in sorted(failed, key=attrgetter("key")):
+            yield from spend(1)
+            failure = task.failure
+            if failure is not None and task.state != FORGOTTEN and _may_run_again(task, failure):
                 self._facts.record(task.result, Fact.CLEARED, 1)
-                self._revive(task)
-                self._clear_dependents(task, failure)
+                self._revive(task, idle)
+                cleared(task)
                 retried.append(task)
+                yield from self._clear_dependents(task, failure, idle)
         if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
             self.revived += _unfinished_after(retried)
-        return retried
 
-    def _revive(self, task: Task) -> None:
+    def _revive(self, task: Task, idle: list[Task]) -> None:
         if task.state == FAILED:
             self._states.idle(task)
-        self._states.wanted.append(task)
+        idle.append(task)
         self.revived += task.results
 
-    def _clear_dependents(self, task: Task, failure: Failure) -> None:
+    def _clear_dependents(self, task: Task, failure: Failure, idle: list[Task]) -> Chore:
         stack = [task]
         while stack:
-            for each in [t for result in stack.pop().results for t in result.dependents or ()]:
-                if each.state == FAILED and each.failure is failure and not each.in_gang:
-                    self._facts.assume(each.result, Fact.CLEARED, 1)
-                    self._revive(each)
-                    stack.append(each)
-                elif each.state == MISSING and self._missing[each].failure is failure:
-                    self._states.wait_again(each)
+            users: list[Task] = []
+            for result in stack.pop().results:
+                users += result.dependents or ()
+            for piece in consume(users):
+                yield from self._states.chores.spend(len(piece))
+                for each in piece:
+                    if each.state == FAILED and each.failure is failure and not each.in_gang:
+                        self._facts.assume(each.result, Fact.CLEARED, 1)
+                        self._revive(each, idle)
+                        stack.append(each)
+                    elif each.state == MISSING and self._missing[each].failure is failure:
+                        self._states.wait_again(each)
+            yield from self._states.chores.spend(1)
 
     def await_any_return(self) -> None:
         self._after_restart = RETURN_SECONDS

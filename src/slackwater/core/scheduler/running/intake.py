@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from slackwater.config.limits import MAX_FILE_BYTES, MAX_SESSION_TASKS
 from slackwater.core.scheduler.accounts import note_failure
+from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming import plugins
@@ -43,6 +44,7 @@ class Intake:
     """A change is committed whole or refused whole, and either way only once."""
 
     def __init__(self, engine: Engine, durable: Durable, names: Names) -> None:
+        self.busy: set[Session] = set()  # with a long change, which their next must wait for
         self._cluster = engine.cluster
         self._lifecycle = engine.lifecycle
         self._failures = engine.failures
@@ -58,6 +60,8 @@ class Intake:
         """Commits or refuses a change, unless it has been seen before. May raise NoRoom."""
         if change.seq <= session.seq:
             return
+        if isinstance(change, link.Retry | link.Reset):
+            return self._take_slowly(session, change)
         stored = self._durable.sessions[session.number]
         if isinstance(change, link.Submit) and (why := stored.cancelled.get(change.job)):
             return self.refuse(session, change, Failure(Cause.CANCELLED, why))
@@ -67,6 +71,24 @@ class Intake:
             self.refuse(session, change, Failure(refusal.cause, str(refusal)))
         else:
             self._advance(session, change.seq)
+
+    def _take_slowly(self, session: Session, change: link.Retry | link.Reset) -> None:
+        """If a restart cuts it short, its client sends it again, and it goes on from there."""
+
+        def chore() -> Chore:
+            self.busy.add(session)
+            if isinstance(change, link.Reset):
+                yield from self._reset(session)
+            else:
+                yield from self._retry(list(filter(None, map(session.held.get, change.keys))))
+            self.busy.remove(session)
+            if session.number in self._durable.sessions:
+                self._advance(session, change.seq)
+
+        if self._cluster.recovering:  # when no chore would go on
+            list(chore())
+        else:
+            self._lifecycle.chores.start(chore())
 
     def refuse(self, session: Session, change: link.Change, failure: Failure) -> None:
         if isinstance(change, link.Submit):
@@ -121,10 +143,6 @@ class Intake:
                     for result in self._cluster.results(change.futures):
                         if result is not container:
                             self._holds.commit(container, Fact.CONTAINS, result.key)
-            case link.Retry():
-                self._retry(list(filter(None, map(session.held.get, change.keys))))
-            case link.Reset():
-                self._reset(session)
             case link.Detach() if not session.is_revoked:
                 for result in self._cluster.results(change.keys):
                     if not (result.ready or result.error or result.key in self._holds.detached):
@@ -149,12 +167,12 @@ class Intake:
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
-    def _retry(self, results: list[Result]) -> None:
-        self._retries.retry(results)
+    def _retry(self, results: list[Result]) -> Chore:
+        yield from self._retries.retry(results)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += results
 
-    def _reset(self, session: Session) -> None:
+    def _reset(self, session: Session) -> Chore:
         """What others need, by a name or otherwise, is left to finish. The rest is stopped."""
         for each in self._cluster.sessions.values():
             if self._works_for(each, session):
@@ -163,7 +181,9 @@ class Intake:
         for result in list(self._holds.detached.values()):
             if result.group.session is session:
                 self._holds.commit(result, Fact.DETACHED, 0)
-        self._release(session, list(session.held))
+        for page in session.held.pages():
+            self._release(session, [result.key for result in page])
+            yield from self._lifecycle.chores.spend(len(page))
 
     def _works_for(self, session: Session | None, client: Session) -> bool:
         """Whether it is that client, or is in one of its tasks, however deep."""

@@ -204,7 +204,7 @@ class Clients:
     def cycle(self, elapsed: float) -> None:
         for session, connection in list(self._connections.items()):
             if connection.inbox:
-                connection.held_for += elapsed
+                connection.held_for += 0.0 if session in self._intake.busy else elapsed
                 self._read(session, connection)
         self._failing_for = self._failing_for + elapsed if self._cluster.history.error else 0.0
         if self._failing_for > PATIENCE_SECONDS:
@@ -239,7 +239,7 @@ class Clients:
 
     def _read(self, session: Session, connection: _Connection) -> None:
         inbox = connection.inbox
-        while inbox and session.connected:
+        while inbox and session.connected and session not in self._intake.busy:
             message = inbox.popleft()
             try:
                 self._take(session, connection, message)

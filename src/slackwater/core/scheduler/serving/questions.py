@@ -16,6 +16,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.scripts.steps import Scripts, is_promise
+from slackwater.core.scheduler.serving import long_answers
 from slackwater.core.scheduler.serving.reports import Reports
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import DONE, RUNNING, Job, Session, Task, Worker
@@ -133,6 +134,9 @@ class Questions:
         is_journalled = isinstance(question, _JOURNALLED) or is_promise(question)
         if is_journalled or (unsure and isinstance(question, _ABOUT_NAMES)):
             self._cluster.history.reply_when_durable(pending.session, answer)
+        elif isinstance(question, q.HasWhat | q.WhoHas) and long_answers.is_long(answer):
+            sending = long_answers.send(self._cluster, pending.session, answer)
+            self._engine.lifecycle.chores.start(sending)
         else:
             self.release(pending.session, answer)
         return False
