@@ -34,7 +34,7 @@ class Run:
             hello = workers.Register(name, name, number, 1, GIB, {}, [], [], [], health)
             machine.handle(WorkerSpoke(name, [hello]), 0.0)
         machine.handle(ClientSpoke("client", [clients.ClientHello(1, "user")]), 0.0)
-        self.session = machine.cluster.sessions[1]
+        self.session, self.wants = machine.cluster.sessions[1], True
         self.next_key, self.longest, self.runs = FIRST_KEY, (0.0, ""), deque()
 
     def time(self, what, event):
@@ -81,7 +81,8 @@ class Run:
             self.next_key, size = self.next_key + 1, size + len(deps)
             if len(specs) == MAX_BATCH_TASKS or size > BATCH_INPUTS or number == len(inputs):
                 keys = [spec.key for spec in specs]
-                self.say(clients.Submit(self.session.seq + 1, 1, "job", 0, ["all"], specs, keys))
+                held = (keys, []) if self.wants else ([], keys)
+                self.say(clients.Submit(self.session.seq + 1, 1, "job", 0, ["all"], specs, *held))
                 specs, size = [], 0
         return list(range(first, self.next_key))
 
@@ -189,6 +190,7 @@ def rebalance(run, size):
 
 def undo(run, size):
     """What all the rest came from is lost, and comes out differently."""
+    run.wants = False
     centre, _ = run.star(size)
     run.finish()
     (holder,) = run.machine.cluster.tasks[centre[0]].result.holders
@@ -196,6 +198,7 @@ def undo(run, size):
     run.settle()
     name, key = run.runs.popleft()
     run.hear(name, workers.Done(key, 2, MIB, 1, 0, 1e-4))
+    assert run.runs
 
 
 CASES = fan_out, fan_out_released, fan_out_cancelled, job_cancelled, chain_lost, all_to_all

@@ -172,6 +172,7 @@ def _thin_slices(seed: int) -> ExitStack:
         (tuning, "LINGERING_JOB", [0]),
         (scheduler_tuning, "SHELVING_TASKS", [0, 250_000]),
         (scheduler_tuning, "LEAST_SHELVED_BYTES", [1]),
+        (tuning, "SENT_AT_ONCE", [1, 4_000]),
     ):
         patches.enter_context(patch.object(module, name, random.choice(values)))
     return patches

@@ -53,7 +53,11 @@ class Rig:
         spec.sections = list(sections)
         keys = list(range(key, key + max(len(sections), 1)))
 
-        def hold(result, wanted):
+        def hold(keys, wanted):
+            for result in self.engine.cluster.results(keys):
+                hold_one(result, wanted)
+
+        def hold_one(result, wanted):
             session.held[result.key] = result
             self.engine.lifecycle.hold(result)
             if self.waits:

@@ -13,13 +13,16 @@ import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.state.stored import Shelf
+from slackwater.net.blobs import is_coming
 from slackwater.net.links import Purpose, WrongToken, connect
 from slackwater.net.listener import Listener
 from slackwater.net.tokens import user_token
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import COUNTER_BITS, Rejected, as_checksum
-from slackwater.protocol.transfers import Put, PutDone
+from slackwater.protocol.transfers import Get, Put, PutDone
 from slackwater.protocol.views import Standbys
 from slackwater.runtime import StartError
 from slackwater.runtime import scheduler as driver
@@ -220,5 +223,45 @@ def test_a_bad_upload_closes_only_its_own_link(play):
             assert not await is_stored(running, token, put, b"x")
         assert running.journal.literals.contents() == {key: checksum(value)}
         assert not running.stopped.done()
+
+    play(story)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_shelved_result_is_read_from_the_journal(play, monkeypatch, is_damaged):
+    monkeypatch.setattr(tuning, "SHELVING_TASKS", 0)
+    key, data = 1 << COUNTER_BITS, bytes(range(200))
+    checksum = as_checksum(xxhash.xxh3_64_intdigest(data))
+
+    async def until(condition):
+        async with asyncio.timeout(30):
+            while not condition():
+                await asyncio.sleep(0.01)
+
+    async def story(running):
+        tasks = running.scheduler._machine.cluster.tasks
+        hello = workers.Register("w", "w:1", 1, 1, 1 << 30, {}, [], [], [], workers.Health())
+        worker, ann = await running.call(hello), await running.call(clients.ClientHello(1, "ann"))
+        specs = [clients.TaskSpec(key + at, "t", 0, [key] * at, b"") for at in (0, 1)]
+        running.scheduler._machine.cluster.settings = SchedulerSettings(worker_timeout=600)
+        ann.send([clients.Submit(1, 1, "job", 2, ["group"], specs, [key + 1])])
+        await until(lambda: key in tasks and tasks[key].worker)
+        worker.send([workers.Done(key, 1, len(data), checksum, 0, 0.1, data)])
+        await until(lambda: tasks[key + 1].worker)
+        worker.send([workers.Done(key + 1, 2, 1, 7, checksum, 0.1, b"x")])
+        await until(lambda: tasks[key].result.is_shelved)
+        ann.send([clients.Want(2, [key])])
+        await until(lambda: tasks[key].result.ready)
+        if is_damaged:
+            await running.journal.flush([(Shelf.FACTS, key, None)])
+        reader = await connect(running.address, TOKEN, Purpose.DATA)
+        reader.send(Get([(key, checksum)]))
+        if is_damaged:
+            await until(lambda: tasks[key].failure)
+            assert "damaged" in tasks[key].failure.text
+        else:
+            assert await is_coming(reader, len(data))
+            await reader.receive_into(memoryview(got := bytearray(len(data))))
+            assert got == data
 
     play(story)

@@ -10,10 +10,12 @@ from pathlib import Path
 import pandas as pd
 import pytest
 import zarr
+from msgspec import msgpack
 
 from slackwater import DataLost, KilledWorker
-from slackwater.core.state.stored import Shelf, decode
+from slackwater.core.state.stored import Shelf
 from slackwater.net.tokens import user_token
+from slackwater.protocol.clients import Submit
 from slackwater.runtime.journal import Journal
 from tests.upgrade import old_appends, old_jobs
 
@@ -105,7 +107,7 @@ def test_an_append_that_was_cut_short_waits_for_its_user(fleet):
 def test_a_writer_is_marked_though_its_function_is_a_literal(tmp_path):
     unpack("appends-4", tmp_path)
     with contextlib.closing(Journal(tmp_path / "state")) as journal:
-        batches = [decode(*row).value for row in journal.load(Shelf.BATCH)]
+        batches = [msgpack.decode(row[2], type=Submit) for row in journal.load(Shelf.BATCH)]
     tasks = [task for batch in batches for task in batch.tasks]
     lifted = {task.key for task in tasks if task.name.startswith("ToParquetFunctionWrapper")}
     marks = [task.options and task.options.writes for task in tasks if lifted & {*task.deps}]

@@ -25,7 +25,7 @@ from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.workers import Stop
 
-PLANNED_AT_ONCE = 20_000  # results that a rebalance looks at in one turn
+PLANNED_AT_ONCE = 5_000  # results that a rebalance looks at in one turn
 Order = Generator[None, None, object]
 
 

@@ -191,7 +191,7 @@ class Durable:
         if session.number not in self.sessions:
             session.by_token = submit.by_token
         batch = self.batches[key] = Batch(key, files=submit.files)
-        self._engine.batches.add(session, specs, batch, partial(self.holds.hold, session))
+        self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])
         self._quota.charge(Shelf.BATCH, key, session.principal.name, size)
         for literal, length in specs.uploaded_literals():

@@ -106,6 +106,10 @@ class Holds:
     @native
     def hold(self, session: Session, result: Result, wanted: bool, /) -> None: ...
 
+    @native
+    def hold_all(self, session: Session, keys: list[int], wanted: bool, /) -> None:
+        """Those that are known."""
+
     def hold_for_row(self, shelf: int, name: int, keys: Sequence[int]) -> None:
         """A dataset, item or receipt holds these, in place of any that it held."""
         former = self._by_row.pop((shelf, name), ())

@@ -18,6 +18,7 @@ from slackwater.core.scheduler.placement.tuning import (
     HOT_USES,
     HOT_USES_A_SIBLING,
     SAMPLE,
+    SAMPLED_INPUTS,
     SMALL_PART,
 )
 from slackwater.core.state.cluster import Cluster
@@ -83,13 +84,16 @@ def _is_crossing(task: Task, largest: Result) -> bool:
     return all(dep.uses**2 > dep.group.live and 2 * dep.size > largest.size for dep in task.deps)
 
 
-def _holder_of_most(task: Task, backlogs: Backlogs) -> Worker | None:
+def _holder_of_most(task: Task, largest: Result, backlogs: Backlogs) -> Worker | None:
     local, own = dict[Worker, int](), backlogs.pool.workers
-    for dep in task.deps:
+    if (step := 1 + len(deps := task.deps) // SAMPLED_INPUTS) > 1:
+        deps = (largest, *(dep for dep in deps[::step] if dep is not largest))
+    for dep in deps:
+        size = dep.size if dep is largest else dep.size * step
         if dep.holders and not dep.hot:
             for holder in islice(filter(own.__contains__, dep.holders), HOT_HOLDERS):
                 is_stranded = holder.slow and holder.has_on_slow_disk(dep)
-                local[holder] = local.get(holder, 0) + (0 if is_stranded else dep.size)
+                local[holder] = local.get(holder, 0) + (0 if is_stranded else size)
     if len(local) <= 1:
         return next(iter(local), None)
     # Hot inputs draw no task to a worker, but decide among those that it is drawn to. [hot-keys]

@@ -14,6 +14,7 @@ HOT_HOLDERS = 8  # also bounds the holders that are compared for each input of a
 # --- Locality
 
 NEGLIGIBLE_INPUT = 16 * KIB  # copied sooner than a particular worker comes free [prefix-scan]
+SAMPLED_INPUTS = 10_000  # of a wider task, which stand for the rest beside its largest
 CROSSING_USES = 8  # of each of two blocks; with fewer, staying with one of them saves more
 SMALL_PART = 1 / 4  # of an input; a result of no more is a summary, not a successor
 FILLING = 0.6  # of a worker's room; a growing chain that moves on here spills nothing
@@ -103,4 +104,5 @@ HELD_UP_SECONDS, HELD_UP_TIMES = 2.0, 4
 # --- Turns
 
 WORKERS_AT_ONCE = 512  # filled in one turn of the scheduler
+SENT_AT_ONCE = 4_000  # tasks, past which further workers' windows wait for the next turn
 WORKERS_WHEN_BEHIND = 16  # so few that their windows bring fewer reports than were just read

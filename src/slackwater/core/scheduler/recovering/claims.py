@@ -205,15 +205,20 @@ class Claims:
 
     def unrecorded(self) -> Generator[None, None, list[link.Made]]:
         """While recovering: the copies whose checksums are not on record."""
-        made, find = list[link.Made](), self._cluster.tasks.get
+        made: list[link.Made] = []
         for claims in pieces(self._postponed):
             yield from self._states.chores.spend(len(claims))
             made += [
                 (held.key, held.checksum, held.basis, held.meaning)
-                for worker, held in claims
-                if not ((task := find(held.key)) and task.result.checksum) and worker.alive
+                for worker, held in self._without_checksums(claims)
+                if worker.alive
             ]
         return made
+
+    @native
+    def _without_checksums(
+        self, claims: list[tuple[Worker, link.Held]], /
+    ) -> list[tuple[Worker, link.Held]]: ...
 
     def running(self) -> set[int]:
         """While recovering: the keys that workers have come back with."""

@@ -27,6 +27,7 @@ from slackwater.core.scheduler.tuning import (
     RESEND_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
 from slackwater.core.state.specs import Specs
 from slackwater.protocol import workers as link
@@ -150,7 +151,7 @@ class Recovery:
         for tasks in self._pages():
             yield from spend(len(tasks))
             marked += (some := _marked(tasks))
-            exchanges += [task for task in some if task.exchange is not None]
+            exchanges += [task for task in _odd(some) if task.exchange is not None]
         yield from self._learn_missed_checksums(exchanges, refused)
         self._once.recovered()
         self.end_detached()
@@ -158,17 +159,17 @@ class Recovery:
         self._failures.await_any_return()
         for tasks in pieces(marked):
             yield from spend(len(tasks))
-            lifecycle.restore(tasks)
+            lifecycle.restore(_odd(tasks))
             self._forgetting.restarted(tasks)
         yield from self._claims.settle_copies()
         self._keeping.catch_up()
         failed: list[Result] = []
-        for tasks in pieces(marked):
-            yield from spend(len(tasks))
+        for some in pieces(marked):
+            yield from spend(len(some))
+            tasks = _odd(some)
             self._keeping.resume([task for task in tasks if task.has_effect])
             cluster.weakened |= {task.key: task.result for task in tasks if task.result.literal}
-            odd = (each for each in tasks if each.failure or each.result.cancelled or each.exchange)
-            failed += [result for task in odd for result in task.results if result.error]
+            failed += [result for task in tasks for result in task.results if result.error]
         yield from lifecycle.resume(failed, self._pages())
         needed, is_inherited = dict[int, int](), self._strays.leases.are_any_inherited
         inherited, is_any_away = set[int](), bool(self._failures.absences.away())
@@ -227,17 +228,12 @@ class Recovery:
                 self._generations.learn_exchange(task)
 
 
-def _marked(tasks: list[Task]) -> list[Task]:
+@native
+def _marked(tasks: list[Task], /) -> list[Task]:
     """Those that have an error or an effect, are held or watched, or are exchanges. Only they have
     a state to restore, and one pass finds them for every step."""
-    return [
-        task
-        for task in tasks
-        if (result := task.result).holds
-        or result.refs
-        or result.watched
-        or result.cancelled is not None
-        or task.failure is not None
-        or task.exchange is not None
-        or task.has_effect
-    ]
+
+
+@native
+def _odd(tasks: list[Task], /) -> list[Task]:
+    """All but the plain tasks that have no error or effect, and that only their holds need."""

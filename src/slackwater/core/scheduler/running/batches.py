@@ -55,9 +55,9 @@ class Batches:
         self._gangs = gangs
 
     def add(
-        self, session: Session, specs: Specs, batch: Batch, hold: Callable[[Result, bool], None]
+        self, session: Session, specs: Specs, batch: Batch, hold: Callable[[list[int], bool], None]
     ) -> None:
-        """`hold` is called for each key that the batch holds, with whether its end is wanted."""
+        """`hold` is given the keys that the batch holds, and whether their ends are wanted."""
         submit, batch.keys = specs.submit, specs.keys
         job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
@@ -69,9 +69,8 @@ class Batches:
             self._failures.orphan(task)
         much_used = (r for r in shared if r.children > 1 and max(r.children, r.uses) >= HOT_USES)
         mark_much_used(self._cluster, sorted(much_used, key=attrgetter("key")))
-        for keys, wanted in ((submit.hold, False), (submit.want, True)):
-            for result in filter(None, map(self._cluster.result, keys)):
-                hold(result, wanted)
+        hold(submit.hold, False)
+        hold(submit.want, True)
         note_reads(shared)
         self._lifecycle.added(tasks)
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections import deque
-from operator import attrgetter
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, consume
@@ -11,8 +10,6 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
-
-_CHECKSUM = attrgetter("checksum")
 
 
 @laid_out()
@@ -41,13 +38,9 @@ class Forgetting:
             contents[result] = None
             result.mentions += 1
 
-    def restarted(self, marked: list[Task]) -> None:
+    @native
+    def restarted(self, marked: list[Task], /) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
-        self._may_have_run |= {
-            task
-            for task in marked
-            if not task.made and task.result.watched and all(map(_CHECKSUM, task.deps))
-        }
 
     def drop(self, tasks: list[Task]) -> list[Task]:
         """Forgets tasks that the journal no longer has, while recovering.

@@ -1,4 +1,4 @@
-/* core/scheduler/recovering/claims.py */
+/* core/scheduler/recovering/claims.py and recovery.py */
 #include "table.h"
 
 /* Whether it is the very result that is on record, and nothing about it or its task is unusual. */
@@ -40,4 +40,34 @@ NATIVE(Claims__judge_all, 3) {
         if (IS(held, on_disk)) CALL(cluster, spilled, result, worker, True);
     }
     return None;
+}
+
+static bool is_troubled(Task *task) {
+    return RARE(task, FAILURE) || RARE(task, EXCHANGE) || RARE(task->result, CANCELLED) || task->has_effect;
+}
+
+static bool is_marked(Result *result) { return result->holds || result->refs || result->watched; }
+static bool is_odd(Result *result) { return result->literal || result->refs != result->holds; }
+
+static Any troubled_or(bool test(Result *), Any tasks) {
+    Any found = new_list();
+    for (ssize_t at = 0; at < length(tasks); at++) {
+        Task *task = as_task(item(tasks, at));
+        if (is_troubled(task) || test(task->result)) append(found, task);
+    }
+    return found;
+}
+
+NATIVE(_marked, 1) { return troubled_or(is_marked, args[0]); }
+NATIVE(_odd, 1) { return troubled_or(is_odd, args[0]); }
+
+NATIVE(Claims__without_checksums, 1) {
+    Any found = new_list();
+    for (ssize_t at = 0; at < length(args[0]); at++) {
+        SCOPE;
+        Any claim = item(args[0], at);
+        Task *task = index_get(GET(GET(self, _cluster), tasks), key_of(GET(item(claim, 1), key)));
+        if (!task || !as_task(task)->result->checksum) append(found, claim);
+    }
+    return found;
 }

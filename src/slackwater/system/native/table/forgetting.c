@@ -48,6 +48,17 @@ static void remove_forgotten(Any self, Task *task) {
 
 NATIVE(Forgetting__remove, 1) { return remove_forgotten(self, as_task(args[0])), None; }
 
+NATIVE(Forgetting_restarted, 1) {
+    Any may_have_run = GET(self, _may_have_run);
+    for (ssize_t at = 0; at < length(args[0]); at++) {
+        Task *task = as_task(item(args[0], at));
+        bool may = !task->made && task->result->watched;
+        if (may) EACH_DEP(dep, task) may &= dep->checksum != 0;
+        if (may) checked(PySet_Add(may_have_run, task));
+    }
+    return None;
+}
+
 /* Whether it is marked, or a user saw its result or was told that it finished. */
 static bool was_seen(Any self, Task *task) {
     for (ssize_t at = 0; at < count_results(task); at++)

@@ -29,16 +29,33 @@ static bool holds_any_by_name(Any holds, Any session) {
     return rows && length(rows);
 }
 
-NATIVE(Holds_hold, 3) {
-    Any session = args[0];
-    Result *result = as_result(args[1]);
+static void report_end(Any delivery, Any session, Result *result) {
+    Any reporter = find(GET(delivery, _reporters), session);
+    result->watched = true;
+    if (reporter) CALL(GET(delivery, _lifecycle), watch, result, pin(reporter));
+}
+
+NATIVE(Delivery_report_end, 2) { return report_end(self, args[0], as_result(args[1])), None; }
+
+static void add_hold(Any self, Any session, Result *result, bool is_wanted) {
     if (index_get(GET(session, held), result->key))
         CALL(GET(self, _wants), held_again, GET(session, number), result);
     else
         index_put(GET(session, held), result->key, result), hold(result);
-    if (!truth(args[2])) return None;
+    if (!is_wanted) return;
     index_put(GET(session, wanted), result->key, result);
-    return CALL(GET(self, _delivery), report_end, session, result);
+    report_end(GET(self, _delivery), session, result);
+}
+
+NATIVE(Holds_hold, 3) { return add_hold(self, args[0], as_result(args[1]), truth(args[2])), None; }
+
+NATIVE(Holds_hold_all, 3) {
+    for (ssize_t at = 0; at < length(args[1]); at++) {
+        SCOPE;
+        Result *result = find_result(GET(self, _cluster), item(args[1], at));
+        if (result) add_hold(self, args[0], pin(result), truth(args[2]));
+    }
+    return None;
 }
 
 static void end_hold(Any holds, Any session, Result *result) {

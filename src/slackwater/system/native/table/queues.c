@@ -57,17 +57,21 @@ void push(Any object, Task *task, bool hurried) {
 
 NATIVE(Queue_push, 2) { return push(self, as_task(args[0]), truth(args[1])), None; }
 
+static void sink(Queue *queue, ssize_t at, Place place) {
+    Place *heap = queue->heap;
+    for (ssize_t child; (child = 2 * at + 1) < queue->count; heap[at] = heap[child], at = child) {
+        child += child + 1 < queue->count && compare(&heap[child + 1], &heap[child]) < 0;
+        if (compare(&heap[child], &place) >= 0) break;
+    }
+    heap[at] = place;
+}
+
 void drop_first(Any object) {
     Queue *queue = as_queue(object);
     if (!queue->count) throw(PyExc_ValueError, "the queue is empty");
-    Place *heap = queue->heap, dropped = heap[0], last = heap[--queue->count];
-    ssize_t at = 0;
-    for (ssize_t child; (child = 2 * at + 1) < queue->count; heap[at] = heap[child], at = child) {
-        child += child + 1 < queue->count && compare(&heap[child + 1], &heap[child]) < 0;
-        if (compare(&heap[child], &last) >= 0) break;
-    }
-    heap[at] = last;
-    Py_DecRef(dropped.task);
+    Task *dropped = queue->heap[0].task;
+    queue->count--, sink(queue, 0, queue->heap[queue->count]);
+    Py_DecRef(dropped);
 }
 
 NATIVE(Queue_drop_first, 0) { return drop_first(self), None; }
@@ -78,9 +82,21 @@ static bool is_waiting(Queue *queue, Task *task) {
     return task->worker == None || !listed(GET(task->worker, assigned), task->key);
 }
 
+/* In one pass, where dropping each from the front would take twenty steps. */
+static void drop_departed(Queue *queue) {
+    Place *heap = queue->heap;
+    ssize_t count = queue->count, left = queue->count = 0;
+    for (ssize_t at = 0; at < count; at++) {
+        if (at + AHEAD < count) fetch(heap[at + AHEAD].task, 2);
+        is_waiting(queue, heap[at].task) ? (void)(heap[left++] = heap[at]) : Py_DecRef(heap[at].task);
+    }
+    for (ssize_t at = (queue->count = left) / 2; at--;) sink(queue, at, heap[at]);
+}
+
 Task *first_in(Any object) {
     Queue *queue = as_queue(object);
-    while (queue->count && !is_waiting(queue, queue->heap[0].task)) drop_first(queue);
+    for (ssize_t dropped = 0; queue->count && !is_waiting(queue, queue->heap[0].task);)
+        ++dropped > 4 + queue->count / 32 ? drop_departed(queue) : drop_first(queue);
     return queue->count ? queue->heap[0].task : NULL;
 }
 

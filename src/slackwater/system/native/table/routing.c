@@ -59,7 +59,7 @@ static Any home_of(Task *task, Any backlogs) {
     if (!largest || largest->size <= WHOLE(PLACING, NEGLIGIBLE_INPUT)) return None;
     bool may_cross = task->degree > 1 && largest->uses >= WHOLE(PLACING, CROSSING_USES);
     if (may_cross && truth(APPLY(FROM(LOCALITY, _is_crossing), task, largest))) return None;
-    worker = worker ? pin(worker) : APPLY(FROM(LOCALITY, _holder_of_most), task, backlogs);
+    worker = worker ? pin(worker) : APPLY(FROM(LOCALITY, _holder_of_most), task, largest, backlogs);
     if (worker == None || GET(worker, environment) != GET(GET(task->group, session), environment)) return None;
     bool is_well = IS(worker, open) && GET(worker, slow) == None;
     return is_well || IS(worker, keeps_backlog) ? worker : None;

@@ -142,9 +142,14 @@ NATIVE(Placement__fill_slots, 1) {
 }
 
 NATIVE(Placement__fill_windows, 1) {
+    i64 most = length(GET(self, _assignments)) + WHOLE(PLACING, SENT_AT_ONCE);
     EACH_ENTRY(worker, unused, args[0]) {
         SCOPE;
         if (!IS(worker, open)) continue;
+        if (length(GET(self, _assignments)) >= most) {
+            put(GET(GET(self, _backlogs), changed), worker, None);
+            continue;
+        }
         fill(self, worker, true, true);
         if (IS(GET(self, _shares), any_nested)) CALL(self, _fill_nested, worker);
     }

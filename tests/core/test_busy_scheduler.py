@@ -1,0 +1,109 @@
+"""What a scheduler does once it is short of time, or has very many tasks."""
+
+import random
+
+import pytest
+from msgspec.msgpack import decode, encode
+
+from slackwater.core.scheduler import chores, events
+from slackwater.core.scheduler.placement import tuning
+from slackwater.core.scheduler.running import transitions
+from slackwater.core.state.records import WAITING
+from slackwater.core.worker.lingering import Lingering
+from slackwater.protocol import clients
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.tasks import Done, Erred, Run
+from slackwater.protocol.workers import Held
+from tests.core.desk import Desk
+
+
+@pytest.fixture
+def thin(monkeypatch):
+    monkeypatch.setattr(chores, "TASKS_AT_ONCE", 8)
+    monkeypatch.setattr(chores, "INPUTS_AT_ONCE", 16)
+
+
+def test_only_a_large_jobs_plain_reports_linger_and_only_while_it_is_busy(monkeypatch):
+    monkeypatch.setattr(tuning, "LINGER_A_WORKER", 0.25)
+    monkeypatch.setattr(tuning, "LINGERING_JOB", 5)
+    desk = Desk()
+    desk.worker("a", slots=100)
+    ann = desk.client(1)
+
+    def lingers(count, **options):
+        desk.mail.clear()
+        ann.batch(
+            *[ann.spec(options=clients.Options(**options)) for _ in range(count)], job=ann.seq
+        )
+        return {run.linger_ms for run in desk.heard("a", Run)}
+
+    assert lingers(10) == {0}
+    for _ in range(50):
+        desk.handle(events.Tick(busy=1.0))
+    assert lingers(10) == {250}
+    assert lingers(2) == lingers(10, writes=True) == {0}
+    desk.wait(1)
+    assert lingers(10) == {0}
+
+
+@pytest.mark.parametrize(
+    ("effect", "unsent", "queued", "now", "holds"),
+    [
+        (False, 2, 1, 0.15, True),
+        (True, 2, 1, 0.15, False),
+        (False, 3, 1, 0.15, False),
+        (False, 2, 0, 0.15, False),
+        (False, 2, 1, 0.25, False),
+    ],
+)
+def test_a_worker_holds_reports_only_while_nothing_waits(effect, unsent, queued, now, holds):
+    lingering, run = Lingering(), Run(1, 0, b"", [], 1, 0, 0, False, 0, linger_ms=200)
+    lingering.finished(run, Done(1, 1, 1, 1, 0, 0.1), 0.0)
+    lingering.finished(run, Done(2, 1, 1, 1, 0, 0.1, had_effect=effect), 0.1)
+    assert lingering.holds(unsent, queued, now) == holds
+
+
+def test_a_small_job_passes_many_large_ones_that_wake_at_once(monkeypatch):
+    monkeypatch.setattr(chores, "TASKS_AT_ONCE", 200)
+    monkeypatch.setattr(transitions, "CROWD", 100)
+    desk = Desk()
+    desk.worker("a", slots=20)
+    ann, reports = desk.client(1), []
+    for job, size in enumerate([*[150] * 10, 1], 1):
+        specs = [root := ann.spec(), *(ann.spec([root.key]) for _ in range(size))]
+        ann.batch(*specs, job=job)
+        reports.append(Done(root.key, 1, 1, 7, 0, 0.1))
+    desk.machine.handle(events.WorkerSpoke("a", reports), desk.now)
+    desk.machine.ready(desk.now)
+    assert desk.cluster.tasks[specs[-1].key].state > WAITING
+
+
+def test_a_long_answer_is_what_a_short_one_would_be(thin):
+    desk, rng = Desk(), random.Random(0)
+    ann = desk.client(1)
+    keys = [ann.submit() for _ in range(100)]
+    for number, name in enumerate("abc"):
+        held = [Held(key, 1, 10, 7, 0, False) for key in rng.sample(keys, 45 * number)]
+        desk.worker(name, process=number, inventory=held)
+    desk.mail.clear()
+    has_what = desk.machine.handle(events.Inspect("has_what", {}), desk.now)
+    assert ann.ask("has_what").value == decode(encode(has_what))
+    holders = [[w.address for w in desk.cluster.result(key).holders or ()] for key in keys]
+    assert ann.ask("who_has", keys=keys).value == holders
+    assert not ann.heard(clients.Answer), "they came in parts"
+
+
+def test_a_long_retry_takes_many_turns_and_its_clients_next_change_waits(thin):
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+    specs = [root := ann.spec(), *(ann.spec([root.key]) for _ in range(100))]
+    ann.batch(*specs)
+    desk.handle(events.WorkerSpoke("a", [Erred(root.key, Failure(Cause.RAISED, "no"))]))
+    changes = [clients.Retry(2, [root.key]), clients.Release(3, [root.key])]
+    desk.machine.handle(events.ClientSpoke(ann.link, changes), desk.now)
+    session, last = desk.cluster.sessions[1], desk.cluster.tasks[specs[-1].key]
+    assert last.failure and session.seq == 1
+    desk.wait(1)
+    assert last.state == WAITING and session.seq == 3
+    assert ann.heard(clients.Ack)[-1].seq == 3
