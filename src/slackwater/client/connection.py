@@ -96,7 +96,8 @@ class Connection(MaybeAsynchronous):
         self.name = _login_name() if name is None else str(name)
         if address is None and environment is not None:
             kwargs["environment"] = environment
-        self._environment = _own_environment(environment, address, ignore_versions)
+        self._ignored = [ignore_versions] if isinstance(ignore_versions, str) else ignore_versions
+        self._environment = _own_environment(environment, address, self._ignored)
         self.cluster: Any = None
         self._uploaded: dict[str, str] = {}  # a token of each file's contents, by its name
         self.kits = Kits(inherits=isinstance(address, str))
@@ -126,7 +127,7 @@ class Connection(MaybeAsynchronous):
             link = Link(address, token, self.name, self.timeout, self._file, self._environment)
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
-            differences = version_differences(link.welcome.versions[1:])
+            differences = version_differences(link.welcome.versions[1:], self._ignored)
             for text in filter(None, [differences, *link.welcome.warnings]):
                 warnings.warn(text, VersionMismatchWarning, stacklevel=3)
             self._close = weakref.finalize(self, _close_in, os.getpid(), cleanup.pop_all())
@@ -266,17 +267,16 @@ def _own_environment(name: str | None, cluster: object, ignored: Collection[str]
     if name is None:
         name = os.environ.get("SLACKWATER_ENVIRONMENT", "")
     check_environment_name(name)
-    ignored = [ignored] if isinstance(ignored, str) else ignored
     if unknown := set(ignored).difference(COMPARED):
         raise ValueError(f"ignore_versions takes {', '.join(COMPARED)}, not {min(unknown)!r}")
     return environment_of(versions() | {NAME: name}, ignored)
 
 
-def version_differences(workers: Collection[dict[str, str]]) -> str:
+def version_differences(workers: Collection[dict[str, str]], ignored: Collection[str] = ()) -> str:
     """Describes them all, even those that are too small to keep a job from running."""
     lines: dict[str, None] = {}
     for package, ours in versions().items():
-        for found in workers:
+        for found in () if package in ignored else workers:
             if (theirs := found.get(package, ours)) != ours:
                 lines[f"{package} is {ours} here and {theirs} on workers"] = None
     return f"versions differ, which can break pickling: {'; '.join(lines)}" if lines else ""

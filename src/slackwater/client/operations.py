@@ -21,6 +21,7 @@ from slackwater.client.results import Deadline
 from slackwater.client.session import pieces
 from slackwater.config.versions import versions
 from slackwater.observe.job_report import JobReport
+from slackwater.protocol.environments import difference
 
 LONGEST_POLL_SECONDS = 0.5
 
@@ -129,15 +130,25 @@ class Operations(Connection):
         return leaving
 
     def _await_workers(self, wanted: int, timeout: Timeout, patience: float = inf) -> None:
-        """Without a `timeout`, `patience` applies. It runs only while the scheduler answers."""
+        """Without a `timeout`, `patience` applies. It runs only while the scheduler answers.
+
+        That is for a copy of a value, which a worker of any environment can hold.
+        """
         deadline = Deadline(seconds(timeout))
-        paused, pause, question = 0.0, 0.01, {"awaited": wanted, "own": True}
+        paused, pause, question = 0.0, 0.01, {"awaited": wanted, "own": patience == inf}
         while (count := len(self.session.ask("workers", question, _at_least_1(deadline)))) < wanted:
             if deadline.left() == 0 or (timeout is None and paused >= patience):
                 limit = patience if timeout is None else deadline.seconds
-                raise TimeoutError(f"only {count} of {wanted} workers came in {limit} s")
+                text = f"only {count} of {wanted} workers came in {limit} s"
+                raise TimeoutError(text + self._unlike_workers())
             time.sleep(pause)
             paused, pause = paused + pause, min(1.5 * pause, LONGEST_POLL_SECONDS)
+
+    def _unlike_workers(self) -> str:
+        for worker in self.session.ask("workers", {}, 5.0):
+            if text := difference(self.link.environment, worker["environment"]):
+                return f", and {worker['name']} does not count, as it has {text}"
+        return ""
 
     def _workers(self, chosen: Workers = None) -> dict[str, dict[str, Any]]:
         """By URL, those with any of the chosen names, addresses or hosts, or else its own."""

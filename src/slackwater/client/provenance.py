@@ -1,12 +1,14 @@
-"""Keeps what one client shares from being loaded by another whose libraries would misread it."""
+"""Keeps a client's pickles from another client, or a scheduler, that might misread them."""
 
 from __future__ import annotations
 
+import re
 import warnings
 
 from slackwater.client.connection import Connection, VersionMismatchWarning
 from slackwater.client.errors import EnvironmentMismatch
 from slackwater.protocol.environments import (
+    LIBRARIES,
     difference,
     differing,
     environment_of,
@@ -14,6 +16,7 @@ from slackwater.protocol.environments import (
     parts,
     text_of,
 )
+from slackwater.serialization import bytecode
 
 
 def made_with(libraries: list[str], client: Connection) -> str:
@@ -40,3 +43,20 @@ def check_made_with(theirs: str, client: Connection) -> None:
         f"{text}, and pickles may not pass between those. Share it as Parquet or Zarr, or try it "
         "anyway with get_dataset(allow_unlike=True) or Client(ignore_versions=[...])"
     )
+
+
+def check_scheduler_can_load(pickled: bytes, client: Connection) -> None:
+    """Only the libraries that it names count, and Python only if it has code."""
+    modules = {each: each for each in LIBRARIES} | {"python": bytecode.__name__}
+    own = parts(client.link.environment)
+    named = (
+        each
+        for each, module in modules.items()
+        if re.search(rb"\x8c.%b[.\x94]" % module.encode(), pickled, re.DOTALL)  # a short string
+    )
+    ours = text_of({each: own[each] for each in named if each in own})
+    if text := difference(ours, environment_of(client.link.welcome.versions[0])):
+        raise EnvironmentMismatch(
+            f"this call would run beside the scheduler, which has {text}. "
+            "Submit it as a task, or use a scheduler from this client's environment"
+        )

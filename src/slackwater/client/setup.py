@@ -14,7 +14,13 @@ from msgspec import convert
 from slackwater.client import work
 from slackwater.client.arguments import Workers, refuse
 from slackwater.client.asynchronous import start_thread
-from slackwater.client.errors import ClusterError, LimitExceeded, TeardownError, complain_of_losses
+from slackwater.client.errors import (
+    ClusterError,
+    EnvironmentMismatch,
+    LimitExceeded,
+    TeardownError,
+    complain_of_losses,
+)
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
@@ -132,7 +138,8 @@ class SettingUp(Operations):
         outcomes = self.run(function, *args, on_error="return")
         errors = {url: each for url, each in outcomes.items() if isinstance(each, Exception)}
         for error in errors.values():
-            if not isinstance(error, ClusterError):
+            is_refused = isinstance(error, EnvironmentMismatch) and function is setup.check_plugin
+            if is_refused or not isinstance(error, ClusterError):
                 raise error
         return {url: each for url, each in outcomes.items() if url not in errors}
 

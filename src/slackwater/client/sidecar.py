@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded
+from slackwater.client.provenance import check_scheduler_can_load
 from slackwater.config.limits import MAX_SIDECAR_BYTES
 from slackwater.serialization import classes, unpack_exception
 
@@ -37,6 +38,7 @@ class RunningOnScheduler(Connection):
         call = classes.dumps((function, args, kwargs))
         if len(call) > MAX_SIDECAR_BYTES:
             raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
+        check_scheduler_can_load(call, self)
         self.session.check()
         result, raised = classes.loads(self.link.run(self.link.call_sidecar(call, shared), None))
         if raised:

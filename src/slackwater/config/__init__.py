@@ -1,1 +1,1 @@
-"""Settings, fixed limits, and the versions that must agree across a cluster."""
+"""Settings, fixed limits, and the versions of what is installed."""

@@ -1,4 +1,4 @@
-"""The versions that must agree across a cluster for pickles to mean the same everywhere."""
+"""The versions that say whether pickles mean the same here as elsewhere."""
 
 from __future__ import annotations
 
@@ -14,7 +14,8 @@ def versions() -> dict[str, str]:
     found = {"python": platform.python_version()}
     for folder in filter(os.path.isdir, sys.path):
         for entry in os.listdir(folder):
-            name, _, version = entry.removesuffix(".dist-info").partition("-")
-            if name in _PACKAGES and entry.endswith(".dist-info"):
+            stem, kind = os.path.splitext(entry)
+            name, version, *_ = f"{stem}-".split("-")
+            if name in _PACKAGES and version and kind in (".dist-info", ".egg-info"):
                 found.setdefault(name, version)
     return found

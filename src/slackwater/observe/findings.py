@@ -24,6 +24,11 @@ def problems(status: Status) -> list[str]:
     elif not status.workers:
         found.append("No worker is connected.")
     found += _silences(status) + _storage(status) + _standbys(status) + _obstacles(status)
+    found += [
+        f"No worker has {each.id}, for {count_text(each.running_jobs, 'job')} that can't go on."
+        for each in status.environments
+        if status.workers and not (each.workers or status.recovering)
+    ]
     if store := status.store:
         found += [f"The store is failing: {store.error}."] if store.error else []
         found += [f"{w} can't write to the store: {e}." for w, e in store.worker_errors.items()]

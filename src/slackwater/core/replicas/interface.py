@@ -69,6 +69,11 @@ class Node:
         worker, key = self._worker, result._record.key
         return key in worker.held or key in worker.asked or key in worker.incoming
 
+    def may_use(self, result: Result) -> bool:
+        """Whether it has the environment of the latest task that takes this result."""
+        users = result._record.dependents or [result._record.task]
+        return users[-1].group.session.environment == self._worker.environment
+
     def needs(self, result: Result) -> bool:
         """Whether a task that it has been sent takes this result."""
         wanted = result._record

@@ -79,7 +79,7 @@ class Spread(Policy):
         nodes, reason = list(view.emptiest()), f"{result.waiters} tasks wait for it"
         reached = {node.machine for node in nodes if node.holds(result) or node.dropped(result)}
         for node in nodes:
-            if node.open and node.machine not in reached:
+            if node.open and node.machine not in reached and node.may_use(result):
                 reached.add(node.machine)
                 yield Add(result, node, reason)
 
