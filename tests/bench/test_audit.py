@@ -149,3 +149,19 @@ def test_loopback_traffic_is_seen():
                 sender.sendall(bytes(10_000))
                 peer.recv(10_000, socket.MSG_WAITALL)
         assert audit.usage().loopback >= 1_000_000
+
+
+def test_a_program_that_is_being_started_does_not_count_its_parents_memory_again(tmp_path):
+    os.mkfifo(hold := str(tmp_path / "hold"))
+    waits = f"[(os.POSIX_SPAWN_OPEN, 0, {hold!r}, os.O_RDONLY, 0)]"
+    spawn = f"os.posix_spawn('/bin/true', ['true'], {{}}, file_actions={waits})"
+    with node() as (pid, do):
+        do("heap = bytearray(b'x') * 60 * MIB")
+        alone = memory_of([pid])
+        do(f"print(flush=True); {spawn}; os._exit(0)")
+        try:
+            (child,) = eventually(lambda: process_tree(pid)[1:])
+            eventually(lambda: ") S " in Path(f"/proc/{child}/stat").read_text())
+            assert memory_of([pid, child]) == pytest.approx(alone, abs=10 * MIB)
+        finally:
+            os.close(os.open(hold, os.O_WRONLY))

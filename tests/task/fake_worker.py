@@ -17,6 +17,7 @@ import msgspec
 import xxhash
 
 from slackwater import program
+from slackwater.bench.audit import is_in_parents_memory
 from slackwater.config.limits import GIB, INLINE_BYTES, MIB, PAGE
 from slackwater.protocol.base import Output, as_checksum
 from slackwater.protocol.live import Loaded
@@ -178,7 +179,7 @@ class FakeWorker:
     def held_by_tree(self):
         """As measured from outside, with a page that several processes share counted once."""
         pids, total = list(process_tree(self.process.pid)), 0
-        for pid in pids:
+        for pid in itertools.filterfalse(is_in_parents_memory, pids):
             with contextlib.suppress(OSError, IndexError):
                 file, field = ("smaps_rollup", "Pss_Anon:") if pids[1:] else ("status", "RssAnon:")
                 total += (

@@ -99,6 +99,15 @@ def process_tree(root: int) -> list[int]:
     return tree
 
 
+def is_in_parents_memory(pid: int) -> bool:
+    """As a program is between vfork and exec, when /proc shows all that memory as its own too.
+
+    Only then are all their sizes the same, since a true fork starts without the pages of files.
+    """
+    parent = _read(f"/proc/{pid}/stat").rpartition(") ")[2].split()[1:2]
+    return bool(parent) and _read(f"/proc/{pid}/statm") == _read(f"/proc/{parent[0]}/statm")
+
+
 def memory_of(pids: Sequence[int], exact: bool = True) -> int:
     """What these processes hold that the kernel can't reclaim. A shared file counts once.
 
@@ -107,6 +116,8 @@ def memory_of(pids: Sequence[int], exact: bool = True) -> int:
     anonymous = most_mapped = 0
     files: dict[tuple[int, int], int] = {}
     for pid in pids:
+        if exact and pid != pids[0] and is_in_parents_memory(pid):
+            continue
         status = read_counters(f"/proc/{pid}/status", "RssAnon", "RssShmem")
         if exact:
             anonymous += read_counters(f"/proc/{pid}/smaps_rollup", "Pss_Anon")["Pss_Anon"] * KIB
