@@ -32,6 +32,8 @@ SPARE_BYTES = MIB
 WORTH_FREEING = 16 * MIB
 
 # Yields seconds to wait, or a message whose answer it is then sent.
+READ_SECONDS = 0.3
+
 Step = float | link.FromSlot | link.Outcome | NeedMemory
 Steps = Generator[Step, Any, None]
 
@@ -50,7 +52,7 @@ class Slot:
         self._kept = FORK_BYTES if is_fork else FRESH_BYTES  # imports and leaks
         self._peak = self._suit = self._most_held = 0
         self._is_waiting = False  # for memory
-        self._ended = False
+        self._ended = self._is_away = False
         self._attempt: Attempt | None = None
         self._held: list[link.ToSlot | ToGate | None] = []  # until the lease is renewed
         self._steps = self._serve()
@@ -202,6 +204,8 @@ class Slot:
                 self._hold(self._allowance)
             for position, each in zip(positions, inputs, strict=True):
                 read[position] = each.checksum
+            if habits.reads:
+                yield from self._read()
             if task.deed is None or run <= habits.raises:
                 yield seconds / habits.steps
             else:
@@ -224,6 +228,16 @@ class Slot:
         if writes and task.has_differed and not task.is_repeatable:
             task.excuse(Cause.DIVERGED)
         return link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
+
+    def _read(self) -> Steps:
+        worker, self._is_away = self._worker, True
+        worker.slot_said(self._index, link.Away())
+        yield READ_SECONDS
+        yield from self._ask(link.Back())
+        self._is_away = False
+        running = [e for e in worker.slots.values() if e.task and not (e._is_away or e._ended)]
+        if len(running) > worker.settings.slots:
+            raise Violation(f"{worker.name} runs more tasks than it has slots")
 
     def _grow(self, size: int, stage: Stage) -> Steps:
         """Half of all tasks ask for it at once. The rest find out as they go."""

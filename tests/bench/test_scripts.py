@@ -32,6 +32,7 @@ TINY = {
     "placement": ("--seeds 1", "SCENARIOS = {'tiny': Scenario(_of(shapes.nightly, 8), 2)}"),
     "plot": ("", ""),
     "policies_cost": ("", "WORKERS, CYCLES = 8, 1"),
+    "remote_reads": ("slackwater", "LATENCY, FILES, ROWS, WORKERS, SLOTS = 0, 2, 10, 1, 1"),
     "restart": ("--tasks 3000", ""),
     "scheduler_alone": (
         "--workers 1 --tasks 200 --pace-ms 1 --idle-seconds 0; "

@@ -26,6 +26,7 @@ LIBRARIES = {
     "sklearn": 10 * MIB,
     "torch": 130 * MIB,
     "xarray": 10 * MIB,
+    "zarr": 10 * MIB,
 }
 
 

@@ -182,6 +182,14 @@ class Secede(Message):
     blocked: bool = False  # it waits for a lock or the like, so its end can't be counted on
 
 
+class Away(Message):
+    """One of Dask's readers waits for storage, and runs nothing until Back has been answered."""
+
+
+class Back(Message):
+    """Granted answers this, once the task has a slot."""
+
+
 class Result(Message):
     size: int
     checksum: int
@@ -231,7 +239,7 @@ class WentOn(Record):
 
 _Answers = Granted | Access | MayGoOn
 ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
-_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn
+_Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn | Away | Back
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied

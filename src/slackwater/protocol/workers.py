@@ -98,6 +98,7 @@ class Health(Message):
     reading: float = 0.0  # seconds in which an exchange's readers waited for its disk
     disk_size: int = 0  # bytes that its disk would take if nothing else were on it
     packed: int = 0  # plain bytes that are packed in memory, and have a place kept on disk
+    lent: int = 0  # slots that readers have lately lent at once, while they waited for storage
 
 
 class Locate(Message):

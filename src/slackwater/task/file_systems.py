@@ -38,6 +38,10 @@ def survive_forks(asyn: Any) -> None:
     os.register_at_fork(after_in_child=_forget_sessions)
 
 
+def are_any() -> bool:
+    return bool(_made)
+
+
 def is_own(thread: threading.Thread) -> bool:
     return (asyn := sys.modules.get("fsspec.asyn")) is not None and thread is asyn.iothread[0]
 

@@ -45,6 +45,7 @@ from slackwater.task.live.kept import Kept
 from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
+from slackwater.task.readers import Readers
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
 from slackwater.task.twins import Originals
@@ -81,6 +82,7 @@ class Slot:
         self._effects = Effects(self._allowance, files.removesuffix("-files"))  # or the spill file
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
+        self._readers = Readers(self._link)
         self._zombies_counted_at = 0.0
         self._is_twin = False
         self._originals: Originals | None = None

@@ -307,6 +307,8 @@ class WorkerMachine:
         if self.health.paused:
             pausing.update(self.admission.blocked)
         self._seceding.advance()
+        if self._tasks.lending.is_on or self.health.lent:
+            self._lend()
         if [slot for slot in self.slots.all if slot.leak > MIB or slot.is_spent]:
             self._retire_processes()
         self.admission.advance(pausing.queue_depth)
@@ -322,6 +324,13 @@ class WorkerMachine:
             self._effects.append(self._departure.exit(self.health.dismissed))
         if self.slots.queue:
             self._offer()
+
+    def _lend(self) -> None:
+        lending, admission = self._tasks.lending, self.admission
+        lending.advance(admission.blocked or admission.holding_back or bool(self.health.paused))
+        if self.health.lent != lending.most:
+            self.health.lent = lending.most
+            self._report_health()
 
     def _retire_processes(self) -> None:
         """One that is spent or leaks must rest, to be replaced."""
@@ -360,6 +369,8 @@ class WorkerMachine:
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()
         self._seceding.tick(stuck)
+        if reader := self._tasks.lending.tick():
+            self._tasks.oust(reader)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)

@@ -11,6 +11,7 @@ from slackwater.core.worker.board import Board, Cards
 from slackwater.core.worker.effects import Copy, Cull
 from slackwater.core.worker.events import SlotDied
 from slackwater.core.worker.extents import footprint
+from slackwater.core.worker.lending import Lending
 from slackwater.core.worker.lingering import Lingering
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
@@ -55,6 +56,7 @@ class Tasks:
         self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
         self.lingering = Lingering()
         self.board = Board(store, slots, cards, self.finish)
+        self.lending = Lending(store, slots)
         self._queueing = Queueing(slots.queue)
         self._ledger = store.ledger
         self._store = store
@@ -109,6 +111,10 @@ class Tasks:
                 self._slots.secede(slot, message)
                 if message.waits and slot.suit in self._slots.suits:  # it has no slot to go on in
                     self.board.clear()
+            case process.Away():
+                self.lending.away(slot)
+            case process.Back():
+                self.lending.back(slot)
             case process.MayGoOn():
                 self._doubts.append((self._store.now, slot, slot.task))
                 self._renew()
@@ -255,6 +261,8 @@ class Tasks:
             copy.stays = result.stays
             slot.kept.append(copy)
         self.board.note_time(result.seconds)
+        if self.lending.is_on:
+            self.lending.finished(task, result.seconds)
         self._leave(slot, result.tainted, goes_on)
         self._forget(task)
         self._store.add(copy)

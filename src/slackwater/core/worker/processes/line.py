@@ -293,7 +293,10 @@ class Line:
         )
         spared = self._common.identity.slots - 1  # copies; but for a moment there is one more
         if size < usable * min(spared / 8, 1 / 3) and size * spared > usable // WORTH_SHARING:
-            self.share(list(self._wanted))
+            self.share_libraries()
+
+    def share_libraries(self) -> None:
+        self.share(list(self._wanted))
 
     def share(self, modules: list[str]) -> None:
         """Each is tried once, whether or not it can be imported."""

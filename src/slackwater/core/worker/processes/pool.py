@@ -53,7 +53,8 @@ class Pool:
 
     @property
     def free_slots(self) -> int:
-        return self.count - len([each for each in self.all if each.task and not each.has_seceded])
+        taken = [each for each in self.all if each.task and not (each.has_seceded or each.has_lent)]
+        return self.count - len(taken)
 
     @property
     def seceded(self) -> list[Process]:
@@ -280,13 +281,15 @@ class Pool:
         ]:
             unclaimed[0].claim = task
             return
+        if lent := sum(each.has_lent for each in self.all):
+            line.share_libraries()
         if not holder and sum(each.origin is None for each in self.all) >= MOST_FRESH:
             line.share(["cloudpickle"])  # so that there is a template
         if line.is_importing and not holder:  # it would import for itself
             return
         origin = holder.process if holder else line.origin
         short, idle = size_at_start(origin) - self._ledger.available, self._idle()
-        is_many = len(self.all) >= 2 * self.count + len(self.seceded)
+        is_many = len(self.all) >= 2 * self.count + len(self.seceded) + lent
         if short > 0 and self.tree.ending:
             return
         if idle and (short > 0 or is_many):

@@ -75,6 +75,7 @@ class Process(Account):
     taken: list[Value] = field(default_factory=list)  # the inputs that are kept loaded
     offered: list[Value] = field(default_factory=list)  # others wait until it says Loaded
     is_blocked: bool = False  # it keeps its slot, but waits for a lock or the like
+    has_lent: bool = False  # its slot, while it waits for storage
     has_seceded: bool = False  # it has given up its slot, for now
 
     @property

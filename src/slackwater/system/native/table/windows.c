@@ -17,7 +17,7 @@ static i64 window_of(Task *task, Any worker, double seconds) {
     if (size && room) /* inputs come early, and push out others [tall-anomalies] */
         queued = MIN(queued, (i64)(NUMBER(PLACING, WINDOW_ROOM) * room / size) - slots);
     double least = NUMBER(PLACING, LEAST_QUEUED) * slots;
-    return slots + MAX(queued, (i64)least + ((i64)least < least));
+    return slots + INT(GET(worker, health), lent) + MAX(queued, (i64)least + ((i64)least < least));
 }
 
 static void enter_window(Any self, Task *task, Any share, Any worker) {

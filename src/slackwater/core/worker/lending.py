@@ -1,0 +1,94 @@
+"""Lends the slot of one of Dask's readers while it waits for storage, so that its core has work.
+
+The reader keeps its process and its memory, and goes on only once it has a slot again. So no more
+tasks run than there are slots. See journal/waiting-for-storage.md.
+"""
+
+from __future__ import annotations
+
+from slackwater.core.worker.processes.process import Process
+from slackwater.core.worker.records import Task
+from slackwater.core.worker.slots import Slots
+from slackwater.core.worker.store import Store
+from slackwater.protocol.slots import Granted
+
+MOST_A_SLOT, MOST_BEYOND_SLOTS = 7, 24  # loans at once
+PROCESS_SECONDS = 0.2  # of waiting, which is worth one more process and its client for the storage
+BRIEF_SECONDS = 2.0  # in a slot; a reader would wait too long for a task that takes more
+MOST_IN_PROCESSES = 0.5  # of memory, for another loan
+IDLE_SECONDS = 2.0  # with no wait, after which it starts afresh
+STUCK_SECONDS = 1.0
+
+
+class Lending:
+    def __init__(self, store: Store, slots: Slots) -> None:
+        self.is_on = False  # a reader has waited lately
+        self.most = 0  # loans at once since then; the scheduler sends as many more tasks
+        self._store = store
+        self._slots = slots
+        self._away: dict[Process, tuple[Task, float]] = {}  # since when
+        self._back: dict[Process, Task] = {}  # these wait for a slot
+        self._waited: dict[Task, float] = {}
+        self._is_brief: dict[int, bool] = {}  # by group
+        self._in_all = self._latest = self._moved_at = 0.0
+
+    def away(self, slot: Process) -> None:
+        if (task := slot.task) and not (task.run.once or task.run.sets_up or task.reasons):
+            self.is_on, self._away[slot] = True, (task, self._store.now)
+
+    def back(self, slot: Process) -> None:
+        if slot not in self._away:
+            return self._slots.tell(slot, Granted())
+        (task, since), now = self._away.pop(slot), self._store.now
+        self._waited[task] = self._waited.get(task, 0.0) + now - since
+        self._in_all, self._latest = self._in_all + now - since, now
+        self._back[slot], slot.has_lent = task, False
+
+    def finished(self, task: Task, seconds: float) -> None:
+        is_brief = seconds - self._waited.pop(task, 0.0) < BRIEF_SECONDS
+        self._is_brief[task.run.group] = is_brief
+
+    def advance(self, is_short: bool) -> None:
+        """Comes before tasks are started. `is_short` says that some task lacks memory."""
+        slots, present = self._slots, set(self._slots.all)
+        self._away = {p: e for p, e in self._away.items() if p.task is e[0] and p in present}
+        self._back = {p: task for p, task in self._back.items() if p.task is task and p in present}
+        free = slots.count - len(self._running()) if self._back else 0
+        for slot in sorted(self._back, key=lambda each: each.started)[: max(free, 0)]:
+            del self._back[slot]
+            slots.tell(slot, Granted())
+        loans = 0 if is_short or not self._away else self._most_loans()
+        for number, slot in enumerate(self._away):
+            slot.has_lent = number < loans
+        self.most = max(self.most, min(loans, len(self._away)))
+
+    def tick(self) -> Process | None:
+        """Returns a reader that must start again: those who have the slots wait for its memory."""
+        now = self._store.now
+        if not (self._away or self._back) and now > self._latest + IDLE_SECONDS:
+            self.is_on, self.most, self._in_all = False, 0, 0.0
+            self._is_brief.clear()
+        tasks = {each.task for each in self._slots.all}
+        self._waited = {task: seconds for task, seconds in self._waited.items() if task in tasks}
+        back = [slot for slot, task in self._back.items() if slot.task is task and task in tasks]
+        if not back or self._store.leaving or not all(e.waiting_since for e in self._running()):
+            self._moved_at = now
+        is_stuck = now > self._moved_at + STUCK_SECONDS
+        return max(back, key=lambda each: each.started) if is_stuck else None
+
+    def _running(self) -> list[Process]:
+        """Not those that wait for a lock or the like, as they may be waiting for a reader."""
+        busy = [e for e in self._slots.all if e.task and not (e.has_seceded or e.is_blocked)]
+        return [each for each in busy if each not in self._away and each not in self._back]
+
+    def _most_loans(self) -> int:
+        slots, now = self._slots, self._store.now
+        if not all(self._is_brief.get(task.run.group) for task in slots.queue):
+            return 0
+        waited = self._in_all + sum(now - since for _, since in self._away.values())
+        worth = max(int(waited / PROCESS_SECONDS), len(slots.all) - slots.count)
+        sizes = [max(each.held, each.expected) for each in slots.all if each.task]
+        room = MOST_IN_PROCESSES * self._store.ledger.usable - sum(sizes)
+        room -= sum(each.held for each in slots.parents)
+        fit = len(sizes) - slots.count + int(room * len(sizes) // max(sum(sizes), 1))
+        return min(worth, fit, MOST_A_SLOT * slots.count, slots.count + MOST_BEYOND_SLOTS)

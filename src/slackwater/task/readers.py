@@ -1,0 +1,135 @@
+"""Tells the worker while one of Dask's readers waits for storage: see core/worker/lending.py.
+
+fsspec and zarr each have one function through which a thread waits for their event loop. The
+task's stack shows whose wait it is. No slot is given up while a function of the user's is on it.
+"""
+
+from __future__ import annotations
+
+import functools
+import sys
+import threading
+import time
+from collections.abc import Awaitable, Callable
+from types import FrameType
+from typing import Any
+
+from slackwater.protocol.slots import Away, Back
+from slackwater.system.imports import after_import
+from slackwater.task import file_systems, worker
+from slackwater.task.link import Link
+
+LOOK_SECONDS = 0.01  # between looks at a wait
+MOST_BUSY = 0.25  # of a core, for a process that only waits
+_OURS = {"dask", "slackwater"}
+_READERS = {
+    *("getter", "read_block_from_file", "file_to_blocks", "read_json_file", "read_json_chunk"),
+    *("read_partition", "_fragment_to_table", "_are_alike"),
+}
+_LIBRARIES = {
+    *("fsspec", "s3fs", "gcsfs", "adlfs", "zarr", "xarray", "pandas", "pyarrow", "numpy", "toolz"),
+    *("contextlib", "functools", "threading", "concurrent", *_OURS),
+    *("gzip", "bz2", "lzma", "_compression", "compression"),
+}
+_WAITS_FOR_THREADS = "pyarrow.", "dask.dataframe.io.parquet.arrow", "slackwater.task.arrow_datasets"
+
+
+class Readers:
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._away: worker.Task | None = None
+        after_import("fsspec.asyn", self._watch_fsspec, needed_by="fsspec")
+        after_import("zarr.core.sync", self._watch_zarr, needed_by="zarr")
+
+    def _watch_fsspec(self, module: Any) -> None:
+        wait = module.sync
+
+        @functools.wraps(wait)
+        def sync(loop: Any, func: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+            def start(*args: Any, **kwargs: Any) -> Any:
+                return self._watched(func(*args, **kwargs), threading.get_ident())
+
+            try:
+                return wait(loop, start, *args, **kwargs)
+            finally:
+                self._come_back()
+
+        module.sync = sync
+
+    def _watch_zarr(self, module: Any) -> None:
+        wait = module.sync
+
+        @functools.wraps(wait)
+        def sync(coro: Any, *args: Any, **kwargs: Any) -> Any:
+            if file_systems.are_any():  # or its store is local
+                coro = self._watched(coro, threading.get_ident())
+            try:
+                return wait(coro, *args, **kwargs)
+            finally:
+                self._come_back()
+
+        module.sync = sync
+
+    async def _watched(self, work: Awaitable[Any], thread: int) -> Any:
+        """On the library's loop. `thread` waits for it."""
+        loop, task = sys.modules["asyncio"].get_running_loop(), worker.task
+        timer: Any
+
+        def look(used: float) -> None:
+            nonlocal timer
+            is_idle = (now := time.process_time()) - used < MOST_BUSY * LOOK_SECONDS
+            if not is_idle or self._leave(task, thread):
+                timer = loop.call_later(LOOK_SECONDS, look, now)
+
+        timer = loop.call_later(LOOK_SECONDS, look, time.process_time())
+        try:
+            return await work
+        finally:
+            timer.cancel()
+
+    def _leave(self, task: worker.Task | None, thread: int) -> bool:
+        """Returns whether to look again, as another thread's wait may end before this one."""
+        if not self._link.lock.acquire(blocking=False):
+            return True
+        try:
+            # One that has used a client may hold a lock, which those in the slots would wait for.
+            if task is None or task is not worker.task or task.access or task.is_ending:
+                return False
+            main = threading.main_thread().ident or 0
+            if self._away is not task:
+                if not is_reading(sys._current_frames()[main], thread == main):
+                    return False
+                if self._come_back not in task.at_end:
+                    task.at_end.append(self._come_back)
+                self._away = task
+                self._link.send(Away())
+            return thread != main
+        finally:
+            self._link.lock.release()
+
+    def _come_back(self) -> None:
+        if self._away is not None:
+            with self._link.lock:
+                if self._away is not None and self._away is worker.task:
+                    began = time.perf_counter()
+                    self._link.exchange(Back())
+                    self._link.seconds_waited += time.perf_counter() - began
+                self._away = None
+
+
+def is_reading(frame: FrameType | None, waits_itself: bool) -> bool:
+    """Whether a task with this stack is in one of Dask's readers, and in no code of the user's.
+
+    Arrow reads on threads of its own, while the call that started them waits.
+    """
+    found = False
+    while frame is not None:
+        module = str(frame.f_globals.get("__name__"))
+        if module == "slackwater.task.execution":
+            return found
+        package = module.partition(".")[0]
+        if package not in _LIBRARIES or not (waits_itself or module.startswith(_WAITS_FOR_THREADS)):
+            return False
+        found |= package in _OURS and frame.f_code.co_name in _READERS
+        frame, waits_itself = frame.f_back, True
+    return False

@@ -1,0 +1,69 @@
+"""A reader lends its slot while it waits for storage."""
+
+import pytest
+
+from slackwater.core.worker.effects import Tell
+from slackwater.protocol.slots import Away, Back, Granted, Result, Secede
+from tests.core.node import CHECKSUM
+from tests.core.test_admission import Busy
+
+
+def index_of(node, key):
+    return next(p.index for p in node.machine.slots.all if p.task and p.task.run.key == key)
+
+
+def went_on(node):
+    return any(each.slot == 0 and each.message == Granted() for each in node.orders)
+
+
+def with_a_reader(first_took=0.1, size=20, **next_task):
+    """Task 1 has ended, 2 waits for storage, and 3 has come."""
+    node = Busy(slots=1)
+    node.run(1)
+    node.says(0, Away()), node.says(0, Back()), node.says(0, Result(1, CHECKSUM, first_took, b"x"))
+    node.run(2)
+    assert node.grows(0, size)
+    node.says(0, Away())
+    node.wait(0.5)
+    node.run(3, **next_task)
+    node.settle()
+    node.orders.clear()
+    return node
+
+
+def test_it_goes_on_once_the_slot_is_free_and_before_any_queued_task():
+    node = with_a_reader()
+    assert node.running == [2, 3] and node.health.lent == 1
+    node.run(4)
+    node.says(0, Back())
+    assert not went_on(node)
+    node.finishes(index_of(node, 3))
+    assert went_on(node) and node.running == [2]
+    node.finishes(0)
+    node.wait(3)
+    assert node.health.lent == 0
+
+
+@pytest.mark.parametrize("reason", [{"first_took": 60.0}, {"group": 7}, {"size": 400}], ids=str)
+def test_no_loan_is_made_to_a_long_or_unknown_task_or_without_ample_memory(reason):
+    node = with_a_reader(**reason)
+    node.says(0, Back())
+    assert node.running == [2] and went_on(node)
+
+
+def test_it_goes_on_while_the_borrower_waits_for_a_lock():
+    node = with_a_reader()
+    node.says(0, Back())
+    node.says(index_of(node, 3), Secede(False, [], blocked=True))
+    assert went_on(node)
+
+
+def test_it_starts_again_if_the_borrower_needs_its_memory():
+    node = with_a_reader(size=200)
+    node.says(0, Back())
+    assert not node.grows(borrower := index_of(node, 3), 850)
+    for _ in range(3):
+        node.wait(0.5)
+    node.take(Tell)
+    node.settle()
+    assert node.running == [3] and node.grows(borrower, 850)
