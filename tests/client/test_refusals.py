@@ -55,5 +55,5 @@ def test_an_upload_waits_for_room_and_then_fails(linked, monkeypatch):
     monkeypatch.setattr(link, "FULL_SECONDS", 0.05)
     scheduler.put_error, scheduler.put_full = "the disk is full", True
     with pytest.raises(ClusterFull, match="the disk is full"):
-        client.submit(neg, np.arange(100_001)).result()
+        client.submit(neg, np.arange(100_001)).result(30)
     assert future.status == "pending"

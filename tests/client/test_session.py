@@ -256,9 +256,11 @@ def test_unacknowledged_work_holds_the_sender_back(scheduler, client, background
 
 def test_a_refused_upload_fails_only_its_own_call(scheduler, client):
     scheduler.put_error = "the disk is full"
-    for _ in range(2):
+    for _ in range(3):
         with pytest.raises(ClusterError, match="the disk is full"):
-            client.submit(neg, np.arange(100_000))
+            client.submit(neg, np.arange(1_000_000))
+        with pytest.raises(ClusterError, match="the disk is full"):
+            client.submit(neg, np.arange(100_000), pure=False).result(30)
     assert scheduler.expect(Release) == Release(1, [])
     assert client.status == "running"
 

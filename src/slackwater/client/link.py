@@ -356,6 +356,7 @@ class Link:
         while silent < SILENT_TICKS:
             self._spoke = False
             await asyncio.sleep(TICK_SECONDS)
+            self.session.repeats.forget()
             self._flush()  # in case Ctrl-C cut a wake-up short
             if not self._spoke:
                 channel.send([Ping()])

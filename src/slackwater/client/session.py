@@ -28,6 +28,7 @@ import msgspec
 from slackwater.client.errors import ClusterError, ClusterFull, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
 from slackwater.client.refusals import Refusals
+from slackwater.client.repeats import Repeats
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
@@ -124,6 +125,7 @@ class Session:
         self.last_id = self.next_id + (1 << COUNTER_BITS) - 1
         self.unsettled: set[int] = set()  # receipts that are in use; shared with its successors
         self.leases: dict[int, HeldLease] = {}  # those of them that are leases; shared likewise
+        self.repeats = Repeats()
         self._former: list[int] = []
         self._wake = wake
         self._posted: deque[Outgoing | Hold] = deque()
@@ -185,9 +187,18 @@ class Session:
         """The next call of this function starts a new job."""
         self._calls.pop(name, None)
 
-    def send(self, change: Change, uploads: Uploads = (), reply: Reply[None] | None = None) -> None:
-        """Queues an UNNUMBERED change. `reply` is set once the scheduler has it on disk."""
-        size = _size_of(change)
+    def send(
+        self,
+        change: Change,
+        uploads: Uploads = (),
+        reply: Reply[None] | None = None,
+        copied: int = 0,
+    ) -> None:
+        """Queues an UNNUMBERED change. `reply` is set once the scheduler has it on disk.
+
+        `copied` counts the bytes of its uploads that nothing else keeps alive.
+        """
+        size = _size_of(change) + copied
         with self._room:
             while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
                 if self._stall:
@@ -269,6 +280,7 @@ class Session:
 
     def _post(self, item: Outgoing) -> None:
         if type(item.message) not in (Submit, Collect):  # anything else may look at what is held
+            self.repeats.forget(older_than=0)
             self.stop_lingering()
         self._posted.append(item)
         self.check()  # after the append: either `end` finds the item, or this finds the error
@@ -466,6 +478,12 @@ class Session:
 
     def _fail_batch(self, change: Message, wanted: list[int], failure: Failure | Exception) -> None:
         self.holds.end(wanted, failure)
+        refused = set(wanted)
+        for number, item in list(self._requests.items()):  # the scheduler could not say why
+            if isinstance(item.message, Collect) and not refused.isdisjoint(item.message.keys):
+                assert item.reply is not None
+                self._give_up(number)
+                item.reply.set_exception(as_exception(failure))
         if isinstance(change, Submit) and isinstance(failure, Failure):
             self._fail_job(change.job, failure)
 

@@ -15,6 +15,7 @@ import numpy as np
 from slackwater.client.session import Uploads
 from slackwater.config.limits import PUT_RUN_BYTES
 from slackwater.net.blobs import receive_result
+from slackwater.net.channel import framed
 from slackwater.net.links import Pool
 from slackwater.protocol.clients import Value
 from slackwater.protocol.transfers import Get, Put, PutDone
@@ -67,10 +68,10 @@ class Transfers:
 
     async def _put(self, run: Uploads) -> PutDone:
         async with self._putting, self._pool.channel(self._scheduler) as channel:
+            parts: list[memoryview] = []
             for key, value in run:
-                channel.send(Put(key, value.size, value.checksum()))
-                for part in value.parts:
-                    await channel.send_bytes(part)
+                parts += [framed(Put(key, value.size, value.checksum())), *value.parts]
+            await channel.send_bytes(*parts)
             return max([await channel.receive(_PUT_DONE) for _ in run], key=_ERROR)
 
     async def fetch(self, values: list[Value], fetched: Fetched) -> None:

@@ -18,7 +18,7 @@ from dask.base import get_annotations
 from dask.utils import funcname
 from msgspec.structs import replace
 
-from slackwater.client import lenders
+from slackwater.client import lenders, repeats
 from slackwater.client.connection import Connection
 from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import as_exception
@@ -34,11 +34,13 @@ from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.graph.marks import with_mark
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Contain, Options, Submit
+from slackwater.serialization import Serialized
 from slackwater.task.worker import seceded
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
 SET_UP = "client.run"  # the name of such jobs
 UPLOAD_WINDOW_BYTES = 64 * MIB
+COPIED_BYTES = 4 * MIB  # of a call's uploads: copying those is quicker than waiting for a disk
 
 
 class Job:
@@ -49,10 +51,13 @@ class Job:
         self.name, self.steps = name, 0
         self.kit = b""
         self.began = time.monotonic()
+        self.may_copy = COPIED_BYTES
         self._number = number
         self._first_id = session.next_id
         self._held: set[int] = set()
         self._borrowed: list[Lease] = []
+        self._arguments: dict[repeats.Name, Lease | None] = {}
+        self._repeated: list[int] = []  # those of them that it is the first to hold
         self._owners: list[Any] = []  # see `lenders`
         self._uploading: deque[tuple[Reply[None], int]] = deque()  # with their sizes
 
@@ -62,14 +67,29 @@ class Job:
             for batch in batches:
                 futures |= self._want(batch, client)
             self._await_uploads()
+            for name, lease in self._arguments.items():
+                self.session.repeats.note(name, lease)
             lenders.keep(futures.values(), self._owners, self._borrowed)
         except BaseException:
             futures.clear()  # or the traceback would keep the work running
             raise
         return futures
 
+    def share(self, data: Serialized, add: Callable[[], int]) -> int:
+        """Two arguments of one call stay two objects, though they are equal."""
+        name, known = repeats.name_of(self._number, data), self.session.repeats
+        if name in self._arguments or len(self._arguments) >= repeats.MOST_REMEMBERED:
+            return add()
+        key = lease.hold.id if (lease := known.held(name)) else add()
+        if lease is None and name in known:
+            (lease,) = self.session.holds.lease([key])
+            self._repeated.append(key)
+        self._arguments[name] = lease
+        return key
+
     def hold(self, batches: Iterable[Batch], failed: Reply[Failure]) -> dict[Hashable, int]:
         outputs: dict[Hashable, int] = {}
+        self.may_copy = 0  # its caller waits in any case
         for batch in batches:
             if failed.done():
                 raise as_exception(failed.result())
@@ -81,7 +101,10 @@ class Job:
     def _want(self, batch: Batch, client: Connection) -> dict[Hashable, Future[Any]]:
         session, outputs = self.session, batch.outputs
         leases = session.holds.lease(outputs.values())
-        self._send(batch, list(dict.fromkeys(outputs.values())), batch.hold)
+        want = list(dict.fromkeys(outputs.values()))
+        if self._repeated:
+            want += [task.key for task in batch.tasks if task.key in self._repeated]
+        self._send(batch, want, batch.hold)
         session.holds.name(outputs, leases)
         futures: Iterator[Future[Any]]
         futures = map(Future, outputs, leases, repeat(session), repeat(client))
@@ -111,12 +134,15 @@ class Job:
             age=time.monotonic() - self.began,
             kit=self.kit,
         )
-        if batch.uploads:
+        size = sum([value.size for _, value in batch.uploads])
+        if size > self.may_copy:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
-            self._uploading.append((Reply(), sum(value.size for _, value in batch.uploads)))
+            self._uploading.append((Reply(), size))
             session.send(submit, batch.uploads, self._uploading[-1][0])
         else:
-            session.send(submit)
+            self.may_copy -= size
+            copies = [(key, _copy_of(value)) for key, value in batch.uploads]
+            session.send(submit, copies, copied=size)
         for key, futures in batch.contents.items():
             for piece in pieces(futures):
                 session.send(Contain(UNNUMBERED, key, piece))
@@ -139,6 +165,11 @@ class Job:
             with_id = self.session.holds.with_id  # see `lenders.hold`
             self.session.release([id for id in self._held if with_id(id) is None])
         self._borrowed.clear()
+        self._arguments.clear()
+
+
+def _copy_of(value: Serialized) -> Serialized:
+    return Serialized([memoryview(value.tobytes())], value.size)
 
 
 class KnownKeys(Mapping[Hashable, Future[Any]]):
@@ -210,7 +241,8 @@ def _submit_in(
         with job:
             held = session.holds.with_keys(distinct)
             new = [call for key, call in distinct.items() if key not in held]
-            batches = compile_calls(function, new, session.reserve, options) if new else ()
+            share = job.share if len(calls) == 1 and job.name != SET_UP else None
+            batches = compile_calls(function, new, session.reserve, options, share) if new else ()
             made = job.want(batches, client)
     finally:
         session.holds.end_naming(distinct)
@@ -245,6 +277,7 @@ def submit_literals(
             session.pose("replicate", {"keys": list(batch.outputs.values()), **copies})
 
     with Job(session, session.job_for_calls("scatter"), "scatter") as job:
+        job.may_copy = 0  # it waits for the disk in any case
         futures |= job.want(batches(), client)
     return [copy(futures[key]) for key in keys]
 

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 BATCH_BYTES = 2 * MIB
 
 Reserve = Callable[[int], int]  # returns the first of n fresh consecutive cluster keys
+# Gives the key of an equal literal that an earlier call has sent, or else calls for a new one.
+Share = Callable[["Serialized", Callable[[], int]], int]
 # How to pickle a handle, if not as a reference to its result.
 REDUCE_HANDLE: ContextVar[Callable[[Handle], Any] | None] = ContextVar("reduce", default=None)
 

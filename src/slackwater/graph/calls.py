@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 from typing import Any
 
 from slackwater.graph import native
-from slackwater.graph.batch import Batch, Reserve
+from slackwater.graph.batch import Batch, Reserve, Share
 from slackwater.graph.encoding import EncodedStep, Encoder, Scope, unpicklable
 from slackwater.graph.groups import group_of
 from slackwater.graph.moulds import BLANK, blank_value
@@ -22,9 +22,10 @@ def compile_calls(
     calls: Sequence[Call],
     reserve: Reserve,
     options: Options | None = None,
+    share: Share | None = None,
 ) -> Iterator[Batch]:
     encoder, cast_call = Encoder(reserve), native.builtin("cast_call")
-    moulds = encoder.moulds
+    moulds, encoder.share = encoder.moulds, share
 
     def step(name: str, values: Iterable[Any], names: Iterable[str], scope: Scope) -> EncodedStep:
         call = encoder.call((function, *values), tuple(names), scope, together=len(calls) == 1)

@@ -35,6 +35,7 @@ from slackwater.graph.batch import (
     GraphError,
     Handle,
     Reserve,
+    Share,
     split,
 )
 from slackwater.graph.moulds import Cast, Moulds
@@ -47,6 +48,7 @@ from slackwater.graph.nodes import (
     TRANSPARENT,
     Layout,
     Reader,
+    holds_no_object,
     is_fused,
     is_plain,
 )
@@ -126,6 +128,7 @@ class Encoder:
     def __init__(self, reserve: Reserve, reader: Reader | None = None) -> None:
         self.batch = Batch()
         self.moulds = Moulds()
+        self.share: Share | None = None
         self._reserve = reserve
         self._numexpr = uses_numexpr()
         self._reader = reader
@@ -370,7 +373,7 @@ class Encoder:
         optimiser do. But then no other call can share an argument's pickle.
         """
         objects = [at for at, v in enumerate(values) if together and _may_share(v)]
-        if len(objects) > 1:
+        if len(objects) > 1 and not all(holds_no_object(values[at]) for at in objects):
             with suppress(BuriedHandle):
                 whole = self._serialised([values[at] for at in objects], scope, "", 0)
                 rest = [at for at in range(len(values)) if at not in objects]
@@ -388,7 +391,8 @@ class Encoder:
             data = serialize(sent := hazards.guarded(value))
             data = loans.lend(sent, data, self.batch.owners)
         if data.size > EMBEDDED_ARGUMENT_BYTES or self._futures:
-            key = self._literal(data, name or f"{type(value).__name__}-argument", uses)
+            add = partial(self._literal, data, name or f"{type(value).__name__}-argument", uses)
+            key = self.share(data, add) if self.share and not self._futures else add()
             if self._futures:
                 self.batch.contents[key], self._futures = list(self._futures), {}
             self._large[id(value)] = key, value

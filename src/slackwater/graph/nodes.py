@@ -35,6 +35,21 @@ def name_of(key: Hashable) -> str:
     return name
 
 
+def holds_no_object(value: Any) -> bool:
+    """Whether it is a flat container, array or frame, which can share no part with another."""
+    kind = type(value)
+    if kind is dict or kind is list:
+        items = (*value, *value.values()) if kind is dict and len(value) <= FEW_ITEMS else value
+        return len(value) <= FEW_ITEMS and all(map(is_plain, items))
+    name = str(kind.__module__).partition(".")[0], kind.__name__
+    if name == ("numpy", "ndarray"):
+        return not value.dtype.hasobject
+    if name == ("pandas", "Series"):
+        return value.dtype.name != "object" and not value.attrs
+    is_frame = name == ("pandas", "DataFrame") and not value.attrs
+    return is_frame and all(each.name != "object" for each in set(value.dtypes))
+
+
 def is_plain(value: Any, nested: bool = False) -> bool:
     """Small and immutable, like most indexes, shapes and names: it can be written as it is."""
     kind = type(value)

@@ -46,6 +46,11 @@ def _ignore(_: int) -> None:
     pass
 
 
+def framed(message: object) -> memoryview:
+    """For `send_bytes`, so that it leaves in one write with the bytes that it announces."""
+    return memoryview(_LENGTH.pack(len(payload := _encode(message))) + payload)
+
+
 class Decoder(Protocol[T_co]):
     def decode(self, frame: memoryview, /) -> T_co: ...
 

@@ -17,7 +17,7 @@ from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Source
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.blobs import REQUEST_BYTES, announced_size, is_coming, send_slowly
-from slackwater.net.channel import Channel
+from slackwater.net.channel import Channel, framed
 from slackwater.net.links import Pool
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
@@ -134,8 +134,7 @@ class Relay:
         if (source := self._machine.source(key, checksum)) is None:
             channel.send(Blob(ABSENT))
         elif data := source.data or self._uploads.fresh(key, checksum):
-            channel.send(Blob(len(data)))
-            await channel.send_bytes(memoryview(data))
+            await channel.send_bytes(framed(Blob(len(data))), memoryview(data))
         else:
             read = self._from_disk if source.literal else self._from_holder
             read = read if source.batch is None else self._from_journal
