@@ -79,6 +79,14 @@ ORDINARY = {
     "grid-search": ".ordinary.models:GridSearch",
     "predict": ".ordinary.models:Predict",
     "components": ".ordinary.models:Components",
+    "cohorts": ".ordinary.notebooks:Cohorts",
+    "outliers": ".ordinary.notebooks:Outliers",
+    "means": ".ordinary.notebooks:Means",
+    "cells": ".ordinary.notebooks:Cells",
+    "duplicates": ".ordinary.notebooks:Duplicates",
+    "online": ".ordinary.notebooks:Online",
+    "trends": ".ordinary.notebooks:Trends",
+    "selection": ".ordinary.notebooks:Selection",
 }
 TPCH = {f"tpch-{number}": f".tpch.queries:Q{number}" for number in range(1, 23)}
 WORKLOADS = SYNTHETIC | REALISTIC | EXCHANGES | STREAMS | NIGHTS | HOT | ORDINARY | TPCH
