@@ -1,1 +1,1 @@
-"""Twenty small jobs as data scientists write them. All fit in memory."""
+"""Small jobs as data scientists write them. All fit in memory."""

@@ -353,9 +353,12 @@ class Session:
         """Gives up on a change. Its number goes to a harmless one, in case it is sent again."""
         change = item.message
         assert isinstance(change, Change)
+        had_uploads = bool(item.uploads)
         item.message, item.uploads = Release(change.seq, getattr(change, "release", [])), ()
         if isinstance(change, Submit):
             self._fail_batch(change, change.want, failure)
+            if had_uploads:
+                self._fail_collects(set(change.want), failure)
             if isinstance(failure, Failure):
                 self._refusals.add(change, failure, (each.message for each in self._unacknowledged))
         if item.reply is not None:
@@ -478,14 +481,16 @@ class Session:
 
     def _fail_batch(self, change: Message, wanted: list[int], failure: Failure | Exception) -> None:
         self.holds.end(wanted, failure)
-        refused = set(wanted)
-        for number, item in list(self._requests.items()):  # the scheduler could not say why
+        if isinstance(change, Submit) and isinstance(failure, Failure):
+            self._fail_job(change.job, failure)
+
+    def _fail_collects(self, refused: set[int], failure: Failure | Exception) -> None:
+        """The scheduler could not say why it lacks these."""
+        for number, item in list(self._requests.items()):
             if isinstance(item.message, Collect) and not refused.isdisjoint(item.message.keys):
                 assert item.reply is not None
                 self._give_up(number)
                 item.reply.set_exception(as_exception(failure))
-        if isinstance(change, Submit) and isinstance(failure, Failure):
-            self._fail_job(change.job, failure)
 
     def _fail_job(self, job: int, failure: Failure) -> None:
         if (failed := self._jobs.get(job)) and not failed.done():
