@@ -57,6 +57,7 @@ T = TypeVar("T")
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
 CLIENT_SILENCE_PINGS = 15
 HEAVY_SECONDS = 0.001  # a client whose frame takes longer rests for as long as it took
+LONGEST_REST = 16  # times that, while workers queue. A small job's frame may just pass for heavy
 BULK_BYTES = 8 * KIB  # of tasks in a frame, past which a user's clients take turns
 READING_SECONDS = 0.008  # of workers' reports, in one turn of the loop
 SWEEP_SECONDS = 60.0
@@ -260,7 +261,8 @@ class Scheduler:
         if messages and type(messages[-1]) is clients.Collect:
             self._polling.client_waits()
         if (spent := time.thread_time() - began) > HEAVY_SECONDS:
-            await asyncio.sleep(spent + max(self._backlog, self._workers.waited))
+            queueing = max(self._backlog, self._workers.waited)
+            await asyncio.sleep(min(spent + queueing, LONGEST_REST * spent))
 
     def _wake(self) -> None:
         """Deciding waits until all that arrives in this turn of the loop is in."""

@@ -16,7 +16,6 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Answer, ToClient
 
 encode = msgspec.msgpack.Encoder().encode
-_LIST = b"\xdd"  # MessagePack's tag for one whose length follows in four bytes
 
 
 @dataclass(slots=True)
@@ -46,6 +45,7 @@ class History:
         self.dead_batches: list[Batch] = []
         self._batches: dict[int, bytes] = {}
         self._changed: list[Batch] = []
+        self._facts = bytearray()  # theirs, packed, in the order in which they came
         self._values: dict[tuple[int, int], object] = {}
         self._sessions: dict[Session, None] = {}
         self._next = _Waiting()
@@ -70,6 +70,10 @@ class History:
 
     @native
     def _note(self, result: Result, fact: int, packed: bytes, /) -> None: ...
+
+    @native
+    def _rows_of_facts(self) -> list[bytes]:
+        """Takes them, in a row for each changed batch."""
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)
@@ -107,11 +111,8 @@ class History:
         rows: list[Row] = [
             (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
         ]
-        for batch in self._changed:
-            rows.append(
-                (Shelf.FACTS, batch.key, _LIST + batch.fact_count.to_bytes(4) + batch.facts)
-            )
-            batch.facts, batch.fact_count = bytearray(), 0
+        for batch, row in zip(self._changed, self._rows_of_facts(), strict=True):
+            rows.append((Shelf.FACTS, batch.key, row))
         for (shelf, name), value in self._values.items():
             rows.append((shelf, name, None))
             if value is not None:

@@ -257,7 +257,7 @@ class Meaning:
     checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
-@laid_out("live", "kept", "made_in", "fact_count", "files")
+@laid_out("live", "kept", "made_in", "fact_count", "fact_bytes", "place", "files")
 @dataclass(slots=True, eq=False)
 class Batch:
     """One Submit. Its rows leave the journal when its last task is forgotten."""
@@ -272,8 +272,9 @@ class Batch:
     made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
     is_new: bool = False  # no earlier scheduler can have had it
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
-    facts: bytearray = field(default_factory=bytearray)  # packed, and not yet written
-    fact_count: int = 0
+    fact_count: int = 0  # that are not yet written
+    fact_bytes: int = 0
+    place: int = 0  # among the batches that have any
 
 
 @laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size", "number")

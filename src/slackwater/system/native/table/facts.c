@@ -1,7 +1,10 @@
 /* The facts that most tasks have: a checksum, and the bytes of a small result. */
 #include "packing.h"
 
+typedef struct { uint32_t place, size; } Noted; /* comes before each fact in the History's `_facts` */
+
 static void begin_fact(Packer *out, Result *result, int fact) {
+    extend(out, sizeof(Noted));
     pack_list(out, 3), pack_int(out, fact), pack_int(out, result->key);
 }
 
@@ -12,11 +15,16 @@ void add_bytes(Any bytearray, Text text) {
     memcpy(PyByteArray_AsString(bytearray) + used, text.bytes, text.size);
 }
 
-/* Adds it to its batch's next row. */
+/* All batches' facts go in one place, which stays in the cache. */
 static void end_fact(Packer *out, Any history, Result *result, int fact) {
     Any batch = result->task->batch;
-    add_bytes(GET(batch, facts), (Text){out->bytes, out->size});
-    if (ADD(batch, fact_count, 1) == 1) append(GET(history, _changed), batch);
+    if (ADD(batch, fact_count, 1) == 1) {
+        SET_INT(batch, place, length(GET(history, _changed)));
+        append(GET(history, _changed), batch);
+    }
+    Noted noted = {INT(batch, place), out->size - sizeof noted};
+    memcpy(out->bytes, &noted, sizeof noted), ADD(batch, fact_bytes, noted.size);
+    add_bytes(GET(history, _facts), (Text){out->bytes, out->size});
     if (fact == CHECKSUM) SET_INT(batch, made_in, INT(history, taken) + 1);
 }
 
@@ -31,6 +39,25 @@ NATIVE(History__note, 3) {
     PACKER(out);
     begin_fact(out, result, fact), pack_raw(out, text_of(args[2])), end_fact(out, self, result, fact);
     return None;
+}
+
+NATIVE(History__rows_of_facts, 0) {
+    Any changed = GET(self, _changed), facts = GET(self, _facts), rows = new_list();
+    char **ends = (char **)text_of(bytes_of((Text){NULL, length(changed) * sizeof(char *)})).bytes;
+    for (ssize_t at = 0; at < length(changed); at++) {
+        SCOPE;
+        Any batch = item(changed, at), row = bytes_of((Text){NULL, 5 + INT(batch, fact_bytes)});
+        Packer out = {text_of(row).bytes, 0, 5};
+        pack(&out, 0xdd, INT(batch, fact_count), 4), ends[at] = out.bytes + out.size;
+        append(rows, row), SET_INT(batch, fact_count, 0), SET_INT(batch, fact_bytes, 0);
+    }
+    Noted noted;
+    for (char *at = PyByteArray_AsString(facts), *end = at + length(facts); at < end; at += noted.size) {
+        memcpy(&noted, at, sizeof noted), at += sizeof noted;
+        memcpy(ends[noted.place], at, noted.size), ends[noted.place] += noted.size;
+    }
+    checked(PyByteArray_Resize(facts, 0));
+    return rows;
 }
 
 static void apply_checksum(Any cluster, Result *result, i64 checksum) {
