@@ -7,6 +7,7 @@ import contextlib
 import gc
 import logging
 import signal
+import sys
 import time
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -35,6 +36,7 @@ def run_scheduler(
 ) -> None:
     """`ready` gets the two ports once it serves. `address` is for other schedulers."""
     # Tasks are untracked, but their lists are not, so only the young are collected routinely.
+    sys.setswitchinterval(0.0005)  # a commit takes the GIL back a dozen times, and results wait
     gc.set_threshold(2_000, 1 << 30, 1 << 30)
     use_huge_pages()
     policies = load_policies(settings.policies)

@@ -19,6 +19,7 @@ from slackwater.core.scheduler.placement.shares import Share, Shares
 from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams, has_team
 from slackwater.core.scheduler.placement.tuning import (
+    BURSTING_JOB,
     MOST_URGENT_SECONDS,
     SAMPLE,
     STUCK_TIMES,
@@ -206,6 +207,10 @@ class Placement:
         """It is urgent, or its client is owed a turn. Returns whether it is sent at once."""
         backlogs = self._backlogs
         urgent = task.options is not None and task.options.urgent
+        job = task.group.job
+        is_one_of_many = share.sent and self._shares.active > SAMPLE
+        if not urgent and is_one_of_many and max(job.active, job.declared) > BURSTING_JOB:
+            return False  # half of all users are below their shares, and small jobs would queue
         if not urgent:
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
@@ -238,7 +243,10 @@ class Placement:
         def end(worker: Worker) -> float:
             running = min(len(worker.assigned), worker.slots)
             urgent = self._backlogs[worker].urgent
-            return ending(self._cluster, task, worker, running) + sum(urgent.values())
+            # Its slots may have begun together, and then none is free until a whole task has run.
+            times = [each.group.seconds for each in islice(worker.assigned.values(), running)]
+            together = min(times, default=0.0) * (running == worker.slots) * (1 - 1 / worker.slots)
+            return ending(self._cluster, task, worker, running) + sum(urgent.values()) + together
 
         return min(self._backlogs.sample(2 * SAMPLE), key=end, default=None)
 

@@ -62,9 +62,10 @@ class Stealing:
     def relieve_stuck(self) -> None:
         """Recalls what is queued behind tasks that take far too long. [stuck-worker]"""
         cluster, earlier, self.stuck = self._cluster, self.stuck, set()
-        for worker in self._backlogs.long:
+        long_ago = cluster.now - LEAST_STUCK_SECONDS
+        for worker in [each for each in self._backlogs.long if each.busy_since <= long_ago]:
             busy, running = cluster.now - worker.busy_since, worker.assigned.values()
-            if busy < LEAST_STUCK_SECONDS or not running:
+            if not running:
                 continue
             for task in islice(running, worker.slots):
                 if not 0 < STUCK_TIMES * task.group.longest < busy:
