@@ -96,7 +96,11 @@ class Retries:
             stalled.held.append(result)
             self._lifecycle.hold(result)
 
-    def retry(self, results: list[Result]) -> Chore:
+    def retry(self, results: list[Result]) -> None:
+        """All in this turn."""
+        list(self.retrying(results))
+
+    def retrying(self, results: list[Result]) -> Chore:
         retried, idle = list[Task](), list[Task]()
 
         def cleared(task: Task) -> None:
@@ -105,7 +109,7 @@ class Retries:
             retried.append(task)
 
         self._under_way += 1
-        yield from self._failures.retry(results, cleared, idle)
+        yield from self._failures.retrying(results, cleared, idle)
         self._under_way -= 1
         self._states.wanted += idle
         for session in dict.fromkeys(task.group.session for task in retried):

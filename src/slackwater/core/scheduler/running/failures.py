@@ -147,7 +147,7 @@ class Failures:
             self.revived += task.results
         list(self._clear_dependents(task, failure, self._states.wanted))
 
-    def retry(
+    def retrying(
         self, results: list[Result], cleared: Callable[[Task], None], idle: list[Task]
     ) -> Chore:
         """Takes back the failures that these come from, wherever running again could help.

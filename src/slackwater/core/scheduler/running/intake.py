@@ -168,7 +168,7 @@ class Intake:
                 raise _Refusal(change.reason)
 
     def _retry(self, results: list[Result]) -> Chore:
-        yield from self._retries.retry(results)
+        yield from self._retries.retrying(results)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += results
 
