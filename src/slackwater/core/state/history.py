@@ -28,9 +28,11 @@ class _Waiting:
     replies: list[tuple[Session, ToClient]] = field(default_factory=list)
 
 
-@laid_out()
+@laid_out("_fact_bytes")
 class History:
     """Gathers changes into numbered writes. Each is stored whole or not at all, and in order."""
+
+    _fact_bytes: int
 
     def __init__(self) -> None:
         self.awaited = False  # a client's change is to be acknowledged
@@ -46,6 +48,7 @@ class History:
         self._batches: dict[int, bytes] = {}
         self._changed: list[Batch] = []
         self._facts = bytearray()  # theirs, packed, in the order in which they came
+        self._fact_bytes = 0  # of that, in use
         self._values: dict[tuple[int, int], object] = {}
         self._sessions: dict[Session, None] = {}
         self._next = _Waiting()

@@ -1,18 +1,12 @@
 /* The facts that most tasks have: a checksum, and the bytes of a small result. */
 #include "packing.h"
 
+enum { SPARE_BYTES = 8 << 20 };
 typedef struct { uint32_t place, size; } Noted; /* comes before each fact in the History's `_facts` */
 
 static void begin_fact(Packer *out, Result *result, int fact) {
     extend(out, sizeof(Noted));
     pack_list(out, 3), pack_int(out, fact), pack_int(out, result->key);
-}
-
-void add_bytes(Any bytearray, Text text) {
-    if (type_of(bytearray) != &PyByteArray_Type) throw(PyExc_TypeError, "not a bytearray");
-    ssize_t used = ((SizedObject *)bytearray)->size;
-    checked(PyByteArray_Resize(bytearray, used + text.size));
-    memcpy(PyByteArray_AsString(bytearray) + used, text.bytes, text.size);
 }
 
 /* All batches' facts go in one place, which stays in the cache. */
@@ -24,7 +18,10 @@ static void end_fact(Packer *out, Any history, Result *result, int fact) {
     }
     Noted noted = {INT(batch, place), out->size - sizeof noted};
     memcpy(out->bytes, &noted, sizeof noted), ADD(batch, fact_bytes, noted.size);
-    add_bytes(GET(history, _facts), (Text){out->bytes, out->size});
+    Any facts = GET(history, _facts);
+    i64 end = ADD(history, _fact_bytes, out->size);
+    if (end > length(facts)) checked(PyByteArray_Resize(facts, 2 * end));
+    memcpy(PyByteArray_AsString(facts) + end - out->size, out->bytes, out->size);
     if (fact == CHECKSUM) SET_INT(batch, made_in, INT(history, taken) + 1);
 }
 
@@ -52,11 +49,11 @@ NATIVE(History__rows_of_facts, 0) {
         append(rows, row), SET_INT(batch, fact_count, 0), SET_INT(batch, fact_bytes, 0);
     }
     Noted noted;
-    for (char *at = PyByteArray_AsString(facts), *end = at + length(facts); at < end; at += noted.size) {
+    for (char *at = PyByteArray_AsString(facts), *end = at + INT(self, _fact_bytes); at < end; at += noted.size) {
         memcpy(&noted, at, sizeof noted), at += sizeof noted;
         memcpy(ends[noted.place], at, noted.size), ends[noted.place] += noted.size;
     }
-    checked(PyByteArray_Resize(facts, 0));
+    SET_INT(self, _fact_bytes, 0), checked(PyByteArray_Resize(facts, MIN(length(facts), (ssize_t)SPARE_BYTES)));
     return rows;
 }
 

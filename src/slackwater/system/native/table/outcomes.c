@@ -1,4 +1,6 @@
 /* Sends each task's run, and judges the report of its end. */
+#include <string.h>
+
 #include "table.h"
 
 #define QUOTA "core.scheduler.serving.quota"
@@ -141,6 +143,14 @@ static bool judge(Any self, Task *task, Any worker, Any done) {
     return true;
 }
 
+static void note_recent(Any history, Any done) {
+    i64 made[] = {INT(done, key), INT(done, checksum), INT(done, basis), INT(done, meaning)};
+    Any recent = GET(history, recent);
+    ssize_t used = length(recent);
+    checked(PyByteArray_Resize(recent, used + sizeof made));
+    memcpy(PyByteArray_AsString(recent) + used, made, sizeof made);
+}
+
 NATIVE(Outcomes_done, 2) {
     Any worker = args[0], done = args[1], key = GET(done, key);
     Any cluster = GET(self, _cluster), states = GET(self, _states);
@@ -157,10 +167,7 @@ NATIVE(Outcomes_done, 2) {
     record_copy(cluster, result, worker, GET(done, copy));
     keep(GET(self, _keeping), task, done), finish(states, task);
     /* A checksum alone would have it run again, and not what followed it. */
-    if (!result->kept && !task->has_effect && !IS(done, progress)) {
-        i64 made[] = {task->key, INT(done, checksum), INT(done, basis), INT(done, meaning)};
-        add_bytes(GET(GET(cluster, history), recent), (Text){(char *)made, sizeof made});
-    }
+    if (!result->kept && !task->has_effect && !IS(done, progress)) note_recent(GET(cluster, history), done);
     CALL(GET(GET(self, _manager), changed), append, result);
     if (has_key(GET(cluster, steered), task->key)) CALL(self, _drop_stranded, result);
     if (result->watched) put(GET(GET(self, _saving), changed), GET(task->group, session), result);

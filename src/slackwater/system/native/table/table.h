@@ -125,7 +125,6 @@ void tell(Any cluster, Any worker, Any message);
 enum { CHECKSUM = 0, RELEASED = 3, DELIVERED = 5, KEPT = 22 }; /* as in Fact, and in state folders */
 void note_number(Any history, Result *result, int fact, i64 value);
 bool is_worth_shelving(Any cluster, Result *result);
-void add_bytes(Any bytearray, Text text);
 void record_checksum(Any cluster, Result *result, i64 checksum);
 void record_kept(Any cluster, Result *result, Any data), deliver(Any cluster, Result *result);
 

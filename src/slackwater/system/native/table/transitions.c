@@ -123,8 +123,10 @@ NATIVE(Transitions_notify, 1) { return notify(as_result(args[0])), None; }
 static void wake(Any states, Result *result) {
     Any crowd = take_crowd(&result->waiters);
     if (crowd) CALL(states, _wake_crowd, crowd);
-    for (ssize_t at = 0; at < count_tasks(result->waiters); at++)
-        check_later(states, task_at(result->waiters, at));
+    for (ssize_t at = 0, count = count_tasks(result->waiters); at < count; at++) {
+        Task *task = task_at(result->waiters, at);
+        count > WHOLE(TRANSITIONS, SMALL_JOB) ? check_later(states, task) : enqueue(GET(states, unchecked), task);
+    }
     store(&result->waiters, NULL);
 }
 
