@@ -4,13 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import errno
 import fcntl
 import logging
 import os
 import queue
 import sqlite3
-import struct
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -26,6 +24,8 @@ from slackwater.former import state as former_state
 from slackwater.former.effects import SEARCHED_BYTES
 from slackwater.runtime import StartError
 from slackwater.runtime.disk import Disk
+from slackwater.runtime.journal_count import COMMITS, COUNT, pack_count, unpack_count
+from slackwater.runtime.journal_errors import is_for_good, may_pass
 from slackwater.runtime.journal_rows import begin_reading, file_entries, row_checksum
 from slackwater.runtime.journal_tail import Entry, Tail, read_tail
 from slackwater.runtime.literals import Literals, sync_folder
@@ -43,10 +43,8 @@ _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
 _BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
 _VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
 _AMPLE_BYTES = 4096 * MIB  # of free disk, beside which unused pages are worth nothing to anyone
-_COMMITS = -1  # the shelf of the journal's own row, which counts its commits
 OWN_SHELF = -2  # of rows that are this folder's alone, and no part of the state
 _CLOSED = b"closed, with no log"  # follows the count in `written`, until the next start
-_COUNT = struct.Struct("<qq")  # a count of commits, and its checksum
 _SCHEMA = """
     CREATE TABLE entries (
         position INTEGER PRIMARY KEY, shelf INTEGER, name INTEGER, checksum INTEGER, blob BLOB
@@ -149,7 +147,7 @@ class Journal:
             raise self._refusal("is in use by another scheduler") from None
         except (OSError, sqlite3.OperationalError) as error:
             refusal = self._refusal(f"can't be used: {error}")
-            raise (DiskFailing(*refusal.args) if _may_pass(error) else refusal) from error
+            raise (DiskFailing(*refusal.args) if may_pass(error) else refusal) from error
         except sqlite3.DatabaseError as error:
             raise self._refusal(f"is damaged ({error}): move it away to start afresh") from error
 
@@ -166,21 +164,21 @@ class Journal:
 
     def _note_opened(self) -> None:
         """SQLite would apply a log to any database that it finds it beside."""
-        if os.pread(self._written, len(_CLOSED), _COUNT.size) != _CLOSED:
+        if os.pread(self._written, len(_CLOSED), COUNT.size) != _CLOSED:
             return
         if self._log.exists() and self._log.stat().st_size:
             raise self._refusal(
                 f"has a {self._log.name} that is not its journal's, as when a backup is copied "
                 "over a folder: move the folder away, and restore the backup into an empty one"
             )
-        os.ftruncate(self._written, _COUNT.size)
+        os.ftruncate(self._written, COUNT.size)
         os.fsync(self._written)
 
     def _note_closed(self) -> None:
         with contextlib.suppress(OSError):
             if self._path.stat().st_ino == self._inode and not self._log.exists():
                 sync_folder(self._folder)
-                os.pwrite(self._written, _CLOSED, _COUNT.size)
+                os.pwrite(self._written, _CLOSED, COUNT.size)
 
     def _prepare_database(self) -> int:
         """Returns its format."""
@@ -236,11 +234,11 @@ class Journal:
         log.info("upgraded the state folder %s from format %d", self._folder, version)
 
     def _count_commits(self, latest: list[int]) -> int:
-        row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [_COMMITS])
-        commits = max((_unpack_count(blob) for (blob,) in row), default=0)
+        row = self._database.execute("SELECT blob FROM entries WHERE shelf = ?", [COMMITS])
+        commits = max((unpack_count(blob) for (blob,) in row), default=0)
         if latest != list(range(commits + 1, (commits := commits + len(latest)) + 1)):
             raise sqlite3.DatabaseError("its latest writes do not follow the others")
-        if (missing := _unpack_count(os.pread(self._written, _COUNT.size, 0)) - commits) > 0:
+        if (missing := unpack_count(os.pread(self._written, COUNT.size, 0)) - commits) > 0:
             raise self._refusal(
                 f"is damaged (its journal lacks the last {missing} writes): restore it, "
                 "or delete the file `written` in it to go on without them"
@@ -369,7 +367,7 @@ class Journal:
                     self._shed_history(calls)
                 self._commit(calls)
         except Exception as error:
-            if _is_for_good(error):
+            if is_for_good(error):
                 self._failed(self._refusal(f"can't be written any more: {error}"))
                 self._closing.set()
             self._was_short = True
@@ -427,13 +425,13 @@ class Journal:
             raise _Gone("it has been removed or replaced") from None
         self._commits = number
         with contextlib.suppress(OSError):  # a count that lags refuses nothing wrongly
-            os.pwrite(self._written, _pack_count(number), 0)
+            os.pwrite(self._written, pack_count(number), 0)
 
     def _file(
         self, commits: int, entries: list[Entry], fresh: bool, repairs: list[_Repair]
     ) -> None:
         """Stores the tail's entries and then these by their names, in one transaction."""
-        count, entries = _pack_count(commits), entries if fresh else self._tail.entries + entries
+        count, entries = pack_count(commits), entries if fresh else self._tail.entries + entries
         with self._database:
             execute = self._database.execute
             execute("BEGIN IMMEDIATE")
@@ -446,7 +444,7 @@ class Journal:
                 )
             if fresh:
                 execute("DELETE FROM entries")
-            file_entries(self._database, [*entries, (_COMMITS, 0, None), (_COMMITS, 0, count)])
+            file_entries(self._database, [*entries, (COMMITS, 0, None), (COMMITS, 0, count)])
         self._tail.filed()
 
     def _tidy(self, idle: bool = False) -> None:
@@ -485,30 +483,9 @@ def _call_on(loop: asyncio.AbstractEventLoop, action: Callable[..., object], *gi
         loop.call_soon_threadsafe(action, *given)
 
 
-def _is_for_good(error: Exception) -> bool:
-    """Trying again can cure a lack of room or of memory, a lock, or an error of the disk."""
-    return not isinstance(error, OSError | MemoryError | sqlite3.OperationalError)
-
-
 def _is_history(entry: Entry) -> bool:
     return entry[0] in EXPENDABLE and entry[2] is not None
 
 
-def _may_pass(error: OSError | sqlite3.OperationalError) -> bool:
-    if isinstance(error, OSError):
-        return error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
-    return error.sqlite_errorcode & 0xFF in (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR)
-
-
-def _pack_count(count: int) -> bytes:
-    return _COUNT.pack(count, row_checksum(_COMMITS, count, b""))
-
-
-def _unpack_count(data: bytes) -> int:
-    """0 if it is missing or damaged."""
-    count = int.from_bytes(data[:7], "little")
-    return count if data == _pack_count(count) else 0
-
-
 def _is_asked_for(shelf: int, only: int | None) -> bool:
-    return shelf not in (_COMMITS, OWN_SHELF) if only is None else shelf == only
+    return shelf not in (COMMITS, OWN_SHELF) if only is None else shelf == only

@@ -6,19 +6,20 @@ False or None. The garbage collector skips them.
 
 from __future__ import annotations
 
-from array import array
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from itertools import chain
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec import Struct
 
 from slackwater.core.state.attempts import STOPPED, STOPPING
+from slackwater.core.state.batch import Batch as Batch
 from slackwater.core.state.keymap import ByKey, KeyMap
 from slackwater.core.state.native import laid_out, native, native_type
 from slackwater.core.state.needs import Needs
+from slackwater.core.state.slowness import Slowness as Slowness
 from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
@@ -257,26 +258,6 @@ class Meaning:
     checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
-@laid_out("live", "kept", "made_in", "fact_count", "fact_bytes", "place", "files")
-@dataclass(slots=True, eq=False)
-class Batch:
-    """One Submit. Its rows leave the journal when its last task is forgotten."""
-
-    key: int
-    live: int = 0
-    files: int = 0  # the version of the uploaded files that its tasks run with
-    user: User = field(default_factory=lambda: User(""))
-    kept: int = 0  # bytes of its tasks' results in the journal
-    saved: int = 0  # and what those count for that were saved for their marks
-    stored_in: int = 0  # the number of the write that has it,
-    made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
-    is_new: bool = False  # no earlier scheduler can have had it
-    keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
-    fact_count: int = 0  # that are not yet written
-    fact_bytes: int = 0
-    place: int = 0  # among the batches that have any
-
-
 @laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size", "number")
 @dataclass(slots=True, eq=False, repr=False)
 class Group:
@@ -366,22 +347,6 @@ class Session:
     @property
     def is_revoked(self) -> bool:
         return self.by_token and not self.principal.ticket
-
-
-class Slowness(NamedTuple):
-    """How many times as long things take on a worker as on most. 1 where that is not notable."""
-
-    tasks: float
-    disk: float
-    link: float
-
-    def __str__(self) -> str:
-        words = "its tasks take", "using its disk takes", "copying over its link takes"
-        times = self._replace(link=1.0) if self.disk > 1 else self  # a slow disk slows copies too
-        slow = (
-            f"{what} {n:.0f} times as long" for what, n in zip(words, times, strict=True) if n > 1
-        )
-        return f"{' and '.join(slow)} as elsewhere"
 
 
 class Attempt(Struct, gc=False, eq=False):

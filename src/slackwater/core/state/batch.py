@@ -1,0 +1,29 @@
+"""The record of one Submit."""
+
+from __future__ import annotations
+
+from array import array
+from dataclasses import dataclass, field
+
+from slackwater.core.state.native import laid_out
+from slackwater.core.state.users import User
+
+
+@laid_out("live", "kept", "made_in", "fact_count", "fact_bytes", "place", "files")
+@dataclass(slots=True, eq=False)
+class Batch:
+    """Its rows leave the journal when its last task is forgotten."""
+
+    key: int
+    live: int = 0
+    files: int = 0  # the version of the uploaded files that its tasks run with
+    user: User = field(default_factory=lambda: User(""))
+    kept: int = 0  # bytes of its tasks' results in the journal
+    saved: int = 0  # and what those count for that were saved for their marks
+    stored_in: int = 0  # the number of the write that has it,
+    made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
+    is_new: bool = False  # no earlier scheduler can have had it
+    keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
+    fact_count: int = 0  # that are not yet written
+    fact_bytes: int = 0
+    place: int = 0  # among the batches that have any
