@@ -30,7 +30,9 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.records import FORGOTTEN, Result, Session, Task
+from slackwater.core.state.keymap import KeyMap
+from slackwater.core.state.native import native
+from slackwater.core.state.records import Result, Session
 from slackwater.core.state.users import User
 
 
@@ -61,25 +63,22 @@ class _Survey:
     """One pass through the lineages of a session's results."""
 
     bundles: list[_Bundle] = field(default_factory=list)
-    visited: dict[Task, _Bundle] = field(default_factory=dict)
+    visited: KeyMap[_Bundle] = field(default_factory=KeyMap)  # tasks
     steps: int = 0
 
     def walk(self, root: Result) -> Chore:
         bundle, stack = _Bundle([root]), list(root.task.deps)
         self.bundles.append(bundle)
         while stack:
-            self.steps += 1
-            if not self.steps % chores.TASKS_AT_ONCE:
+            before = self.steps // chores.TASKS_AT_ONCE
+            steps, cost, met = _walk_some(stack, self.visited, bundle, TASK_BYTES)
+            self.steps += steps
+            bundle.cost += cost
+            for earlier in met:
+                if earlier.whole() is not bundle:
+                    bundle = bundle.merge(earlier.whole())
+            if self.steps // chores.TASKS_AT_ONCE > before:
                 yield
-            task = (result := stack.pop()).task
-            if result.refs or result.holds or task.state == FORGOTTEN:
-                continue  # its record stays whatever is saved
-            if (earlier := self.visited.get(task)) is None:
-                self.visited[task] = bundle
-                bundle.cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
-                stack += task.deps
-            elif earlier.whole() is not bundle:
-                bundle = bundle.merge(earlier.whole())
 
     def worth_saving(self, least: int) -> list[Result]:
         return [
@@ -89,6 +88,13 @@ class _Survey:
             if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
             for result in each.results
         ]
+
+
+@native
+def _walk_some(
+    stack: list[Result], visited: KeyMap[_Bundle], bundle: _Bundle, task_bytes: int, /
+) -> tuple[int, int, dict[_Bundle, None]]:
+    """One slice. Returns its steps, the cost of the tasks first seen, and the others' bundles."""
 
 
 class Saving:

@@ -7,7 +7,7 @@
 typedef struct { i64 key; Any value; /* NULL once it is removed */ } Pair;
 typedef struct {
     Object head;
-    Pair *pairs;       /* `room` of them, and then twice as many places: 0, or a pair's number from 1 */
+    Pair *pairs;       /* `room` of them, and then twice as many places: see `place_of` */
     ssize_t count;
     uint32_t first, used, room;
 } ByKey;
@@ -27,20 +27,24 @@ enum { PAST_NEIGHBOURS = 9 }; /* it is odd, so every place is tried */
 /* Neighbours stay in one line of the cache. */
 static uint32_t first_try(i64 key) { return (((uint64_t)key >> 3) * 0x9e3779b97f4a7c15u >> 32) + (key & 7); }
 
+static uint32_t mask_of(ByKey *map) { return 2 * map->room - 1; }
+
+/* A place is 0, or a pair's number from 1 under the rest of its hash, which spares a look at it. */
 static uint32_t *place_of(ByKey *map, i64 key) {
-    uint32_t *places = (uint32_t *)(map->pairs + map->room), mask = 2 * map->room - 1;
-    uint32_t at = first_try(key);
-    while (places[at & mask] && map->pairs[places[at & mask] - 1].key != key) at += PAST_NEIGHBOURS;
-    return &places[at & mask];
+    uint32_t *places = (uint32_t *)(map->pairs + map->room), mask = mask_of(map), hash = first_try(key);
+    for (uint32_t at = hash;; at += PAST_NEIGHBOURS) {
+        uint32_t place = places[at & mask];
+        if (!place || ((place ^ hash) <= mask && map->pairs[(place & mask) - 1].key == key)) return &places[at & mask];
+    }
 }
 
 static Pair *pair_of(ByKey *map, i64 key) {
-    uint32_t number = map->count ? *place_of(map, key) : 0;
+    uint32_t number = map->count ? *place_of(map, key) & mask_of(map) : 0;
     return number && map->pairs[number - 1].value ? &map->pairs[number - 1] : NULL;
 }
 
 static void add(ByKey *map, Pair pair) {
-    *place_of(map, pair.key) = map->used + 1;
+    *place_of(map, pair.key) = (first_try(pair.key) & ~mask_of(map)) | (map->used + 1);
     map->pairs[map->used++] = pair;
 }
 
