@@ -40,6 +40,7 @@ TINY = {
         "",
     ),
     "scheduler_stalls": ("--tasks 100", "WORKERS = 4"),
+    "shares": ("", "SCENARIOS = {'tiny': Contest([User(1, 1)], 1, settle=0, span=1)}"),
     "soak": (
         "--minutes 0.01 --slots 2 --mib-a-slot 512 --workers 1 --users 1",
         "MOST_SECOND_STARTS = MOST_OVERCHARGE = 2",

@@ -35,6 +35,12 @@ def test_a_token_is_issued_used_and_revoked_without_a_restart(capsys, monkeypatc
             user("set", "ann", "--weight", "4", "--state-quota", "1 GiB")
             assert user("list").splitlines()[1].split()[:3] == ["ann", "yes", "4"]
             assert "weight" in user("set", "ann", "--weight", "-1", status=1)
+            user("set", "ann", "--min-slots", "2", "--max-slots", "5")
+            assert user("list").splitlines()[1].split()[-2:] == ["2", "5"]
+            assert "can't be above" in user("set", "ann", "--max-slots", "1", status=1)
+            assert "must be `all` or" in user("set", "ann", "--max-slots", "0", status=2)
+            user("set", "ann", "--max-slots", "all")
+            assert user("list").splitlines()[1].split()[-2:] == ["2", "all"]
             assert "no user named 'anne'" in user("revoke", "anne", status=1)
             user("revoke", "bob")
             eventually(lambda: bob.status == "closed")

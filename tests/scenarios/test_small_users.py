@@ -2,8 +2,6 @@
 
 from functools import partial
 
-import pytest
-
 from benchmarks.placement import PACE
 from simulator import World, workloads
 from slackwater.config.limits import MIB
@@ -11,7 +9,6 @@ from slackwater.config.limits import MIB
 WORKERS, LARGE_USERS, LONG_TASK = 12, 6, 2.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it waits for several long tasks")
 def test_a_small_user_with_its_own_table_gets_its_share():
     world = World(0, None, PACE, link_rate=5e8)
     for index in range(WORKERS):

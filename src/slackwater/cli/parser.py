@@ -142,6 +142,9 @@ def build_parser() -> Parser:
     )
     user.add_argument("name", metavar="NAME", nargs="?")
     user.add_argument("--weight", type=float, help="its share beside other users' (default: 1)")
+    meaning = "slots that it gets first, and that are kept for it while it runs (default: 0)"
+    user.add_argument("--min-slots", metavar="N", help=meaning)
+    user.add_argument("--max-slots", metavar="N", help="most that it may hold (default: all)")
     meaning = "most that it may keep in the state folder, or auto"
     user.add_argument("--state-quota", metavar="SIZE", help=meaning)
     user.add_argument("--kept-quota", metavar="SIZE", help="the same, for its results on workers")

@@ -110,7 +110,18 @@ def _user_changes(options: argparse.Namespace) -> dict[str, Any]:
             except (ValueError, OverflowError):
                 expected = "`auto` or a size such as 10GB, up to 1000PB"
                 raise SettingError(f"{name} must be {expected}, not {quota!r}") from None
+    for name, least, default in ("min_slots", 0, "none"), ("max_slots", 1, "all"):
+        if (text := getattr(options, name)) is not None:
+            changes[name] = _slots(name, text, least, default)
     return changes | {"weight": options.weight}
+
+
+def _slots(name: str, text: str, least: int, default: str) -> int:
+    if (text := text.strip().lower()) in (default, "auto"):
+        return 0
+    if text.isdecimal() and len(text) < 8 and int(text) >= least:
+        return int(text)
+    raise SettingError(f"{name} must be `{default}` or from {least} to 9999999, not {text!r}")
 
 
 @contextmanager

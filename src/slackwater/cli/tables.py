@@ -27,6 +27,7 @@ from slackwater.protocol.views import (
 
 MOST_WORKERS = 32
 MOST_RESULTS = 10
+SLOT_COLUMNS = ">SLOTS", ">MIN", ">MAX"
 
 
 def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None:
@@ -68,11 +69,13 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     )
     _show_workers(status.workers, every_worker)
     _table(
-        ["USER", ">HOLDS", ">RUNNING JOBS"],
+        ["USER", ">HOLDS", ">RUNNING JOBS", ">WEIGHT", *SLOT_COLUMNS],
         (
-            [user.name, size_text(user.kept), f"{user.running_jobs:,}"]
-            for user in status.users[:MOST_RESULTS]
-            if user.kept or user.running_jobs
+            [
+                *(user.name, size_text(user.kept), f"{user.running_jobs:,}", f"{user.weight:g}"),
+                *_slot_cells(user),
+            ]
+            for user in _notable_users(status.users)
         ),
     )
     _table(
@@ -94,6 +97,18 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
     _show_results("HOTTEST", status.hottest)
 
 
+def _notable_users(users: list[UserView]) -> list[UserView]:
+    """Those that keep the most bytes, which come first, or hold the most slots."""
+    active = [user for user in users if user.kept or user.running_jobs]
+    rest = sorted(active[MOST_RESULTS:], key=lambda user: -user.slots)
+    return active[:MOST_RESULTS] + [user for user in rest[:MOST_RESULTS] if user.slots]
+
+
+def _slot_cells(user: UserView) -> list[str]:
+    most = f"{user.max_slots:,}" if user.max_slots else "all"
+    return [f"{user.slots:,}", f"{user.min_slots:,}", most]
+
+
 def show_users(users: list[UserView]) -> None:
     _table(
         [
@@ -105,6 +120,7 @@ def show_users(users: list[UserView]) -> None:
             ">QUOTA",
             ">ON WORKERS",
             ">QUOTA",
+            *SLOT_COLUMNS,
         ],
         (
             [
@@ -113,6 +129,7 @@ def show_users(users: list[UserView]) -> None:
                 size_text(user.state_quota) if user.state_quota else "auto",
                 size_text(user.kept),
                 size_text(user.kept_quota) if user.kept_quota else "auto",
+                *_slot_cells(user),
             ]
             for user in users
         ),

@@ -148,6 +148,8 @@ class SetUser(Question):
     weight: Annotated[float, Meta(ge=0.001, le=1_000_000)] | None = None
     state_quota: Annotated[int, Meta(ge=0, le=MOST_QUOTA)] | None = None  # 0 for the default
     kept_quota: Annotated[int, Meta(ge=0, le=MOST_QUOTA)] | None = None
+    min_slots: Annotated[int, Meta(ge=0, le=10_000_000)] | None = None
+    max_slots: Annotated[int, Meta(ge=0, le=10_000_000)] | None = None  # 0 for all
 
 
 VERBS: dict[str, type[Question]] = {

@@ -163,6 +163,9 @@ class UserView(Struct):
     kept: int = 0  # its results on workers, counting every copy
     kept_quota: int = 0
     running_jobs: int = 0
+    slots: int = 0  # that its tasks hold
+    min_slots: int = 0
+    max_slots: int = 0  # 0 for all
 
 
 class Storage(Struct):

@@ -121,6 +121,8 @@ class StoredUser(Struct, array_like=True):
     weight: float
     state_quota: int
     kept_quota: int = 0
+    min_slots: int = 0
+    max_slots: int = 0
 
 
 class StoredItem(Struct, array_like=True):

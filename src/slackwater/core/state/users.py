@@ -21,10 +21,14 @@ class User:
     retained: int = 0  # what it has used of its allowance for results: see `Quota.may_keep`
     state_quota: int = 0  # most bytes in the state folder, if an operator has set it
     kept_quota: int = 0  # most bytes of its results on workers, likewise
+    min_slots: int = 0  # that it gets before anyone else, and that are kept for it while it runs
+    max_slots: int = 0  # that it may hold, or 0 for all
     ticket: int = 0  # names its token, or 0 if it has none
 
 
 class Users(dict[str, User]):
+    any_bounded = False  # some user has been given a least or a most number of slots
+
     def named(self, name: str) -> User:
         if name not in self:
             self[name] = User(name, number_of(name))

@@ -230,5 +230,7 @@ class Durable:
         self.tickets.pop(user.ticket, None)
         user.ticket, user.weight = stored.ticket, stored.weight
         user.state_quota, user.kept_quota = stored.state_quota, stored.kept_quota
+        user.min_slots, user.max_slots = stored.min_slots, stored.max_slots
+        self._cluster.users.any_bounded |= bool(user.min_slots or user.max_slots)
         if user.ticket:
             self.tickets[user.ticket] = user

@@ -233,7 +233,8 @@ class Names:
                 )
         for user in list(durable.tickets.values()):
             if has_changed(Shelf.USER, user.name):
-                revoked = StoredUser(user.name, 0, user.weight, user.state_quota, user.kept_quota)
+                limits = user.state_quota, user.kept_quota, user.min_slots, user.max_slots
+                revoked = StoredUser(user.name, 0, user.weight, *limits)
                 durable.commit(Shelf.USER, user.number, revoked)
         self._current = self._versions()
         text = "the state folder lacks the latest changes that workers remember"

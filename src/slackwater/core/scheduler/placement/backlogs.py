@@ -10,7 +10,7 @@ from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending
 from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.queues import Queue
-from slackwater.core.scheduler.placement.shares import Share
+from slackwater.core.scheduler.placement.shares import Party, Share
 from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
@@ -24,6 +24,9 @@ class Backlog:
     worker: Worker
     queues: dict[Share, Queue] = field(default_factory=dict)
     urgent: dict[int, float] = field(default_factory=dict)  # slots' seconds, of those sent as such
+    urgent_since: float = 0.0  # when the first of those was sent
+    tenant: Party | None = None  # while slots are contested, only its tasks are sent here
+    awaited: tuple[int, Worker] | None = None  # a task that is recalled from there for a free slot
 
     @property
     def queued_and_sent(self) -> int:

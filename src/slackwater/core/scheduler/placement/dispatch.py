@@ -7,6 +7,7 @@ from itertools import islice
 from typing import Literal
 
 from slackwater.core.scheduler.placement import locality
+from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending
@@ -23,6 +24,7 @@ from slackwater.core.scheduler.placement.tuning import (
     MOST_URGENT_SECONDS,
     SAMPLE,
     STUCK_TIMES,
+    TRIFLING,
 )
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import size_windows
@@ -30,8 +32,6 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
-
-TRIFLING = 100  # a copy that saves so many times its own time can't crowd a link
 
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
@@ -58,6 +58,9 @@ class Placement:
         self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
         self._settling = Settling(cluster, self._shares, self._lanes, self._backlogs)
         self._stealing = Stealing(cluster, self._backlogs)
+        self.awards = Awards(
+            cluster, self._shares, self._lanes, self._backlogs, self._stealing, self._serve_tenant
+        )
         self.pacing = Pacing(cluster)
         self.turns = Turns()
         size_windows(cluster)
@@ -131,6 +134,7 @@ class Placement:
         if self._new:
             new, self._new = self._new, []
             locality.mark_wanted_at_once(self._cluster, new)
+            self.awards.foresee(new)
             self._route_all(new)
         workers, backlogs.changed = backlogs.changed, {}
         workers = self.turns.admit(workers, self._cluster.now, behind)
@@ -166,8 +170,9 @@ class Placement:
         self._lanes.tick()
         self._teams.reset()
         self._backlogs.tick()
-        self._shares.tick()
+        self._shares.tick(self._cluster.now)
         self._settling.tick()
+        self.awards.tick()
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
@@ -211,6 +216,8 @@ class Placement:
         is_one_of_many = share.sent and self._shares.active > SAMPLE
         if not urgent and is_one_of_many and max(job.active, job.declared) > BURSTING_JOB:
             return False  # half of all users are below their shares, and small jobs would queue
+        if not self.awards.may_go_ahead(task, share):
+            return False
         if not urgent:
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
@@ -219,6 +226,8 @@ class Placement:
             worker = self._soonest_free(task)
         if not (urgent and worker and worker.open):
             return False
+        if not backlogs[worker].urgent:
+            backlogs[worker].urgent_since = self._cluster.now
         backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
         self._assign(task, share, backlogs[worker], urgent=True)
         return True
@@ -226,7 +235,7 @@ class Placement:
     def _add_homeless(self, task: Task, share: Share, is_alone: bool) -> Lane | None:
         """Returns its lane, if those like it may follow it there."""
         backlogs = self._backlogs
-        is_plain = is_alone and not (task.deps or self._lanes)
+        is_plain = is_alone and not (task.deps or self._lanes or self._shares.contested)
         if is_plain and (taker := next(iter(backlogs.idle), None)) and not is_large(task, taker):
             # As its lane would, in half the time: journal/one-task.md.
             self._assign(task, share, backlogs[taker], urgent=False)
@@ -261,7 +270,7 @@ class Placement:
         fewer, more = sorted((holders.keys(), idle.keys()), key=len)
         near = (w for w in fewer if w in more and not avoids(cluster, head, w))
         first = list(islice(near, len(lane)))[::-1]  # [dear-table]
-        while lane:
+        while lane and self.awards.has_room(head):
             welcome = (w for w in idle if not avoids(cluster, head, w))
             worker = first.pop() if (is_holder := bool(first)) else next(welcome, None)
             if worker is None or not (is_holder or self._lanes.is_worth_joining(lane, worker)):
@@ -279,6 +288,10 @@ class Placement:
     @native
     def _fill_from_backlog(self, worker: Worker, /) -> None:
         """Its free slots."""
+
+    @native
+    def _serve_tenant(self, backlog: Backlog, from_lanes: bool, /) -> bool | None:
+        """Fills one free slot. False if the worker must wait, and None if there is no task."""
 
     @native
     def _fill_windows(self, workers: dict[Worker, None], /) -> None:
@@ -308,7 +321,7 @@ class Placement:
         Those may be unable to start until a waiting task ends, which would be a deadlock.
         """
         backlog, lanes = self._backlogs[worker], self._lanes
-        while candidates := [*backlog.queues, *lanes.deepest()]:
+        while candidates := self.awards.may_pass([*backlog.queues, *lanes.deepest()], worker):
             share = max(candidates, key=lambda each: each.depth)
             as_deep = sum(self._shares.of(t).depth >= share.depth for t in worker.assigned.values())
             if as_deep >= worker.slots or as_deep == len(worker.assigned):

@@ -73,7 +73,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         hot = hot_inputs(task)
         if (lanes := self.get(share)) is None:
             lanes = self[share] = {}
-            self._turns.setdefault(share.user, {})[share] = None
+            self._turns.setdefault(share.user, {})[share] = share.user.party.in_lanes[share] = None
             if len(self._turns) > SAMPLE and share.user.sent < self._shares.slots_due(share.user):
                 self._turns.move_to_end(share.user, last=False)  # or it would wait for hundreds
             self._in_turn = []
@@ -96,6 +96,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def deepest(self) -> list[Share]:
         """One of the clients that are nested deepest in other tasks."""
         return list(islice(self._nested[max(self._nested)], 1)) if self else []
+
+    def in_turn(self) -> list[Share]:
+        return self._in_turn or self.next_in_turn()
 
     def next_in_turn(self) -> list[Share]:
         """A sample of the clients that have lanes, in which no user can crowd out another."""
@@ -210,7 +213,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if not lane:
             return self._close(lane)
         self._in_turn = []
-        turns[share.user][share] = turns[share.user].pop(share)
+        for shares in turns[share.user], share.user.party.in_lanes:
+            shares[share] = shares.pop(share)
         if len(turns) > SAMPLE and share.user.sent + 1 >= self._shares.slots_due(share.user):
             turns[share.user] = turns.pop(share.user)
 
@@ -231,6 +235,7 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if not lanes:
             self._in_turn = []
             del self[share], self._turns[share.user][share], self._nested[share.depth][share]
+            del share.user.party.in_lanes[share]
             if not self._turns[share.user]:
                 del self._turns[share.user]
             if not self._nested[share.depth]:

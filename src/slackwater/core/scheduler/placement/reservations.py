@@ -72,6 +72,7 @@ class Reservations:
         # The same tasks again, by the worker that holds their largest input.
         self._near = defaultdict[tuple[_Demand, Worker], Queue](queue)
         self._left: list[Task] = []  # to that worker alone, until the next tick
+        self._awarded: list[Task] = []  # booked, and not yet returned by `assignments`
         self._untried: set[_Demand] = set()  # any worker may suit these
         self._freed: dict[Worker, None] = {}  # only these may suit the rest
         self._offering: list[Worker] = []  # those with resources, as of the last review
@@ -79,7 +80,7 @@ class Reservations:
 
     @property
     def busy(self) -> bool:
-        return bool(self._untried or self._freed)
+        return bool(self._untried or self._freed or self._awarded)
 
     def add(self, task: Task) -> None:
         workers = [each.name for each in keepers(task)] or tied_to(task)
@@ -94,9 +95,14 @@ class Reservations:
         )
         if not self._queues.get(demand):
             self._untried.add(demand)
+            self._announce(task, demand)
         self._queues[demand].push(task, False)
         if home := self._home(task):
             self._near[demand, home].push(task, False)
+
+    def _announce(self, first: Task, demand: _Demand) -> None:
+        ways = self._queues[demand], partial(self._places, demand), partial(self._award, demand)
+        self._placement[demand.environment].awards.expect(first, demand, *ways)
 
     def offered(self, worker: Worker) -> None:
         """A worker with resources has joined. If it is like another, the next tick will do."""
@@ -153,7 +159,7 @@ class Reservations:
         demands = [each for each in self._queues if each.is_possible or each in untried]
         pools = [self._pool(each, None if each in untried else freed) for each in demands]
         turns = [(0.0, index) for index in range(len(demands))]  # a usage here may be too low
-        booked = []
+        booked, self._awarded = self._awarded, []
         while turns:
             usage, index = turns[0]
             demand = demands[index]
@@ -161,10 +167,36 @@ class Reservations:
                 heapreplace(turns, (actual, index))
             elif match := self._match(demand, pools[index]):
                 self.book(*match)
+                self._placement[demand.environment].awards.booked(*match)
                 booked.append(match[0])
+                self._queues[demand] = self._queues.pop(demand)  # so that equals take turns
             else:
                 heappop(turns)
         return booked
+
+    def _award(self, demand: _Demand, worker: Worker) -> bool:
+        """A free slot there is due to this user."""
+        pool = {worker: None} if worker in self._pool(demand, [worker]) else {}
+        if match := self._match(demand, pool):
+            self.book(*match)
+            self._awarded.append(match[0])
+            self._freed[worker] = None  # another may queue behind it
+        return match is not None
+
+    def _places(self, demand: _Demand) -> list[Worker]:
+        """Where its first task could run, if other users had nothing there."""
+        if (head := self._queues[demand].first()) is None:
+            return []
+
+        def is_others(task: Task) -> bool:
+            return task.group.session.principal is not demand.user
+
+        return [
+            worker
+            for worker in self._pool(demand, self._offering)
+            if worker.open and eligible(self._cluster, head, worker)
+            if any(map(is_others, self._by_worker.get(worker, ()))) or self.fits(head, worker)
+        ]
 
     def tick(self) -> list[Task]:
         """Workers may have come or gone. Returns the tasks that wait for one that has gone."""
@@ -177,6 +209,9 @@ class Reservations:
         drop_empty(self._queues)
         drop_empty(self._near)
         self._untried = set(self._queues)
+        for demand, queue in list(self._queues.items()):  # a Placement with no workers is not kept
+            if first := queue.first():
+                self._announce(first, demand)
         stranded = []
         for demand in [each for each in self._queues if not self._pool(each, None)]:
             while (task := self._queues[demand].first()) and any(d.stays for d in task.deps):
@@ -260,4 +295,5 @@ class Reservations:
         # One that keeps an input is the only choice, and can't retire until the input is used.
         is_open = worker.open or (worker in keepers(task) and not worker.health.paused)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))
-        return is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)
+        is_able = is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)
+        return is_able and self._placement[worker.environment].awards.admits(task, worker)

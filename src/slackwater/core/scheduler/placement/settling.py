@@ -83,6 +83,8 @@ class Settling:
     def next_share(self, backlog: Backlog, from_lanes: bool) -> Share | None:
         """The client that a worker serves next, whose task is then in its backlog."""
         for share in self._order(backlog, from_lanes):
+            if self._shares.contested and share.user.party is not backlog.tenant:
+                continue
             if not from_lanes or self._lanes.stock(share, backlog):
                 self._serve(share, backlog)
                 return share
@@ -94,6 +96,8 @@ class Settling:
         shares = list(backlog.queues)
         if from_lanes:
             others = *seat.clients, *self._neediest, *islice(lanes, 2)
+            if self._shares.contested and backlog.tenant:
+                others += tuple(islice(backlog.tenant.in_lanes, 2))
             shares += (each for each in others if each in lanes)
         lacks = {each: self._lacking(each, backlog) for each in dict.fromkeys(shares)}
         due = {each: accounts[each].owed - LOOK_AHEAD * each.sent for each in lacks}

@@ -2,12 +2,32 @@
 
 from __future__ import annotations
 
+from collections import Counter
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
+from math import inf
 
 from slackwater.core.scheduler.placement.pool import Pool
+from slackwater.core.scheduler.placement.tuning import BRIEF_TASK, SHORT_TASK
 from slackwater.core.state.native import laid_out, native
-from slackwater.core.state.records import Session, Task
+from slackwater.core.state.records import UNKNOWN_SECONDS, Session, Task, Worker
 from slackwater.core.state.users import User
+
+
+@dataclass(slots=True, eq=False)
+class Party:
+    """One user, or all of one weight whose tasks are about equally short: see `dues`."""
+
+    weight: float
+    least: int = 0
+    most: float = inf
+    seconds: float = 0.0  # of its tasks, or 0 if that is not known
+    held: int = 0  # slots
+    wanted: int = 0  # slots that it could use
+    owed: float = 0.0  # seconds of a slot: its due so far, less what it has had
+    in_lanes: dict[Share, None] = field(default_factory=dict)  # the longest unserved first
+    stocked: dict[Worker, None] = field(default_factory=dict)  # its tasks may wait for these
+    refused: dict[Worker, None] = field(default_factory=dict)  # had a slot that it might not take
 
 
 @laid_out("weight", "sent", "clients")
@@ -16,6 +36,10 @@ class UserShare:
     """One user's use of the slots."""
 
     weight: float
+    own: Party  # of this user alone, with its least and most
+    party: Party  # that it is in now
+    seconds: float = 0.0  # of the tasks that it last had running, or 0 if that is not known
+    kept_until: float = -inf  # its least number of slots
     sent: int = 0  # tasks that are out at workers
     clients: int = 0  # that have any out
     urgent: set[int] = field(default_factory=set)  # the keys of those that went ahead of others
@@ -39,7 +63,11 @@ class Shares:
     def __init__(self, pool: Pool) -> None:
         self._pool = pool
         self._shares: dict[tuple[Session, int], Share] = {}
-        self._users: dict[User, UserShare] = {}
+        self.users: dict[User, UserShare] = {}
+        self._common: dict[tuple[float, bool], Party] = {}  # by weight, and whether it is brief
+        self.contested = False  # parties vie for slots: see Census, which sets it
+        self.heaviest = 0.0  # weight, of the users that have ready tasks
+        self.any_limited = False  # some user has a most
         self._weight = 0.0  # of the users that have tasks out
         self.active = 0  # clients that have
         self.sent = 0  # tasks
@@ -48,10 +76,59 @@ class Shares:
     def of(self, task: Task) -> Share:
         session, depth = task.group.session, task.options.depth if task.options else 0
         if (share := self._shares.get((session, depth))) is None:
-            user = self._users.setdefault(session.principal, UserShare(session.principal.weight))
+            user = self.users.get(session.principal) or self._add_user(task)
             share = self._shares[session, depth] = Share(user, depth)
             self.any_nested |= depth > 0
         return share
+
+    def _add_user(self, first: Task) -> UserShare:
+        principal, seconds = first.group.session.principal, first.group.seconds
+        own = Party(principal.weight, principal.min_slots, principal.max_slots or inf)
+        user = self.users[principal] = UserShare(principal.weight, own, own)
+        user.seconds = own.seconds = 0.0 if seconds == UNKNOWN_SECONDS else seconds
+        user.party = self._party_for(user)
+        self.heaviest = max(self.heaviest, user.weight)
+        self.any_limited |= own.most < inf
+        return user
+
+    def _party_for(self, user: UserShare) -> Party:
+        if user.seconds > SHORT_TASK or user.own.least or user.own.most < inf:
+            return user.own
+        is_brief = user.seconds <= BRIEF_TASK
+        if not user.seconds and (longer := self._common.get((user.weight, False))):
+            is_brief = not longer.seconds  # no contest begins over tasks that nothing is known of
+        if (party := self._common.get((user.weight, is_brief))) is None:
+            party = self._common[user.weight, is_brief] = Party(user.weight)
+        return party
+
+    def regroup(self, ready: Collection[UserShare]) -> None:
+        """Moves the users that have ready tasks to the parties that suit them now."""
+        before = {user: user.party for user in ready}
+        for party in (*self._common.values(), *(user.own for user in ready)):
+            party.seconds = 0.0
+        for user in sorted(ready, key=lambda each: not each.seconds):
+            user.party = self._party_for(user)
+            user.party.seconds = max(user.party.seconds, user.seconds)
+        for user, former in before.items():
+            if user.party is not former:
+                for share in [each for each in former.in_lanes if each.user is user]:
+                    user.party.in_lanes[share] = former.in_lanes.pop(share)
+
+    def parties_of(self, sent: Iterable[Task]) -> list[Party]:
+        return [self.users[task.group.session.principal].party for task in sent]
+
+    def ready(self) -> Counter[UserShare]:
+        """How many tasks each user has that are ready, or running in a slot."""
+        counts = Counter[UserShare]()
+        for session, user in {key[0]: share.user for key, share in self._shares.items()}.items():
+            if tasks := sum(job.runnable for job in session.jobs.values()):
+                counts[user] += tasks
+        for worker in self._pool.workers if len(counts) > 1 else ():
+            for task in worker.seceded.values():
+                counts[self.of(task).user] -= 1
+        counts = +counts
+        self.heaviest = max((user.weight for user in counts), default=0.0)
+        return counts
 
     def count_client(self, share: Share, change: int) -> None:
         """Its first task has gone out, or its last has come back. The table counts the tasks."""
@@ -72,12 +149,17 @@ class Shares:
     @native
     def slots_due(self, user: UserShare, /) -> float: ...
 
-    def tick(self) -> None:
-        """Forgets the clients that have no tasks left, and takes up changes of weight."""
+    def tick(self, now: float) -> None:
+        """Forgets the clients that have no tasks left, and takes up changes of settings."""
         self._shares = {key: share for key, share in self._shares.items() if key[0].tasks}
         self.any_nested = any(depth for _, depth in self._shares)
         present = {share.user for share in self._shares.values()}
-        self._users = {each: user for each, user in self._users.items() if user in present}
-        for each, user in self._users.items():
+        present.update(user for user in self.users.values() if now < user.kept_until)
+        self.users = {each: user for each, user in self.users.items() if user in present}
+        for each, user in self.users.items():
             user.weight = each.weight
+            user.own.least, user.own.most = each.min_slots, each.max_slots or inf
+        self.any_limited = any(each.max_slots for each in self.users)
+        parties = {user.party for user in present}
+        self._common = {key: party for key, party in self._common.items() if party in parties}
         self._weight = sum(user.weight for user in present if user.clients)

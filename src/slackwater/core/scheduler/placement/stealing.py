@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 from collections import defaultdict
+from collections.abc import Callable
 from heapq import heappop, heapreplace
 from itertools import islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.shares import Share
 from slackwater.core.scheduler.placement.teams import has_team, is_held_up, leaving_seconds
 from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
@@ -33,6 +35,7 @@ class Stealing:
     """Moves tasks between backlogs, and recalls those that were sent but have not started."""
 
     def __init__(self, cluster: Cluster, backlogs: Backlogs) -> None:
+        self.has_room: Callable[[Task], bool] = lambda _: True  # its user may take another slot
         self._cluster = cluster
         self._backlogs = backlogs
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
@@ -47,7 +50,7 @@ class Stealing:
             return
         pause = LEAST_GAIN + ROUND_SECONDS_A_WORKER * len(cluster.workers) + 2 * cluster.lag
         self._next_round = cluster.now + pause
-        self.recalled = {k: pair for k, pair in self.recalled.items() if k in pair[0].assigned}
+        self._forget_recalls()
         everywhere: _Victims = sorted(
             (-surplus / worker.slots, index, worker)
             for index, (worker, surplus) in enumerate(backlogs.surpluses())
@@ -59,8 +62,12 @@ class Stealing:
             if not (self._try(nearby[thief.host], thief) or self._try(everywhere, thief)):
                 backlogs.put_last(thief)
 
+    def _forget_recalls(self) -> None:
+        self.recalled = {k: pair for k, pair in self.recalled.items() if k in pair[0].assigned}
+
     def relieve_stuck(self) -> None:
         """Recalls what is queued behind tasks that take far too long. [stuck-worker]"""
+        self._forget_recalls()
         cluster, earlier, self.stuck = self._cluster, self.stuck, set()
         long_ago = cluster.now - LEAST_STUCK_SECONDS
         for worker in [each for each in self._backlogs.long if each.busy_since <= long_ago]:
@@ -114,33 +121,39 @@ class Stealing:
         return False
 
     def _steal(self, victim: Worker, thief: Worker) -> bool:
-        """From the far end, so that both workers keep a run of neighbours."""
+        if any(self.move(share, victim, thief) for share in self._backlogs[victim].queues):
+            return True
         sent = list(victim.assigned.values())
-        for share, queue in self._backlogs[victim].queues.items():
-            part = -(-len(queue) * thief.slots // (thief.slots + victim.slots))
-            ahead, stolen = max(len(sent), victim.slots) + len(queue) - 1, 0
-            for task in queue.last(min(part, STOLEN_AT_ONCE)):
-                if not self._book(task, victim, thief, ahead - stolen, stolen):
-                    break
-                self._backlogs.add(task, share, thief)
-                stolen += 1
-            if stolen:
-                queue.trim()
-                return True
-        for ahead in range(len(sent) - 1, victim.slots - 1, -1):
-            task = sent[ahead]
-            if victim.open and _gathers(task) and not is_held_up(self._cluster, task, victim):
-                continue
-            if task.key not in self.recalled and self._book(task, victim, thief, ahead, 0):
-                self.recalled[task.key] = victim, thief
-                self._cluster.recall(victim, [task.key])
-                return True
-        return False
+        queued = range(len(sent) - 1, victim.slots - 1, -1)
+        return any(self.recall(sent[ahead], ahead, victim, thief) for ahead in queued)
+
+    def move(self, share: Share, victim: Worker, thief: Worker) -> bool:
+        """From the far end of a client's queue, so that both workers keep a run of neighbours."""
+        queue = self._backlogs[victim].queues[share]
+        part = -(-len(queue) * thief.slots // (thief.slots + victim.slots))
+        ahead, stolen = max(len(victim.assigned), victim.slots) + len(queue) - 1, 0
+        for task in queue.last(min(part, STOLEN_AT_ONCE)):
+            if not self._book(task, victim, thief, ahead - stolen, stolen):
+                break
+            self._backlogs.add(task, share, thief)
+            stolen += 1
+        if stolen:
+            queue.trim()
+        return stolen > 0
+
+    def recall(self, task: Task, ahead: int, victim: Worker, thief: Worker) -> bool:
+        if victim.open and _gathers(task) and not is_held_up(self._cluster, task, victim):
+            return False
+        if task.key in self.recalled or not self._book(task, victim, thief, ahead, 0):
+            return False
+        self.recalled[task.key] = victim, thief
+        self._cluster.recall(victim, [task.key])
+        return True
 
     def _book(self, task: Task, victim: Worker, thief: Worker, ahead: int, stolen: int) -> bool:
         """Books the links for a move, unless the task would end no sooner on the thief."""
         cluster, links, is_far = self._cluster, self._link_free, victim.host != thief.host
-        if not may_move(cluster, task, victim, thief):
+        if not (may_move(cluster, task, victim, thief) and (stolen or self.has_room(task))):
             return False
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)

@@ -75,8 +75,23 @@ LEAST_BURST, MOST_BURST = 8, 32
 BURSTING_JOB = 1_000  # active tasks. Larger ones have none, or with many users all would be urgent
 MOST_URGENT_SECONDS = 0.2  # of such work at one worker, as others wait behind it [many-users]
 
+# --- Parties: journal/fair-slots.md
+
+BRIEF_TASK, SHORT_TASK = 0.06, 0.5  # seconds. A user whose tasks are longer is a party alone
+SOON_FREE = 2.0  # a slot whose task is no longer already counts as its worker's tenant's
+NEARLY_DUE = 7 / 8  # that a party is left with, at least, so that another may have a whole worker
+MOST_LEAD_SECONDS = 1.0  # that a party must be owed for its turn; a longer task is paid for later
+CROWDED_PRICE = 2.0  # and so many more, while hot inputs don't fit on a worker together
+MOST_OWED_SECONDS = 60.0  # to a party, or by it
+GRACE_SECONDS = 1.0  # that a lighter party may owe, and still have urgent tasks
+KEPT_SECONDS = 10.0  # after a user's last task, for which its least number of slots is kept
+OPENED_A_SLOT = 4  # workers that lose their tenants in one cycle, for each slot due to another
+NEEDIEST = 4  # parties that are offered every free slot, wherever their tasks wait
+CENSUS_SECONDS_A_SLOT = 1e-4  # between looks at all slots, each of which takes about 2 µs
+
 # --- Stealing
 
+TRIFLING = 100  # a copy that saves so many times its own time can't crowd a link
 LEAST_GAIN = 0.002  # seconds; about what the messages of a move cost
 SOURCE_MOVE_SECONDS = 5.0  # a two-hop exchange's moved source needs a new link from every team
 # A shorter task of a team costs more in new links than its move saves, unless other work is ahead.

@@ -384,7 +384,11 @@ class Questions:
             question.weight or user.weight,
             user.state_quota if question.state_quota is None else question.state_quota,
             user.kept_quota if question.kept_quota is None else question.kept_quota,
+            user.min_slots if question.min_slots is None else question.min_slots,
+            user.max_slots if question.max_slots is None else question.max_slots,
         )
+        if 0 < (most := stored.max_slots) < stored.min_slots:
+            raise OrderFailed(f"min_slots ({stored.min_slots}) can't be above max_slots ({most})")
         self._names.set_user(user, stored)
         if had_token and not user.ticket:
             self._stop_fired_work(user)

@@ -101,10 +101,14 @@ class Reports:
             if job.live:
                 kept[job.session.user] += job.held
                 running[job.session.user] += is_running(job)
+        workers = self._cluster.workers.values()
+        in_slots = (task for each in workers for task in islice(each.assigned.values(), each.slots))
+        slots = Counter(task.group.session.user for task in in_slots)
         found = (
             views.UserView(
                 *(name, bool(user.ticket), user.weight, clients[name]),
                 *(user.stored, user.state_quota, kept[name], user.kept_quota, running[name]),
+                *(slots[name], user.min_slots, user.max_slots),
             )
             for name, user in sorted(self._cluster.users.items())
         )

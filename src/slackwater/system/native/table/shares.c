@@ -27,34 +27,41 @@ bool is_owed_a_turn(Any shares, Any share, Task *task) {
 
 bool has_others_than(Any lanes, Any share) { return length(lanes) > (find(lanes, share) != NULL); }
 
-typedef struct { Any share; double usage; } Least;
+typedef struct { Any share, party; double usage; } Least; /* of that party, if one is given */
 
 /* The user with least for their weight goes first, then the deepest client, then that with least. */
 static void consider(Least *least, Any share, Any passed_over) {
     Any user = GET(share, user);
+    if (least->party && GET(user, party) != least->party) return;
     double usage = INT(user, sent) / REAL(user, weight);
     if (least->share && usage >= least->usage) {
         if (usage > least->usage) return;
         i64 deeper = INT(share, depth) - INT(least->share, depth);
         if (deeper < 0 || (!deeper && INT(share, sent) >= INT(least->share, sent))) return;
     }
-    if (!passed_over || !find(passed_over, share)) *least = (Least){share, usage};
+    if (!passed_over || !find(passed_over, share)) least->share = share, least->usage = usage;
 }
 
 /* The client to serve next. If its best task was in a lane, that is now in the backlog. */
 Any next_share(Any placement, Any backlog, bool from_lanes) {
     Any queues = GET(backlog, queues), lanes = GET(placement, _lanes), passed_over = NULL;
     bool any_lanes = from_lanes && length(lanes);
-    if (!length(queues) && !any_lanes) return None;
-    if (length(queues) == 1) EACH_ENTRY(share, queue, queues)
+    Any tenant = IS(GET(placement, _shares), contested) ? pin(GET(backlog, tenant)) : NULL;
+    if (tenant == None || (!length(queues) && !any_lanes)) return None;
+    if (!tenant && length(queues) == 1) EACH_ENTRY(share, queue, queues)
         if (!IS(share, has_priorities) && !has_others_than(lanes, share)) return pin(share);
     if (IS(lanes, crowded)) return CALL(GET(placement, _settling), next_share, backlog, boolean(from_lanes));
     Any others = !any_lanes ? NULL : IS(lanes, _in_turn) ? pin(GET(lanes, _in_turn)) : CALL(lanes, next_in_turn);
     for (;;) {
-        Least least = {NULL, 0};
+        Least least = {NULL, tenant, 0};
         EACH_ENTRY(share, queue, queues) consider(&least, share, passed_over);
         for (ssize_t at = 0, count = others ? length(others) : 0; at < count; at++)
             consider(&least, item(others, at), passed_over);
+        i64 left = WHOLE(PLACING, SAMPLE);
+        if (tenant && any_lanes) EACH_ENTRY(share, unused, GET(tenant, in_lanes)) {
+            if (!left--) break;
+            consider(&least, share, passed_over);
+        }
         if (!least.share) return None;
         Any share = pin(least.share);
         if (!any_lanes || (find(queues, share) && !IS(share, has_priorities))) return share;

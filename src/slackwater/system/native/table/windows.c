@@ -79,6 +79,7 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
     Any group = NULL, slow = GET(worker, slow), rival = None; /* which its backlog keeps */
     bool in_key_order = length(queues) == 1 && !IS(share, has_priorities); /* as pacing assumes */
     bool no_other_waits = in_key_order && !has_others_than(lanes, share);
+    no_other_waits &= whole_window || !IS(GET(self, _shares), contested);
     from_lanes = from_lanes && find(lanes, share);
     bool any_step = from_lanes && first_step(lanes, share);
     if (has(GET(GET(self, _stealing), stuck), worker) || (slow != None && REAL(slow, tasks) > 1))
@@ -118,10 +119,26 @@ static void fill(Any self, Any worker, bool whole_window, bool from_lanes) {
     Any backlog = pin(backlog_of(GET(self, _backlogs), worker));
     while (whole_window || has_free_slot(worker)) {
         SCOPE;
+        if (IS(GET(self, _shares), contested) && has_free_slot(worker)) {
+            if (truth(CALL(GET(self, awards), give_slot, backlog, boolean(from_lanes)))) continue;
+            if (!length(GET(backlog, queues))) take(GET(GET(self, pacing), waits), worker);
+            return;
+        }
         Any share = next_share(self, backlog, from_lanes);
         if (share == None) take(GET(GET(self, pacing), waits), worker);
         if (share == None || !serve(self, share, backlog, whole_window, from_lanes)) return;
     }
+}
+
+NATIVE(Placement__serve_tenant, 2) {
+    Any backlog = args[0], assigned = GET(GET(backlog, worker), assigned);
+    for (ssize_t before = count_listed(assigned); count_listed(assigned) == before;) {
+        SCOPE;
+        Any share = next_share(self, backlog, truth(args[1]));
+        if (share == None) return None;
+        if (!serve(self, share, backlog, false, truth(args[1]))) return False;
+    }
+    return True;
 }
 
 NATIVE(Placement__fill_from_backlog, 1) { return fill(self, args[0], false, false), None; }
@@ -135,7 +152,8 @@ NATIVE(Placement__fill_slots, 1) {
         bool defers = IS(backlogs, idle) && lags(GET(GET(self, _cluster), speeds), worker);
         fill(self, worker, false, !defers);
         bool is_held = GET(worker, spared) != None || find(GET(GET(self, pacing), waits), worker);
-        if (has_free_slot(worker) && !is_held) put(GET(backlogs, idle), worker, None);
+        if (has_free_slot(worker) && !is_held && !IS(backlog_of(backlogs, worker), awaited))
+            put(GET(backlogs, idle), worker, None);
         if (defers) CALL(backlogs, put_last, worker);
     }
     return None;

@@ -1,0 +1,228 @@
+"""Once a policy cycle: sorts users into parties, works out their dues, and ends the tenancy of the
+workers whose next free slot is due to another party."""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Hashable
+from heapq import heapify, heappop, heapreplace, nsmallest
+from math import inf
+from typing import NamedTuple
+
+from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
+from slackwater.core.scheduler.placement.constraints import tied_to
+from slackwater.core.scheduler.placement.dues import Dues, Rank, Want, level_of
+from slackwater.core.scheduler.placement.lanes import Lanes
+from slackwater.core.scheduler.placement.queues import Queue
+from slackwater.core.scheduler.placement.shares import Party, Shares, UserShare
+from slackwater.core.scheduler.placement.tenancy import Tenancy, in_order
+from slackwater.core.scheduler.placement.tuning import (
+    BRIEF_TASK,
+    CENSUS_SECONDS_A_SLOT,
+    CROWDED_PRICE,
+    KEPT_SECONDS,
+    NEEDIEST,
+    OPENED_A_SLOT,
+    SHORT_TASK,
+)
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import UNKNOWN_SECONDS, Task, Worker
+
+
+class Reserving(NamedTuple):
+    """A user's tasks that need more of a worker than a slot."""
+
+    user: UserShare
+    queue: Queue
+    places: Callable[[], list[Worker]]  # where the first could run, but for other users
+    book: Callable[[Worker], bool]  # gives one of them a slot there, if it can
+
+
+class Census:
+    def __init__(self, cluster: Cluster, shares: Shares, lanes: Lanes, backlogs: Backlogs) -> None:
+        self._cluster = cluster
+        self._shares = shares
+        self._lanes = lanes
+        self._backlogs = backlogs
+        self.dues = Dues(backlogs.pool)
+        self.tenancy = Tenancy(shares, self.dues)
+        self.reserving: dict[Hashable, Reserving] = {}
+        self.neediest: list[Party] = []
+        self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
+        self._taken_at = -inf
+
+    def tick(self) -> None:
+        if self._cluster.now >= self._taken_at + CENSUS_SECONDS_A_SLOT * self._backlogs.pool.slots:
+            self.take()
+
+    def take(self) -> None:
+        shares, dues, now = self._shares, self.dues, self._cluster.now
+        elapsed, self._taken_at = now - self._taken_at if shares.contested else 0.0, now
+        self.reserving = {key: each for key, each in self.reserving.items() if each.queue.first()}
+        ready = shares.ready()
+        for user in ready:
+            if user.own.least and user.sent:
+                user.kept_until = now + KEPT_SECONDS
+        dues.keepers = [user.own for user in shares.users.values() if now < user.kept_until]
+        is_bounded = any(map(self.is_bounded, ready))
+        if len(ready) < 2 and not is_bounded:
+            return self._end_contest()
+        running = self._time_tasks(ready)
+        parties = dict.fromkeys(user.party for user in ready)
+        any_waits = ready.total() > sum(map(len, running.values()))
+        if not (is_bounded or (any_waits and len(parties) > 1)):
+            return self._end_contest()
+
+        self.tenancy.clear()
+        for backlog, users in running.items():
+            if not shares.contested:
+                backlog.tenant = users[0].party
+            self.tenancy.renew(backlog, [user.party for user in users])
+        shares.contested = True
+        slow = {user for user in ready if user.seconds > SHORT_TASK}
+        self.held_up = {each.worker for each, users in running.items() if slow.issuperset(users)}
+        roaming = self._divide(ready, running)
+        dues.charge(parties, elapsed)
+        waiting = [each for each in parties if each in roaming or each.stocked]
+        self.neediest = nsmallest(NEEDIEST, waiting, lambda it: dues.rank(it, it.held, False))
+        for party in waiting:
+            self._open_stocked(party)
+        self._open_any([each for each in waiting if each in roaming])
+        for backlog in running:
+            worker = backlog.worker
+            if len(worker.assigned) > worker.slots and (
+                not backlog.tenant or worker in self.held_up
+            ):
+                self._recall_guests(backlog)
+
+    def is_bounded(self, user: UserShare) -> bool:
+        """Whether it may be refused an idle slot."""
+        return user.own.most < inf or any(each is not user.own for each in self.dues.keepers)
+
+    def _end_contest(self) -> None:
+        self._shares.contested, self.held_up, self.neediest = False, set(), []
+        self.tenancy.clear()
+
+    def _time_tasks(self, ready: Counter[UserShare]) -> dict[Backlog, list[UserShare]]:
+        """Puts each user in the party that its running tasks call for. Returns whose those are."""
+        shares, now, running = self._shares, self._cluster.now, {}
+        times = defaultdict[UserShare, list[float]](list)
+        for backlog in self._backlogs.values():
+            if not (worker := backlog.worker).assigned:
+                backlog.tenant = None
+                continue
+            users, group, age = [], None, now - worker.busy_since - self._cluster.lag
+            for task in in_order(backlog, worker.slots):
+                if task.group is not group:
+                    group, user = task.group, shares.of(task).user
+                    if age > SHORT_TASK:
+                        times[user].append(max(age, group.seconds))
+                    elif group.seconds != UNKNOWN_SECONDS:
+                        times[user].append(group.seconds)
+                users.append(user)
+            running[backlog] = users
+        for user, seconds in times.items():
+            user.seconds = sum(seconds) / len(seconds)
+        shares.regroup(ready)
+        return running
+
+    def _divide(
+        self, ready: Counter[UserShare], running: dict[Backlog, list[UserShare]]
+    ) -> set[Party]:
+        """Sets the dues. Returns the parties that have waiting tasks which any worker may run."""
+        dues, (roaming, places) = self.dues, self._find_waiting()
+        held = Counter(user for users in running.values() for user in users)
+        wants = {}
+        for user, tasks in ready.items():
+            if user not in roaming:
+                there = (
+                    w.slots - running.get(self._backlogs[w], []).count(user) for w in places[user]
+                )
+                tasks = min(tasks, held[user] + sum(there))
+            wants[user] = Want(user.weight, min(user.own.least, tasks), min(user.own.most, tasks))
+            user.party.weight, user.party.wanted, user.party.stocked = 0.0, 0, {}
+        dues.level = level_of(wants.values(), self._backlogs.pool.slots)
+        dues.price = CROWDED_PRICE * self._lanes.crowded
+        for user, want in wants.items():
+            party = user.party
+            party.wanted += int(want.most)
+            party.stocked.update(places[user])
+            party.weight += min(want.weight, want.most / dues.level) if dues.level else want.weight
+        for user in wants:  # one that wants little just now has no less claim to more
+            user.party.weight = max(user.party.weight, user.weight)
+        return {user.party for user in roaming}
+
+    def _find_waiting(self) -> tuple[set[UserShare], defaultdict[UserShare, dict[Worker, None]]]:
+        """The users whose waiting tasks could go anywhere, and the workers that each waits for."""
+        shares, roaming = self._shares, {share.user for share in self._lanes}
+        places = defaultdict[UserShare, dict[Worker, None]](dict)
+
+        def note(user: UserShare, task: Task | None, worker: Worker) -> None:
+            if task is not None:
+                places[user][worker] = None
+                if user not in roaming and not (task.reserves or tied_to(task)):
+                    roaming.add(user)
+
+        for worker, backlog in self._backlogs.items():
+            for share, queue in backlog.queues.items():
+                note(share.user, queue.first(), worker)
+            if len(worker.assigned) > worker.slots and worker in self.held_up:
+                for task in in_order(backlog)[worker.slots :]:
+                    note(shares.of(task).user, task, worker)
+        for each in self.reserving.values():
+            places[each.user].update(dict.fromkeys(each.places()))
+        return roaming, places
+
+    def _open_stocked(self, party: Party) -> None:
+        dues, opened = self.dues, 0
+        for worker in party.stocked:
+            backlog = self._backlogs[worker]
+            if (tenant := backlog.tenant) and tenant is not party:
+                claim = dues.rank(party, party.held + opened // OPENED_A_SLOT, False)
+                if claim < dues.rank(tenant, tenant.held - 1, True):
+                    backlog.tenant = None
+                    opened += 1
+
+    def _open_any(self, parties: list[Party]) -> None:
+        """Several workers for each slot that is due, as nobody knows which will be free first."""
+        dues, opened = self.dues, [0] * len(parties)
+        claims = [(dues.rank(each, each.held, False), at) for at, each in enumerate(parties)]
+        heapify(claims)
+        for hold, backlog in self._weakest_holds(claims[0][0]) if claims else ():
+            if not claims or claims[0][0] >= hold:
+                return
+            party = parties[at := claims[0][1]]
+            if backlog.tenant is not party:
+                backlog.tenant = None
+                opened[at] += 1
+                if (held := party.held + opened[at] // OPENED_A_SLOT) < party.wanted:
+                    heapreplace(claims, (dues.rank(party, held, False), at))
+                else:
+                    heappop(claims)
+
+    def _weakest_holds(self, claim: Rank) -> list[tuple[Rank, Backlog]]:
+        """Workers that have tenants, in the order to give them up: of each, the longest busy."""
+        rank, rented = self.dues.rank, defaultdict[Party, list[Backlog]](list)
+        for backlog in self._backlogs.values():
+            if backlog.tenant and backlog.worker.open:
+                rented[backlog.tenant].append(backlog)
+        holds = [
+            (rank(tenant, tenant.held - 1 - at // OPENED_A_SLOT, True), backlog)
+            for tenant, own in rented.items()
+            if claim < rank(tenant, tenant.held - 1, True)
+            for at, backlog in enumerate(sorted(own, key=lambda each: each.worker.busy_since))
+        ]
+        return sorted(holds, key=lambda each: each[0], reverse=True)
+
+    def _recall_guests(self, backlog: Backlog) -> None:
+        """Takes back what is queued there and is not the tenant's, unless it will soon be gone."""
+        queued = in_order(backlog)[backlog.worker.slots :]
+        keys = [
+            task.key
+            for task, party in zip(queued, self._shares.parties_of(queued), strict=True)
+            if party is not backlog.tenant and party.seconds > SHORT_TASK
+            if not (task.in_gang or (task.options and task.options.urgent))
+            if task.group.seconds > BRIEF_TASK
+        ]
+        if keys:
+            self._cluster.recall(backlog.worker, keys)

@@ -1,0 +1,87 @@
+"""Says how many slots each party is due, and which is furthest below that.
+
+The users of one party share windows, as among them it is fair to count tasks. Parties share slots.
+journal/fair-slots.md has the figures.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Iterable
+from math import inf
+from typing import NamedTuple
+
+from slackwater.core.scheduler.placement.pool import Pool
+from slackwater.core.scheduler.placement.shares import Party
+from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS
+
+ROUNDING = 1e-9
+
+Rank = tuple[int, float, float]
+
+
+class Want(NamedTuple):
+    weight: float
+    least: float
+    most: float
+
+
+def level_of(wants: Iterable[Want], slots: int) -> float:
+    """The slots for each unit of weight that use up all, with everyone held to their bounds."""
+    steps, taken = [], 0.0
+    for weight, least, most in wants:
+        steps += [(least / weight, weight), (most / weight, -weight)]
+        taken += least
+    level = rising = 0.0
+    for step, change in sorted(steps):
+        if taken + rising * (step - level) > slots + ROUNDING:
+            return level + (slots - taken) / rising if taken < slots else level
+        taken += rising * (step - level)
+        level, rising = step, rising + change
+    return inf
+
+
+class Dues:
+    def __init__(self, pool: Pool) -> None:
+        self._pool = pool
+        self.level = inf
+        self.held = 0  # by all parties
+        self.keepers: list[Party] = []  # whose least number of slots is being kept for them
+        self.price = 0.0  # seconds of a slot that it costs a worker to change parties
+
+    def due(self, party: Party) -> float:
+        return min(max(self.level * party.weight, party.least), party.most)
+
+    def rank(self, party: Party, held: int, is_seated: bool) -> Rank:
+        """The claim to one more slot than `held`. The lowest wins.
+
+        Whole slots go by what each holds now, so no debt ever costs more than one. A fraction of a
+        slot is had by turns, and comes to a party once it is owed about a task's time.
+        """
+        if (held := max(held, 0)) < party.least:
+            return 0, held / party.least, -party.owed
+        if held + 1 <= (due := self.due(party)) + ROUNDING:
+            return 1, held / party.weight, -party.owed
+        if held + ROUNDING < due:
+            lead = 0.0 if is_seated else min(party.seconds, MOST_LEAD_SECONDS) + self.price
+            return 2, (lead - party.owed) / (due - held), 0.0
+        return 3, (held + 0.5) / party.weight, -party.owed
+
+    def room(self, party: Party) -> float:
+        """How many more slots it may take, even if they are idle."""
+        room = party.most - party.held
+        if others := [each for each in self.keepers if each is not party]:
+            rest = max(self._pool.slots - sum(each.least for each in others), 1)
+            rest -= self.held - sum(each.held for each in others)
+            room = min(room, max(rest, party.least - party.held))
+        return room
+
+    def charge(self, parties: Collection[Party], elapsed: float) -> None:
+        """Those that could use more than their due vie for slots, and the rest for something else,
+        such as one GPU. So each kind has its own accounts, which add up to nothing."""
+        short = {each: due for each in parties if (due := self.due(each)) < each.wanted}
+        rest = {each: each.weight for each in parties if each not in short}
+        for parts in short, rest:
+            each_part = sum(each.held for each in parts) / (sum(parts.values()) or 1.0)
+            for party, part in parts.items():
+                owed = party.owed + (part * each_part - party.held) * elapsed
+                party.owed = min(max(owed, -MOST_OWED_SECONDS), MOST_OWED_SECONDS)
