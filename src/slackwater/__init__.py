@@ -27,6 +27,7 @@ __all__ = [
     "MultiLock",
     "Queue",
     "ResultDiverged",
+    "SLURMCluster",
     "Semaphore",
     "SessionLost",
     "TaskMemoryError",
@@ -50,6 +51,7 @@ __all__ = [
 _HOMES = {
     **dict.fromkeys(__all__, "slackwater.client"),
     **dict.fromkeys(("WorkerPlugin", "get_worker", "rejoin", "secede"), "slackwater.task.worker"),
+    "SLURMCluster": "slackwater.client.slurm_cluster",
     # Dask's own versions of these only pass things on to the client, which ours all do.
     **dict.fromkeys(("TimeoutError", "print"), "builtins"),
     "warn": "warnings",
@@ -89,6 +91,7 @@ if TYPE_CHECKING:
         wait,
         worker_client,
     )
+    from slackwater.client.slurm_cluster import SLURMCluster
     from slackwater.task.worker import WorkerPlugin, get_worker, rejoin, secede
 else:
 

@@ -7,6 +7,7 @@ import pytest
 
 from slackwater import Client, Event, LocalCluster, Queue, secede
 from slackwater.config.limits import GIB, MIB
+from slackwater.core.scheduler import events
 from slackwater.protocol import workers
 from slackwater.protocol.clients import Options
 from tests.cluster.rig import eventually
@@ -44,6 +45,7 @@ def test_kept_results_call_for_workers_and_a_chain_for_only_one():
     desk.wait(20)
     assert client.ask("status").value["wanted_workers"] == 1
     desk.cluster.in_memory += 2000 * MIB
+    desk.cluster.workers["w"].in_memory += 2000 * MIB
     assert client.ask("status").value["wanted_workers"] == 3
 
 
@@ -53,6 +55,46 @@ def test_ranks_call_for_a_slot_each():
     client = desk.client(1)
     client.batch(*(client.spec(options=Options(gang=(1, 3))) for _ in range(3)))
     assert client.ask("status").value["wanted_workers"] == 3
+
+
+def wanted(client):
+    return client.ask("status").value["wanted_workers"]
+
+
+@pytest.mark.parametrize(
+    "options", [Options(workers=["gone"]), Options(workers=["w"]), Options(resources={"GPU": 1})]
+)
+def test_tasks_that_no_further_worker_could_run_call_for_none(options):
+    desk = Desk()
+    desk.worker("w", health=workers.Health(room=GIB))
+    client = desk.client(1)
+    client.batch(*(client.spec(options=options) for _ in range(500)))
+    for _ in range(3):
+        assert wanted(client) == 1
+        desk.wait(1)
+
+
+def test_a_backlog_calls_for_as_many_once_its_workers_are_lost():
+    desk = Desk()
+    desk.worker("w", slots=4, health=workers.Health(room=GIB))
+    client = desk.client(1)
+    client.batch(*(client.spec() for _ in range(1_000)))
+    desk.wait(2)
+    assert 95 <= (before := wanted(client)) <= 110
+    desk.handle(events.Closed("w"))
+    desk.wait(30)
+    assert not desk.cluster.workers and wanted(client) == before
+
+
+def test_a_backlog_calls_for_its_resources_within_its_users_most():
+    desk = Desk()
+    desk.worker("w", slots=4, resources={"GPU": 1}, health=workers.Health(room=GIB))
+    client = desk.client(1)
+    client.batch(*(client.spec(options=Options(resources={"GPU": 1})) for _ in range(10)))
+    desk.wait(6)
+    assert wanted(client) == 10
+    client.ask("set_user", name="ann", max_slots=3)
+    assert wanted(client) == 3
 
 
 def test_it_grows_beside_tasks_that_have_seceded():

@@ -20,7 +20,7 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
-from slackwater.deploy.adaptive import Adaptive
+from slackwater.deploy.adaptive import Adaptive, LocalLauncher
 from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
@@ -155,8 +155,7 @@ class LocalCluster:
         client = self._adapting_client = Client(self, set_as_default=False)
         self._adaptive = Adaptive(
             client,
-            self._names,
-            self._grow,
+            LocalLauncher(self._names, self._grow),
             minimum,
             min(maximum, nodes.MOST_NODES),
             seconds(interval) or 0,

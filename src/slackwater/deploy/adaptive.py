@@ -5,12 +5,43 @@ from __future__ import annotations
 import logging
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import Future as Reply
 from math import inf
-from typing import Any
+from typing import Any, Protocol
 
 log = logging.getLogger(__name__)
+
+Workers = list[dict[str, Any]]  # as in `status`
+
+
+class Launcher(Protocol):
+    def review(self, workers: Workers, /) -> Collection[str]:
+        """Is shown the scheduler's workers. Returns the names of its own, joined or not."""
+
+    def grow_to(self, count: int, is_wanted: Callable[[], bool], /) -> None:
+        """Starts workers until that many are running or starting."""
+
+    def shrink_to(self, count: int, workers: Workers, /) -> list[str]:
+        """Returns the idle ones to retire."""
+
+
+class LocalLauncher:
+    def __init__(self, names: Callable[[], list[str]], grow: Callable[[int], object]) -> None:
+        """`names` gives the workers that are running or starting, and `grow` starts more."""
+        self._names, self._grow = names, grow
+
+    def review(self, _: Workers) -> Collection[str]:
+        return set(self._names())
+
+    def grow_to(self, count: int, is_wanted: Callable[[], bool]) -> None:
+        if (lacking := count - len(self._names())) > 0 and is_wanted():
+            self._grow(lacking)
+
+    def shrink_to(self, count: int, workers: Workers) -> list[str]:
+        idle = [worker for worker in workers if not worker["tasks"]]
+        idle.sort(key=lambda worker: worker["in_memory"] + worker["on_disk"])
+        return [worker["name"] for worker in idle[: max(len(workers) - count, 0)]]
 
 
 class Adaptive:
@@ -22,20 +53,18 @@ class Adaptive:
     def __init__(
         self,
         client: Any,
-        names: Callable[[], list[str]],
-        grow: Callable[[int], object],
+        launcher: Launcher,
         minimum: int,
         maximum: float,
         interval: float,
         wait_count: int,
     ) -> None:
-        """`names` gives the workers that are running or starting, and `grow` starts more."""
         if not 0 <= minimum <= maximum:
             raise ValueError(f"adapt needs 0 <= minimum <= maximum, not {minimum} and {maximum}")
         if not (0 < interval < inf and wait_count >= 1):
             raise ValueError("adapt needs an interval and a wait_count above 0")
         self.minimum, self.maximum, self.interval = minimum, maximum, interval
-        self._client, self._names, self._grow = client, names, grow
+        self._client, self._launcher = client, launcher
         self._targets: deque[int] = deque(maxlen=wait_count)
         self._retirement: Reply[Any] | None = None  # which may last as long as a task
         self._stopped = threading.Event()
@@ -53,19 +82,18 @@ class Adaptive:
                     log.warning("can't adapt the cluster just now: %s", error)
 
     def _look(self) -> None:
-        status, ours, targets = self._client.ask("status"), set(self._names()), self._targets
-        others = sum(worker["name"] not in ours for worker in status["workers"])
+        status, launcher, targets = self._client.ask("status"), self._launcher, self._targets
+        names = launcher.review(status["workers"])
+        ours = [worker for worker in status["workers"] if worker["name"] in names]
+        others = len(status["workers"]) - len(ours)
         targets.append(int(min(max(status["wanted_workers"] - others, self.minimum), self.maximum)))
-        if targets[-1] > len(ours) and not self._stopped.is_set():
-            self._grow(targets[-1] - len(ours))
-        elif (retirement := self._retirement) is not None:
+        launcher.grow_to(targets[-1], lambda: not self._stopped.is_set())
+        if (retirement := self._retirement) is not None:
             if retirement.done():
                 self._retirement = None
                 retirement.result()
-        elif len(targets) == targets.maxlen:
-            joined = [worker for worker in status["workers"] if worker["name"] in ours]
-            idle = [worker for worker in joined if not worker["tasks"]]
-            idle.sort(key=lambda worker: worker["in_memory"] + worker["on_disk"])
-            if leaving := [worker["name"] for worker in idle[: max(len(joined) - max(targets), 0)]]:
+        elif len(targets) == targets.maxlen and not self._stopped.is_set():
+            leaving = launcher.shrink_to(max(targets), ours)
+            if leaving:
                 order = {"workers": leaving, "missing_ok": True}
                 self._retirement = self._client.session.pose("retire", order)

@@ -6,7 +6,10 @@ import contextlib
 import fcntl
 import ipaddress
 import socket
+import sys
 from pathlib import Path
+
+from slackwater.config.settings import SettingError
 
 _SIOCGIFADDR = 0x8915
 _ADDRESS_IN_IFREQ = slice(20, 24)
@@ -32,9 +35,22 @@ def outward_host(local_host: str) -> str:
         return local_host
     routes = [line.split() for line in Path("/proc/net/route").read_text().splitlines()[1:]]
     routes.sort(key=lambda route: (route[1] != "00000000", int(route[6])))  # the default first
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
-        for interface, *_ in routes:
-            with contextlib.suppress(OSError):  # it has no IPv4 address
-                answer = fcntl.ioctl(sock, _SIOCGIFADDR, interface.encode().ljust(40, b"\0"))
-                return socket.inet_ntoa(answer[_ADDRESS_IN_IFREQ])
+    for interface, *_ in routes:
+        with contextlib.suppress(SettingError):
+            return address_of(interface)
     return local_host
+
+
+def address_of(interface: str) -> str:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
+        try:
+            answer = fcntl.ioctl(sock, _SIOCGIFADDR, interface.encode().ljust(40, b"\0"))
+        except OSError as error:
+            raise SettingError(
+                f"interface {interface!r} has no address: {error.strerror}"
+            ) from None
+    return socket.inet_ntoa(answer[_ADDRESS_IN_IFREQ])
+
+
+if __name__ == "__main__":  # for a batch job's script
+    print(address_of(sys.argv[1]))

@@ -2,26 +2,59 @@
 
 from __future__ import annotations
 
+from collections import Counter, defaultdict
+from collections.abc import Collection
 from itertools import islice
-from math import ceil
+from math import ceil, inf
+from typing import NamedTuple
 
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.placement.constraints import resources_of
 from slackwater.core.state.cluster import SAMPLED_HOT
-from slackwater.core.state.records import Group
+from slackwater.core.state.records import Group, Job, Task, Worker
+from slackwater.core.state.users import User
 
 TARGET_SECONDS = 5.0  # in which the backlog should be done; about twice a worker's start
 AWAIT_SECONDS = 3.0  # for which a client that asked for workers is taken to be waiting still
 FULLNESS = 0.7  # of their room that results should take, leaving the rest for tasks and copies
+ROUNDING = 1e-9
+
+
+class _Size(NamedTuple):
+    """Of an average worker."""
+
+    slots: float
+    room: float
+    resources: dict[str, float]
+
+    @classmethod
+    def of(cls, workers: Collection[Worker]) -> _Size:
+        count, resources = len(workers), defaultdict[str, float](float)
+        for worker in workers:
+            for name, amount in worker.resources.items():
+                resources[name] += amount / count
+        room = sum(each.health.room or each.memory_limit for each in workers)
+        return cls(sum(each.all_slots for each in workers) / count, room / count, resources)
+
+    def slots_for(self, task: Task) -> float:
+        """How many come with the resources that it needs. None would help if no worker has them."""
+        needs = [(n, self.resources.get(name, 0.0)) for name, n in resources_of(task).items() if n]
+        if not all(offered for _, offered in needs):
+            return 0.0
+        return max([1.0, *(self.slots * needed / offered for needed, offered in needs)])
 
 
 class Demand:
-    """The more of what the backlog needs and what the kept results need, in average workers."""
+    """The more of what the backlog needs and what the kept results need, in average workers.
+
+    It counts only tasks that a further worker could run, and does not fall as workers are lost.
+    """
 
     def __init__(self, engine: Engine) -> None:
+        self._engine = engine
         self._cluster = engine.cluster
-        self._placement = engine.placement
-        self._gangs = engine.gangs
-        self._progress: dict[Group, tuple[int, float]] = {}  # finished tasks, and since when
+        self._sizes: dict[str, _Size] = {}  # by environment, as of when it last had workers
+        self._lasted: dict[Group, tuple[int, float]] = {}  # its runs, and seconds with no further
         self._awaited = 0, 0.0  # workers, and until when
 
     def expect(self, workers: int) -> None:
@@ -34,38 +67,64 @@ class Demand:
         return workers if self._cluster.now < until else 0
 
     def wanted_workers(self) -> int:
-        return max(self._needed(), self._still_awaited())
-
-    def _needed(self) -> int:
         cluster = self._cluster
-        workers = cluster.workers.values()
         if cluster.recovering:
-            return max(len(workers), 1)
-        slots = min(self._seconds_of_work() / TARGET_SECONDS, self._placement.count_ready())
-        slots = max(slots, self._gangs.slots_wanted())
-        least = int(bool(self._progress or cluster.requested_copies))
-        if not workers:
-            return least  # their size is not known yet
-        room = sum(worker.health.room or worker.memory_limit for worker in workers)
-        share = max(slots / cluster.slots, self._kept_bytes() / (FULLNESS * room))
-        return max(ceil(share * len(workers)), least)
+            return max(len(cluster.workers) + self._engine.recovery.workers_awaited, 1)
+        needed = sum(self.by_environment().values())
+        return max(needed, self._still_awaited(), int(bool(cluster.requested_copies)))
 
-    def _seconds_of_work(self) -> float:
-        """A group's tasks are taken to last at least as long as none of them has finished."""
-        now, before, seconds = self._cluster.now, self._progress, 0.0
-        self._progress = {}
-        for job in self._cluster.jobs.values():
-            for group in job.groups.values() if job.active else ():
-                if group.active:
-                    finished, since = before.get(group, (-1, now))
-                    since = since if finished == group.report.tasks else now
-                    self._progress[group] = group.report.tasks, since
-                    seconds += group.active * max(group.seconds, now - since)
-        return seconds
+    def by_environment(self) -> dict[str, int]:
+        cluster, jobs = self._cluster, defaultdict[str, list[Job]](list)
+        for job in cluster.jobs.values():
+            if job.active:
+                jobs[job.session.environment].append(job)
+        self._time_unfinished()
+        kept = self._kept_bytes(is_at_rest=not jobs) / max(cluster.stored, 1)
+        names = dict.fromkeys([*self._engine.placement, *jobs])
+        return {each: self._needed(each, jobs[each], kept) for each in names}
 
-    def _kept_bytes(self) -> int:
+    def _needed(self, environment: str, jobs: list[Job], kept: float) -> int:
+        """`kept` is the share of the workers' bytes that must stay."""
+        placement = self._engine.placement.get(environment)
+        if workers := list(placement.pool.workers) if placement else []:
+            self._sizes[environment] = _Size.of(workers)
+        if (size := self._sizes.get(environment)) is None:
+            return int(bool(jobs))  # the first one will show what they are like
+        ready = placement.count_untied() if placement else Counter[User]()
+        idled = defaultdict[User, float](float)  # slots that come with resources, and go unused
+        for first, count in self._engine.reservations.untied(environment):
+            if each := size.slots_for(first):
+                ready[first.group.session.principal] += count
+                idled[first.group.session.principal] += count * (each - 1)
+        work = defaultdict[User, float](float)
+        for job in jobs:
+            seconds = sum(group.active * self._seconds(group) for group in job.groups.values())
+            work[job.session.principal] += seconds / TARGET_SECONDS
+        slots = sum(
+            min(work[user], tasks, user.max_slots or inf) * (1 + idled[user] / tasks)
+            for user, tasks in ready.items()
+        )
+        slots = max(slots, self._engine.gangs.slots_wanted(environment))
+        by_bytes = kept * sum(each.stored for each in workers) / (FULLNESS * size.room)
+        return max(ceil(slots / size.slots - ROUNDING), ceil(by_bytes), int(bool(jobs)))
+
+    def _seconds(self, group: Group) -> float:
+        runs, lasted = self._lasted.get(group, (-1, 0.0))
+        return max(group.seconds, lasted * (runs == group.report.runs))
+
+    def _time_unfinished(self) -> None:
+        """A group's tasks last at least as long as all of those that are running have."""
+        ages = defaultdict[Group, float](lambda: inf)
+        for worker in self._cluster.workers.values():
+            for group in {task.group for task in islice(worker.assigned.values(), worker.slots)}:
+                ages[group] = min(ages[group], self._cluster.now - worker.busy_since)
+        self._lasted = {group: noted for group, noted in self._lasted.items() if group.active}
+        for group, age in ages.items():
+            self._lasted[group] = group.report.runs, max(age, self._seconds(group))
+
+    def _kept_bytes(self, is_at_rest: bool) -> int:
         cluster = self._cluster
-        if cluster.objects.count and not self._progress:  # at rest, the store can keep its own
+        if cluster.objects.count and is_at_rest:  # the store can keep its own
             return max(min(self._single_copies(), cluster.stored - cluster.objects.also_held), 0)
         return self._single_copies()
 

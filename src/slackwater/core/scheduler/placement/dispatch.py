@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 from typing import Literal
@@ -32,6 +33,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
+from slackwater.core.state.users import User
 
 Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
@@ -80,6 +82,21 @@ class Placement:
         lanes = (len(lane) for own in self._lanes.values() for lane in own.values() if lane.first())
         backlogs = (each.queued_and_sent for each in self._backlogs.values() if each.worker.alive)
         return len(self._new) + len(self._parked) + sum(lanes) + sum(backlogs)
+
+    def count_untied(self) -> Counter[User]:
+        """Those of each user that are running, or that wait and could go to another worker."""
+        counts = Counter[User]()
+        queues: list[Queue] = [lane for own in self._lanes.values() for lane in own.values()]
+        for worker in self.pool.workers:
+            queues += self._backlogs[worker].queues.values()
+            sent = worker.assigned.values()
+            counts.update(task.group.session.principal for task in islice(sent, worker.slots))
+            if len(worker.assigned) > worker.slots and not tied_to(last := next(reversed(sent))):
+                counts[last.group.session.principal] += len(worker.assigned) - worker.slots
+        for queue in queues:
+            if (first := queue.first()) and not tied_to(first):
+                counts[first.group.session.principal] += len(queue)
+        return counts
 
     def parked(self) -> list[Task]:
         """The first tasks that wait for particular workers to open."""

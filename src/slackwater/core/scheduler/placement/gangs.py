@@ -66,10 +66,11 @@ class Gangs:
         if task.options and task.options.gang in self._gangs:
             self._gangs[task.options.gang].returned[task] = worker
 
-    def slots_wanted(self) -> int:
+    def slots_wanted(self, environment: str) -> int:
         """By the largest gang, all of whose ranks need one at once."""
         live = (each for each in self._gangs.values() if any(t.active for t in each.ranks))
-        return max((each.size for each in live), default=0)
+        own = (each for each in live if each.ranks[0].group.session.environment == environment)
+        return max((each.size for each in own), default=0)
 
     def tick(self) -> list[Task]:
         """Returns the ranks to send now, which have been booked their workers."""

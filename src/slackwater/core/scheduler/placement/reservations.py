@@ -221,6 +221,15 @@ class Reservations:
                 stranded.append(task)
         return stranded
 
+    def untied(self, environment: str) -> list[tuple[Task, int]]:
+        """The tasks that wait for resources on any worker: the first of each kind, and how many."""
+        return [
+            (first, len(queue))
+            for demand, queue in self._queues.items()
+            if demand.environment == environment and not demand.workers and (first := queue.first())
+            if demand.is_possible or not self._placement[environment].pool.workers
+        ]
+
     def parked(self) -> list[Task]:
         """The first task of each queue that no open worker could ever run."""
         heads = filter(None, map(Queue.first, self._queues.values()))

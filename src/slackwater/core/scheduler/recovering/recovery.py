@@ -104,6 +104,10 @@ class Recovery:
     def pass_time(self, seconds: float) -> None:
         self._seconds_left -= seconds
 
+    @property
+    def workers_awaited(self) -> int:
+        return len(self._awaited)
+
     def end_if_ready(self) -> None:
         cluster, now = self._cluster, self._cluster.now
         gap, self._looked = now - (self._looked or now), now
