@@ -13,9 +13,10 @@ from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.dues import Want, level_of
 from slackwater.core.scheduler.placement.tuning import KEPT_SECONDS
 from slackwater.protocol.clients import Options
+from tests.core.desk import Desk
 
 
-@pytest.mark.parametrize("name", sorted(SCENARIOS.keys() - {"resources-brief"}))
+@pytest.mark.parametrize("name", SCENARIOS)
 def test_each_user_has_the_slots_that_it_is_due(name):
     contest = SCENARIOS[name]
     if min(user.seconds for user in contest.users) < 0.1:
@@ -92,6 +93,16 @@ def test_a_most_holds_after_the_scheduler_restarts():
     world.restart(world.scheduler.name)
     assert not world.run_until(lambda: running(world)[0] > 2, 15)
     assert running(world)[0] == 2
+
+
+def test_a_gang_larger_than_its_users_most_fails_by_name():
+    desk = Desk()
+    desk.worker("w", slots=4)
+    client = desk.client(1)
+    client.ask("set_user", name="ann", max_slots=2)
+    client.batch(*(client.spec(options=Options(gang=(1, 3))) for _ in range(3)))
+    desk.wait(1)
+    assert ["max_slots of 2" in it.failure.text for it in desk.cluster.tasks.values()] == [True] * 3
 
 
 def test_the_level_shares_out_every_slot_that_is_wanted():

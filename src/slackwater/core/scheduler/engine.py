@@ -262,7 +262,8 @@ class Engine:
             self.cluster.send_frees()
         self.outcomes.start(self.placement.assignments(behind))
         if self.reservations.busy:
-            self.outcomes.start_reserved(self.reservations.assignments())
+            booked = self.reservations.assignments()
+            self.outcomes.start_reserved(booked, set(filter(self.reservations.goes_ahead, booked)))
         self.placement.steal()
         self.delivery.advance()
         self.arbiter.advance()

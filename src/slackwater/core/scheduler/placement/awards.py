@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from itertools import islice
 from math import inf
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.census import Census, Reserving
+from slackwater.core.scheduler.placement.dues import KEEPING
 from slackwater.core.scheduler.placement.estimate import missing_bytes
 from slackwater.core.scheduler.placement.lanes import Lanes
 from slackwater.core.scheduler.placement.queues import Queue
@@ -70,19 +71,13 @@ class Awards:
 
     def give_slot(self, backlog: Backlog, from_lanes: bool) -> bool:
         """Returns whether it has filled one."""
-        worker, dues, lanes, census = backlog.worker, self._dues, self._lanes, self._census
+        worker, dues = backlog.worker, self._dues
         former = self._tenancy.vacate(backlog)
         if backlog.awaited and backlog.awaited[0] in backlog.awaited[1].assigned:
             return False
         backlog.awaited = None
-        parties = [share.user.party for share in backlog.queues]
-        parties += [each.user.party for each in census.reserving.values()]
-        if from_lanes:
-            parties += *former, *census.neediest, *[each.user.party for each in lanes.in_turn()]
         served = None
-        for party in sorted(
-            dict.fromkeys(parties), key=lambda p: dues.rank(p, p.held, p in former)
-        ):
+        for party in self._claimants(backlog, former, from_lanes):
             if dues.room(party) <= 0:
                 self._left_free[worker] = None
                 if any(share.user.party is party for share in backlog.queues):
@@ -98,6 +93,23 @@ class Awards:
                     self._backlogs.changed[other] = party.refused.pop(other)
         return bool(served)
 
+    def _claimants(self, backlog: Backlog, former: list[Party], afar: bool) -> Iterator[Party]:
+        """The best first. Those with no task here are not asked for a slot that one here is due."""
+        rank, census = self._dues.rank, self._census
+        near = [share.user.party for share in backlog.queues]
+        near += [each.user.party for each in census.reserving.values()]
+        ranks = {it: rank(it, it.held, it in former) for it in dict.fromkeys(near + former)}
+        asked = set()
+        for party in sorted(ranks, key=ranks.__getitem__):
+            if afar and not (ranks[party][0] <= KEEPING and self._dues.level < inf):
+                break
+            asked.add(party)
+            yield party
+        if afar:
+            for party in (*census.neediest, *[each.user.party for each in self._lanes.in_turn()]):
+                ranks[party] = ranks.get(party) or rank(party, party.held, False)
+            yield from (each for each in sorted(ranks, key=ranks.__getitem__) if each not in asked)
+
     def _serve(self, party: Party, backlog: Backlog, from_lanes: bool) -> bool | None:
         """False if the slot must wait for this party's task, and None if it has none for it."""
         reserving, worker = self._census.reserving, backlog.worker
@@ -107,7 +119,8 @@ class Awards:
                 return True
         backlog.tenant = party
         served = self._serve_tenant(backlog, from_lanes)
-        if served is None and from_lanes and self._steal(party, backlog):
+        is_short = from_lanes and party.held < self._dues.due(party)
+        if served is None and is_short and self._steal(party, backlog):
             served = False if backlog.awaited else self._serve_tenant(backlog, False)
         if served:
             party.stocked[worker] = None
@@ -215,6 +228,10 @@ class Awards:
             if is_due and not self._census.is_bounded(share.user):
                 return True
         return is_harmless and self.may_go_ahead(task, share)
+
+    def is_guest(self, task: Task, worker: Worker) -> bool:
+        tenant = self._backlogs[worker].tenant if self._shares.contested else None
+        return tenant is not None and tenant is not self._shares.of(task).user.party
 
     def booked(self, task: Task, worker: Worker) -> None:
         if self._shares.contested and len(worker.assigned) <= worker.slots:

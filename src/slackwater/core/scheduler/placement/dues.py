@@ -12,9 +12,12 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.shares import Party
-from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS
+from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS, SLACK
 
 ROUNDING = 1e-9
+
+# Claims, the strongest first. Past half of its due, a party takes no slot that another is due.
+BELOW_LEAST, BELOW_HALF, KEEPING, BELOW_DUE, BY_TURNS, BEYOND_DUE = range(6)
 
 Rank = tuple[int, float, float]
 
@@ -58,13 +61,15 @@ class Dues:
         slot is had by turns, and comes to a party once it is owed about a task's time.
         """
         if (held := max(held, 0)) < party.least:
-            return 0, held / party.least, -party.owed
-        if held + 1 <= (due := self.due(party)) + ROUNDING:
-            return 1, held / party.weight, -party.owed
+            return BELOW_LEAST, held / party.least, -party.owed
+        due = self.due(party)
+        if held + 1 <= due + (int(due * SLACK) if is_seated and due < inf else 0) + ROUNDING:
+            kind = BELOW_HALF if 2 * held < due else KEEPING if is_seated else BELOW_DUE
+            return kind, held / party.weight, -party.owed
         if held + ROUNDING < due:
             lead = 0.0 if is_seated else min(party.seconds, MOST_LEAD_SECONDS) + self.price
-            return 2, (lead - party.owed) / (due - held), 0.0
-        return 3, (held + 0.5) / party.weight, -party.owed
+            return BY_TURNS, (lead - party.owed) / (due - held), 0.0
+        return BEYOND_DUE, (held + 0.5) / party.weight, -party.owed
 
     def room(self, party: Party) -> float:
         """How many more slots it may take, even if they are idle."""

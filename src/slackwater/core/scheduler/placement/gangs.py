@@ -92,7 +92,9 @@ class Gangs:
         return booked
 
     def _fault(self, gang: _Gang) -> str:
-        now = self._cluster.now
+        now, user = self._cluster.now, gang.ranks[0].group.session.principal
+        if 0 < user.max_slots < gang.size and not gang.started:
+            return f"the user {user.name!r} has a max_slots of {user.max_slots}"
         for task in gang.ranks:
             if task.failure is not None:
                 ended = "was cancelled" if task.failure.cause is Cause.CANCELLED else "failed"

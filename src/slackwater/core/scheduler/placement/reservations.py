@@ -174,6 +174,11 @@ class Reservations:
                 heappop(turns)
         return booked
 
+    def goes_ahead(self, task: Task) -> bool:
+        """Whether a booked task is to pass another party's queue."""
+        worker = self.booked[task]
+        return self._placement[worker.environment].awards.is_guest(task, worker)
+
     def _award(self, demand: _Demand, worker: Worker) -> bool:
         """A free slot there is due to this user."""
         pool = {worker: None} if worker in self._pool(demand, [worker]) else {}

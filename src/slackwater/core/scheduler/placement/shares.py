@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from math import inf
 
 from slackwater.core.scheduler.placement.pool import Pool
-from slackwater.core.scheduler.placement.tuning import BRIEF_TASK, SHORT_TASK
+from slackwater.core.scheduler.placement.tuning import BRIEF_TASK, MANY_SLOTS, SHORT_TASK, SOON_FREE
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import UNKNOWN_SECONDS, Session, Task, Worker
 from slackwater.core.state.users import User
@@ -64,7 +65,7 @@ class Shares:
         self._pool = pool
         self._shares: dict[tuple[Session, int], Share] = {}
         self.users: dict[User, UserShare] = {}
-        self._common: dict[tuple[float, bool], Party] = {}  # by weight, and whether it is brief
+        self._common: dict[tuple[float, int], Party] = {}  # by weight, and length of task
         self.contested = False  # parties vie for slots: see Census, which sets it
         self.heaviest = 0.0  # weight, of the users that have ready tasks
         self.any_limited = False  # some user has a most
@@ -92,13 +93,14 @@ class Shares:
         return user
 
     def _party_for(self, user: UserShare) -> Party:
-        if user.seconds > SHORT_TASK or user.own.least or user.own.most < inf:
+        length = bisect_left((BRIEF_TASK, SHORT_TASK, SOON_FREE), user.seconds)
+        longest = SOON_FREE if self.slots_due(user) >= MANY_SLOTS else SHORT_TASK
+        if user.seconds > longest or user.own.least or user.own.most < inf:
             return user.own
-        is_brief = user.seconds <= BRIEF_TASK
-        if not user.seconds and (longer := self._common.get((user.weight, False))):
-            is_brief = not longer.seconds  # no contest begins over tasks that nothing is known of
-        if (party := self._common.get((user.weight, is_brief))) is None:
-            party = self._common[user.weight, is_brief] = Party(user.weight)
+        if not user.seconds and (longer := self._common.get((user.weight, 1))):
+            length = int(longer.seconds > 0)  # no contest begins over tasks of unknown length
+        if (party := self._common.get((user.weight, length))) is None:
+            party = self._common[user.weight, length] = Party(user.weight)
         return party
 
     def regroup(self, ready: Collection[UserShare]) -> None:

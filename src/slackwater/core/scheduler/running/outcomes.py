@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 from itertools import zip_longest
 
@@ -123,13 +123,13 @@ class Outcomes:
         else:
             self._lifecycle.requeue(task)
 
-    def start_reserved(self, tasks: list[Task]) -> None:
+    def start_reserved(self, tasks: list[Task], urgent: Container[Task] = ()) -> None:
         assignments = []
         for task in tasks:
             assert task.worker is not None
             self._states.book(task)
             if eligible(self._cluster, task, task.worker):
-                assignments.append((task, task.worker, task.in_gang))
+                assignments.append((task, task.worker, task.in_gang or task in urgent))
             else:  # an input was made again elsewhere while it waited
                 self._states.wait_again(task)
         self.start(assignments)
