@@ -95,7 +95,7 @@ def test_pages_that_are_mapped_for_reading_do_not_count_again_as_they_are_filled
 
     result, seen, unmap = serialize(words().tobytes()), [], pages.unmap_pages
     os.pwrite(arena, result.tobytes(), 0)
-    ArenaMap(arena, GIB).touch(0, result.size)
+    ArenaMap(arena, GIB).read(0, result.size)[::PAGE].tobytes()
     before = mapped()
     monkeypatch.setattr(pages, "unmap_pages", lambda *a: (seen.append(mapped()), unmap(*a)))
     fill(arena, 0, result)

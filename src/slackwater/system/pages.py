@@ -25,6 +25,8 @@ libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
 libc.madvise.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int]
 libc.munmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t]
+libc.mincore.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_void_p]
+_Flag = ctypes.c_ubyte * 1
 _python = ctypes.PyDLL(None)  # libraries change the prototypes in `ctypes.pythonapi`
 _view_of = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_size_t, ctypes.c_ssize_t, ctypes.c_int)(
     ("PyMemoryView_FromMemory", ctypes.pythonapi)
@@ -86,8 +88,14 @@ def populate_for_reading(address: int, size: int) -> None:
 def is_present(address: int, size: int) -> bool:
     """Whether all of a range has pages."""
     flags = ctypes.create_string_buffer(size // mmap.PAGESIZE)
-    checked(libc.mincore(ctypes.c_size_t(address), ctypes.c_size_t(size), flags))
+    checked(libc.mincore(address, size, flags))
     return 0 not in flags.raw
+
+
+def has_page(address: int) -> bool:
+    flag = _Flag()
+    checked(libc.mincore(address, 1, flag))
+    return bool(flag[0])
 
 
 def remove_pages(address: int, size: int) -> None:

@@ -22,11 +22,12 @@ from slackwater.serialization import (
     exception_chain,
     loans,
     pack_exception,
+    pickle_bytes,
     serialize,
     serialize_result,
 )
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import draws, staying, worker
+from slackwater.task import arrays, draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
@@ -38,6 +39,7 @@ from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
 SLOWEST_COPY = 400 * MIB  # a second: a slower load is busy making objects
+_RUNNING = int(Stage.RUNNING)
 SECOND_RUN = (
     "This task had finished, and ran again since its result was gone. Earlier tasks with small "
     "results, such as a path, did not. If it needs what one of those made, as with a download "
@@ -53,6 +55,7 @@ class Execution:
         self._placed = dict(enumerate(order.inputs or ()))
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
         self._may_lack = False  # an input that should be loaded here already
+        self._has_objects = False  # among its large inputs, and not only plain arrays
         self._carried: Any = None
         self._progress: Progress | None = None
         self._report = slots.Result(0, 0, 0.0)  # filled in as it goes
@@ -94,23 +97,31 @@ class Execution:
         self._link.seconds_waited = seconds
         if inputs:
             self._arena.prepare(inputs)
-            self._may_lack = any(each.is_absent for each in inputs)
+            for each in inputs:
+                self._may_lack |= each.is_absent
         result = self._run_chain(steps)
         if not self._report.stays:
             staying.keep_referents(order.key)
         return result
 
     def _run_chain(self, steps: list[program.Step]) -> Serialized:
-        last_taker = max((at for at, step in enumerate(steps) if step.inputs), default=0)
+        last_taker = len(steps) - 1
+        while last_taker and not steps[last_taker].inputs:
+            last_taker -= 1
         progress = self._progress = Progress(self._order.progress) if len(steps) > 1 else None
         done, self._carried = progress.resume() if progress else (0, None)
-        for at, step in enumerate(steps[done:], done):
-            if progress and at > done:
-                progress.note(at, self._carried)
-            self._name = step.name
-            if self._may_lack and not self._is_stepwise:
-                self._is_stepwise = any(map(self._lacks, step.inputs))
-            self._carried = self._run_step(step, at >= last_taker)
+        given: list[draws.Given] = []
+        with draws.Noting(given):
+            for at, step in enumerate(steps[done:], done):
+                if progress and at > done:
+                    progress.note(at, self._carried)
+                self._name = step.name
+                if self._may_lack and not self._is_stepwise:
+                    self._is_stepwise = any(map(self._lacks, step.inputs))
+                self._carried = self._run_step(step, at >= last_taker, given)
+                if given:
+                    self._given |= dict.fromkeys(given, step.name)
+                    given.clear()
         if self._given:
             self._report.drew = draws.marks(self._given)
             self._given.clear()
@@ -130,33 +141,33 @@ class Execution:
         self._report.stays = self._order.key in staying.kept
         return result
 
-    def _run_step(self, step: program.Step, is_last: bool) -> Any:
+    def _run_step(self, step: program.Step, is_last: bool, given: list[draws.Given]) -> Any:
         """`is_last` says that no later step of the task takes an input."""
         self._doing = "an input can't be loaded on the worker"
-        given: list[draws.Given] = []
         if self._is_stepwise and step.inputs:
             self._stage(list(dict.fromkeys(step.inputs)))
-        values = {at: self._load(at, step.only_reads, given) for at in step.inputs}
+        values = {}
+        for at in step.inputs:
+            values[at] = self._load(at, step.only_reads, given)
         self._doing = ""
         placed = self._placed
         if is_last and placed and worker.task is not None:
             worker.task.let_go = self._let_go
             self._let_go()
-        self._allowance.page.stage = Stage.RUNNING
+        self._allowance.page.stage = _RUNNING
         self._kept.doubt()
-        with draws.Noting(given):
-            result = step.run(self._carried, values)
-        for at, value in values.items():
+        result = step.run(self._carried, values)
+        for at, value in values.items() if self._has_objects else ():
             if placed[at].size >= LARGE_VALUE and not placed[at].keep and has_built_table(value):
                 self._link.send(Costly(placed[at].key, program.laps.current[1], is_index=True))
-        if given:
-            self._given |= dict.fromkeys(given, step.name)
         return result
 
     def _let_go(self) -> None:
         """Lets the worker reuse the inputs' memory, unless something refers to it."""
-        arena, placed = self._arena, self._placed.values()
-        pinned = sum(each.size for each in placed if not (each.hot or each.is_absent))
+        arena, pinned = self._arena, 0
+        for each in self._placed.values():
+            if not (each.hot or each.is_absent):
+                pinned += each.size
         if pinned >= WORTH_FREEING and not arena.is_referred_to:
             arena.restore()
             self._link.send(slots.InputsCopied())
@@ -166,18 +177,27 @@ class Execution:
         """A value that no earlier task has changed. Adds its random generators to those `given`."""
         placed = self._placed[position]
         if placed.data is None and (placed.keep or placed.is_absent) and self._kept.has(placed):
+            self._has_objects = True
             return self._kept.lend(placed, given)
-        with draws.Noting(given, placed.key):
-            if placed.data is not None:
-                return deserialize(memoryview(placed.data), copy=True)
-            if placed.on_disk:
+        if placed.data is not None:
+            stored, copy = memoryview(placed.data), True
+        elif placed.on_disk:
+            self._has_objects = True
+            with draws.Noting(given, placed.key):
                 return self._spill_file.load(placed)
-            if placed.size < LARGE_VALUE or not self._arena.has_long_pickle(placed):
-                return self._arena.load(placed, only_read)
-            started = time.perf_counter()
-            value = self._arena.load(placed, only_read)
-        if (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY:
+        else:
+            stored, copy = self._arena.open(placed, only_read)
+        if placed.size > arrays.HEAD_BYTES and (value := arrays.recall(stored, copy)) is not None:
+            return value
+        self._has_objects |= (is_large := placed.size >= LARGE_VALUE)
+        may_be_costly = is_large and pickle_bytes(stored) > placed.size // 16
+        started = time.perf_counter()
+        with draws.Noting(given, placed.key):
+            value = deserialize(stored, copy=copy)
+        if may_be_costly and (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY:
             self._link.send(Costly(placed.key, seconds))
+        if placed.size > arrays.HEAD_BYTES:
+            arrays.note(stored, value)
         return value
 
     def _lacks(self, position: int) -> bool:

@@ -20,13 +20,14 @@ from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import MIB, PAGE
 from slackwater.protocol.slots import Placed
-from slackwater.serialization import deserialize, is_plain_data, pickle_bytes
+from slackwater.serialization import is_plain_data
 from slackwater.system import pages
 
 LEAST_MADE_AHEAD = 16 * mmap.PAGESIZE
 COSTLY_TO_CHECK = 4 * MIB  # looking for writes in this much takes as long as 10 page faults
+_MAPPED_AT_ONCE = 1 << 16  # by a fault, as Linux is usually set
 _PIECE_BYTES = 8 * MIB
 _FORKS_ENDED = (
     "a process that a task forked was ended, as it outlived the task's use of a large input. "
@@ -51,7 +52,7 @@ class ArenaMap:
     @property
     def is_referred_to(self) -> bool:
         """Whether anything that was lent is still in use, or was left to a task."""
-        return self.is_spoilt or self._is_used_here or bool(self._forks())
+        return self.is_spoilt or self._is_used_here or bool(self._elders is not None and self._forks())
 
     @property
     def _is_used_here(self) -> bool:
@@ -91,44 +92,42 @@ class ArenaMap:
             return self._bytes[offset : offset + size]
         return self._copy(offset, size)
 
-    def has_long_pickle(self, placed: Placed) -> bool:
-        """A hint, which may be wrong once a task has written to the stored bytes."""
-        return pickle_bytes(self._bytes[placed.offset :]) > placed.size // 16
-
     def prepare(self, inputs: Collection[Placed]) -> None:
         """Spares a task with a large input the look for writes, if it has no other faults."""
-        if inputs and any(each.shared and each.size >= COSTLY_TO_CHECK for each in inputs):
-            for each in inputs:
-                is_here = each.data is None and not (each.on_disk or each.is_absent)
-                if is_here and each.size < COSTLY_TO_CHECK:
-                    self.touch(each.offset, each.size)
+        for each in inputs:
+            if each.shared and each.size >= COSTLY_TO_CHECK:
+                break
+        else:
+            return
+        for each in inputs:  # their faults are taken now, so that they are not mistaken for writes
+            is_here = each.data is None and not (each.on_disk or each.is_absent)
+            if is_here and each.size < COSTLY_TO_CHECK:
+                stored = self._bytes[each.offset : each.offset + each.size]
+                stored[::_MAPPED_AT_ONCE].tobytes()  # madvise takes 100 µs a MiB
+                stored[-1]
 
-    def load(self, placed: Placed, only_read: bool) -> Any:
-        """A copy, or else lends the stored bytes for the task to change until `restore`."""
-        offset, size = placed.offset, placed.size
-        if not self._is_intact(offset, size):
-            return deserialize(self._copy(offset, size))
-        stored = self._bytes[offset : offset + size]
-        only_read = only_read and is_plain_data(stored)
+    def open(self, placed: Placed, only_read: bool) -> tuple[memoryview, bool]:
+        """Its bytes, and whether to copy them. If not, the task may change them until `restore`."""
+        place = offset, size = placed.offset, placed.size
+        is_lent = place in self._lent
+        if (is_lent or self.is_spoilt) and not self._is_intact(offset, size):
+            return self._copy(offset, size), False
+        only_read = only_read and is_plain_data(self._bytes[offset : offset + size])
         if not (placed.shared or only_read):
-            return deserialize(stored, copy=True)
-        if not only_read:
-            self._lent.setdefault((offset, size), _faults())
+            return self._bytes[offset : offset + size], True
+        if not (only_read or is_lent):
+            self._lent[place] = _faults()
         window = None if self._window is None else self._window()
         if window is None:
             window = self._window_type.from_address(self._address)
             self._window = weakref.ref(window)
-        return deserialize(memoryview(window).cast("B")[offset : offset + size])
-
-    def touch(self, offset: int, size: int) -> None:
-        """Takes the faults of reading a range now, so that they are not mistaken for writes."""
-        start = offset - offset % mmap.PAGESIZE
-        self._bytes[start : offset + size : mmap.PAGESIZE].tobytes()  # madvise takes 100 µs a MiB
+        return memoryview(window).cast("B")[offset : offset + size], False
 
     def make_pages(self, offset: int, size: int) -> None:
         """For a result. A write would make them too, but while it kept all other writers out."""
-        address, size = self._address + offset, size + -size % mmap.PAGESIZE
-        if size >= LEAST_MADE_AHEAD and not pages.is_present(address, size):
+        address, size = self._address + offset, size + -size % PAGE
+        # The worker gives out space that has all of its pages, or none.
+        if size >= LEAST_MADE_AHEAD and not pages.has_page(address + size - PAGE):
             pages.populate_for_reading(address, size)
 
     def unmap(self, offset: int, size: int) -> None:
@@ -140,14 +139,15 @@ class ArenaMap:
         """False if something still refers to the arena, whose space is about to be reused."""
         if self._window is None and self._elders is None:
             return not self.is_spoilt
-        for generation in range(3):
-            if not self.is_referred_to:
-                break
+        generation = 0
+        while self.is_referred_to:
+            if generation == 3:
+                return False
             gc.collect(generation)
-        if is_free := not self.is_referred_to:
-            self._window = self._elders = None
-            self.restore()
-        return is_free
+            generation += 1
+        self._window = self._elders = None
+        self.restore()
+        return True
 
     def restore(self) -> None:
         """Undoes every write. Nothing that was lent may still be in use."""

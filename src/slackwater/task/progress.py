@@ -41,7 +41,7 @@ class Progress:
         return 0, None
 
     def note(self, done: int, value: Any) -> None:
-        if (texts := _texts_in(value)) is not None:
+        if type(value).__name__ != "ndarray" and (texts := _texts_in(value)) is not None:
             data = pickle.dumps(value)
             if len(data) <= INLINE_BYTES:
                 self._points.append((done, data, list(filter(os.path.exists, texts))))

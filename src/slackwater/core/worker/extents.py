@@ -72,6 +72,20 @@ class _Gaps:
         self.take(size)
         return start, size
 
+    def take_to_boundary(self, size: int, boundary: int) -> tuple[int, int] | None:
+        """The start of the widest: as much of `size` as ends at a multiple of `boundary`."""
+        if self.widest <= size:
+            return None
+        whole, start = self._by_size[-1]
+        size -= (start + size) % boundary
+        self._remove(start)
+        self.add(start + size, whole - size)
+        return start, size
+
+    def within(self, start: int, end: int) -> list[tuple[int, int]]:
+        cut = ((max(at, start), min(at + size, end)) for at, size in self._size_at.items())
+        return [(first, last - first) for first, last in cut if first < last]
+
     def _remove(self, start: int) -> int:
         size = self._size_at.pop(start)
         del self._start_before[start + size]
@@ -167,6 +181,16 @@ class Extents:
             ranges.append((start, taken))
             size -= taken
         return ranges
+
+    def warm_up(self, lead: int, size: int, boundary: int) -> tuple[int, int] | None:
+        """Unless a warm gap is as wide as `lead`, gives a new one. The caller makes its pages."""
+        if self._warm.widest >= lead or not (new := self._cold.take_to_boundary(size, boundary)):
+            return None
+        self._warm.add(*new)
+        return new
+
+    def cold_within(self, start: int, end: int) -> list[tuple[int, int]]:
+        return self._cold.within(start, end)
 
     def _share(self, start: int, size: int) -> None:
         for page in pages_of(start, size):
