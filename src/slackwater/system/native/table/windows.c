@@ -4,10 +4,17 @@
 
 /* Counts the tasks like this one that fit in a worker's window, with those that run: so many seconds
  * of work (see placement/windows.py), and bytes of room. [short-tasks, tiny-tasks] */
-static i64 window_of(Task *task, Any worker, double seconds) {
+static i64 window_of(Task *task, Any worker, Any cluster, bool is_alone) {
+    double seconds = REAL(cluster, window_seconds);
     i64 slots = INT(worker, slots), size = INT(task->group, size), room = INT(GET(worker, health), room);
     double each = REAL(task->group, seconds) + seconds / NUMBER(PLACING, MOST_QUEUED);
     i64 queued = slots * (1 + (i64)(seconds / each));
+    i64 left = INT(task->group, active);
+    if (is_alone && each < NUMBER(PLACING, QUICK_SECONDS) && left >= WHOLE(PLACING, LINGERING_JOB)) {
+        double share = left * NUMBER(PLACING, LONG_WINDOW_SHARE) / MAX(INT(cluster, slots), 1);
+        double longest = MIN(NUMBER(PLACING, LONG_WINDOW_SECONDS) / each, NUMBER(PLACING, MOST_QUEUED));
+        queued = MAX(queued, slots * (i64)MIN(share, longest));
+    }
     bool is_known = size;
     EACH_DEP(dep, task) {
         /* Or it would be gathered from many workers long before it is needed. */
@@ -88,7 +95,7 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
     for (Task *task; (task = first_in(queue));) {
         SCOPE;
         pin(task);
-        if (whole_window && task->group != group) most = window_of(task, worker, REAL(GET(self, _cluster), window_seconds));
+        if (whole_window && task->group != group) most = window_of(task, worker, GET(self, _cluster), no_other_waits);
         group = task->group;
         if (count_listed(GET(worker, assigned)) >= most) return false;
         if (GET(worker, spared) != None && (rival = CALL(self, _relief, task, share, worker, rival)) != None) {
