@@ -47,6 +47,9 @@ class Space:
         """The file has passed to another worker."""
         self._disturbed = disturbed
 
+    def make_pages(self, offset: int, size: int) -> None:
+        self._mark(offset, offset + size, resident=True)
+
     def punch(self, offset: int, size: int) -> None:
         self._destroy(offset, offset + size)
         self._mark(offset, offset + size, resident=False)

@@ -1,13 +1,16 @@
 """The shared memory that a worker's results live in.
 
-Large results get huge pages, which cost far less to make, map and give back. The kernel can't
-free part of one while the disk is using another part, so no two results may ever share one.
+Huge pages cost far less to make, fill, map, spill and give back. But the kernel can't free part of
+one while the disk is using another part. So either no two results share one, and only large ones
+get any, or the worker keeps slack for that: see core/worker/warming.py.
 """
 
 from __future__ import annotations
 
 import mmap
 import os
+import threading
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from slackwater.config.limits import MIB, PAGE
@@ -23,12 +26,20 @@ WARM_BYTES = 16 * MIB
 MOST_WARMERS = 8
 CAP_A_WARMER = 512 * MIB  # each may briefly hold a huge page twice, out of the worker's slack
 _WHOLE = (1 << HUGE_PAGE // PAGE) - 1
+_Work = tuple[int, int, Future[None]]  # with its start and end
 
 
 class Arena:
     """One sparse file. Only pages that have been written and not punched take memory."""
 
-    def __init__(self, cap: int) -> None:
+    def __init__(self, cap: int, slack: int = 0) -> None:
+        """Results share huge pages if there is `slack` for it."""
+        self.slack = slack
+        self.unfreed: set[int] = set()  # huge pages that have kept a part which was punched
+        # Until new ones of those are counted, the disk takes no further range. That bounds them.
+        self.is_counted = threading.Event()
+        self.is_counted.set()
+        self._counted: set[int] = set()
         self.span = span = arena_span(cap)
         self.descriptor = memfd_create(ARENA_NAME)
         os.ftruncate(self.descriptor, span)
@@ -36,7 +47,8 @@ class Arena:
         self._view = pages.view_of(self._address, span)
         warmers = min(1 + cap // CAP_A_WARMER, usable_cores(), MOST_WARMERS)
         self._warmers = ThreadPoolExecutor(warmers, "warmer")
-        self._warming: list[tuple[int, int, Future[None]]] = []
+        self._warming: list[_Work] = []
+        self._cutting: list[_Work] = []  # those of them that leave no huge pages
         # Where a huge page may have been made, what is left of it: that can be in large pieces.
         self._huge: dict[int, int] = {}
 
@@ -49,6 +61,9 @@ class Arena:
 
     def claim(self, offset: int, size: int) -> None:
         """Must come before a newly allocated range is written to. Repeating it is harmless."""
+        if self.slack:
+            return
+        self.await_cutting(offset, size)
         self.separate(offset, offset + whole_pages(size))
         if size >= LEAST_HUGE:
             self._huge.update(dict.fromkeys(pages.huge_pages_in(offset, size), _WHOLE))
@@ -56,13 +71,27 @@ class Arena:
     def warm(self, offset: int, size: int) -> None:
         """Claims a range, and has a large one's pages made ahead of whoever is filling it."""
         self.claim(offset, size)
-        if size < LEAST_HUGE:
-            return
+        if size >= LEAST_HUGE:
+            self._make(pages.make_pages, offset, size)
+
+    def make_ahead(self, offset: int, size: int) -> None:
+        """For a free range, which many results will take."""
+        self._make(pages.make_pages if self.slack else pages.make_adjacent_pages, offset, size)
+        if not self.slack:
+            self._cutting.append(self._warming[-1])
+
+    def await_cutting(self, offset: int, size: int) -> None:
+        """Must come before another process reads a newly allocated range. `claim` includes it."""
+        if self._cutting:
+            _finish(self._cutting, offset, offset + size)
+            self._cutting = [each for each in self._cutting if not each[2].done()]
+
+    def _make(self, make: Callable[[int, int], None], offset: int, size: int) -> None:
         self._warming = [each for each in self._warming if not each[2].done()]
         end = offset + size
-        for step in range(offset - offset % WARM_BYTES, end, WARM_BYTES):
+        for step in range(offset - offset % HUGE_PAGE, end, WARM_BYTES):
             start, stop = max(step, offset), min(step + WARM_BYTES, end)
-            work = self._warmers.submit(pages.make_pages, self._address + start, stop - start)
+            work = self._warmers.submit(make, self._address + start, stop - start)
             self._warming.append((start, stop, work))
 
     def make_pages(self, offset: int, size: int) -> None:
@@ -81,14 +110,29 @@ class Arena:
 
     def punch(self, offset: int, size: int) -> None:
         end = offset + size
-        # Warming that is still to come must not bring these pages back.
-        for start, stop, work in self._warming:
-            if start < end and offset < stop and not work.cancel():
-                work.result()
+        _finish(self._warming, offset, end)  # or it would bring these pages back
         pages.remove_pages(self._address + offset, size)
         for page in range(offset - offset % HUGE_PAGE, end, HUGE_PAGE) if self._huge else ():
             if left := self._huge.pop(page, 0) & ~_bits(page, offset, end):
                 self._huge[page] = left
+        for edge in (offset, end - PAGE):
+            if pages.has_page(self._address + edge):
+                self.unfreed.add(page := edge - edge % HUGE_PAGE)
+                if page not in self._counted:
+                    self.is_counted.clear()
+
+    def take_unfreed(self) -> list[int]:
+        """The caller counts them until its next call, and has them punched again."""
+        self._counted, self.unfreed = self.unfreed, set()
+        self.is_counted.set()
+        return sorted(self._counted)
+
+
+def _finish(works: list[_Work], start: int, end: int) -> None:
+    """Cancels, or waits for, those that touch a range."""
+    for first, last, work in works:
+        if first < end and start < last and not work.cancel():
+            work.result()
 
 
 def _bits(page: int, start: int, end: int) -> int:

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from slackwater.config.limits import HOLD_SECONDS, MIB, MOST_OFFERS
+from slackwater.config.limits import HOLD_SECONDS, HUGE_PAGE, MIB, MOST_OFFERS
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.machine import WorkerMachine
@@ -98,6 +98,7 @@ class SlotDriver:
         self._congested = congested
         self._sightings = sightings
         self.porter_memory: Callable[[], int] = lambda: 0
+        self.has_news: Callable[[], object] = bool  # that has waited for the next step
         self._board = board
         self._gathering: asyncio.TimerHandle | None = None
         self._steps_seen = 0
@@ -174,7 +175,7 @@ class SlotDriver:
                     machine.collect(time.monotonic())
                     self._report(events.SlotSaid(slot.index, need))
         self._watchdog.compare_with_cgroup(held)
-        held += overhead - self._watchdog.slack + machine.ledger.heap
+        held += overhead - self._watchdog.slack - self._for_arena + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
         self._sightings.look(self._running())
 
@@ -190,7 +191,11 @@ class SlotDriver:
 
     def before_step(self) -> None:
         has_freed = self._machine.ledger.heap < self._measured_heap - MIB  # it may be resident yet
-        if has_freed or time.monotonic() > self._measured_at + MEASURE_SECONDS:
+        if (
+            has_freed
+            or self._arena.unfreed
+            or time.monotonic() > self._measured_at + MEASURE_SECONDS
+        ):
             self._measure()
 
     @property
@@ -209,7 +214,7 @@ class SlotDriver:
             self._gathering = self._loop.call_later(machine.linger, self._gather)
         self._steps_seen = board.steps
         if machine.has_plenty and self._gathering:
-            self._board.listen(self._settings.slots + len(board.offered) // 4)
+            self._board.listen(self._settings.slots + len(board.offered) // 3)
         elif board.offered and self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 
@@ -221,7 +226,8 @@ class SlotDriver:
 
     def _gather(self) -> None:
         self._gathering = None
-        if self._machine.is_behind or self._board.listen(0) or self._board.listen(MOST_OFFERS):
+        is_behind = self._machine.is_behind or self.has_news()
+        if is_behind or self._board.listen(0) or self._board.listen(MOST_OFFERS):
             self._step()
 
     def _is_writing(self, process: TaskProcess) -> bool:
@@ -286,7 +292,10 @@ class SlotDriver:
     def _measure(self) -> int:
         self._measured_heap, self._measured_at = self._machine.ledger.heap, time.monotonic()
         overhead = self._watchdog.overhead(self._measured_heap) + self._board.resident
-        overhead += self.porter_memory()
+        if unfreed := self._arena.take_unfreed():
+            self._report(events.Unfreed(unfreed))
+        self._for_arena = self._arena.slack + HUGE_PAGE * len(unfreed)
+        overhead += self.porter_memory() + self._for_arena
         self._report(events.Measured(overhead))
         return overhead
 

@@ -30,6 +30,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy, Pack
 from slackwater.core.worker.events import Flushed, Found, Shrinks, Written
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
+from slackwater.core.worker.warming import writer_count
 from slackwater.former import spill as former_spill
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
@@ -50,13 +51,11 @@ COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
 NAMESAKE_SECONDS = 20.0  # for one that is not leaving, and may be another cluster's
 LOOK_SECONDS = 0.05
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
-BATCH_BYTES = MIB  # for less, the hand-over to a thread costs more than the disk
+BATCH_BYTES = 5 * MIB  # for less, the hand-over to a thread takes more of a core than the disk does
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
 TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this or fill a piece
 LEAST_TIMED_RANGE = 64 * KIB  # on average, of those that are read together
 LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
-SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk takes this many slots
-MOST_THREADS = 8
 
 
 class Unreadable(OSError):
@@ -187,7 +186,7 @@ class SpillFile:
         self._patience = settings.drain_timeout
         self._arena = arena
         self._inherited = 0  # the length of the file that an earlier worker left
-        threads = min(1 + settings.slots // SLOTS_A_THREAD, MOST_THREADS)
+        threads = writer_count(settings.slots)
         self.thrift = Thrift(self.rate, min(threads + 1, settings.slots))
         self._writers = ThreadPoolExecutor(threads, "spill-writer")
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
@@ -296,6 +295,7 @@ class SpillFile:
     def close(self) -> None:
         """The file stays for the next worker if it holds anything."""
         keep = bool(self.catalogue)
+        self._arena.take_unfreed()  # so that no thread waits for a step
         self._writers.shutdown(wait=False, cancel_futures=True)
         self.catalogue.close(keep, self._patience)
         take_successors_note(self.path)
@@ -303,6 +303,10 @@ class SpillFile:
             note_owner(self.path, "")
             with contextlib.suppress(OSError):
                 self.path.unlink()
+
+    def _await_count(self) -> None:
+        if self._arena.unfreed:
+            self._arena.is_counted.wait()
 
     def _buffer(self) -> memoryview:
         """This thread's own."""
@@ -370,6 +374,7 @@ class SpillFile:
         self._writing += 1
         try:
             while done < len(data):
+                self._await_count()
                 with self.write_hangs.watching(), self.rate.awaiting(len(data), began):
                     written = os.pwrite(self.descriptor, data[done:][:PIECE_BYTES], position + done)
                 if written < PAGE:
@@ -461,6 +466,7 @@ class SpillFile:
         lead, began = position % PAGE, time.monotonic()
         self._reading += 1
         try:
+            self._await_count()
             with self.hangs.watching(), self.rate.awaiting(size, began):
                 pages = target[: whole_pages(lead + size)]
                 read = os.preadv(self.descriptor, [pages], position - lead)

@@ -11,6 +11,7 @@ import os
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from functools import partial
@@ -28,6 +29,7 @@ from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import LEAST_LINGER, WorkerMachine
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
+from slackwater.core.worker.warming import sharing_slack
 from slackwater.net import links
 from slackwater.net.addresses import contact_of
 from slackwater.net.bulk import Threads
@@ -73,6 +75,7 @@ MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
 
+EventsOf = Callable[[Any], Iterable[events.Event]]
 OnLosses = Callable[[list[PluginState]], None]
 
 
@@ -110,7 +113,9 @@ class Worker:
         self._token = token
         self._loop = asyncio.get_running_loop()
         self._stopped: asyncio.Future[None] = self._loop.create_future()
-        self._arena = arena = Arena(settings.memory_limit)
+        self._arena = arena = Arena(
+            settings.memory_limit, sharing_slack(settings.memory_limit, settings.slots)
+        )
         self._spill = spill = SpillFile(settings, arena)
         board = SharedBoard(settings.memory_limit)
         self._machine = machine = WorkerMachine(settings, 0, span=arena.span, cards=board)
@@ -149,6 +154,8 @@ class Worker:
             machine.ledger, arena, spill, self._peers.lend, self._act_on, self._answer
         )
         self._slots.porter_memory = self._depositing.memory
+        self._done: deque[tuple[Future[Any], EventsOf]] = deque()  # by threads, and unreported
+        self._slots.has_news = self._done.__len__
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -356,6 +363,10 @@ class Worker:
         if self._stopped.done():
             return
         self._slots.before_step()
+        while self._done:
+            (work, events_of), now = self._done.popleft(), time.monotonic()
+            for event in events_of(work.result()):
+                self._machine.handle(event, now)
         ready = self._machine.ready(time.monotonic(), self._slots.is_gathering)
         if ready.greeting is not None:
             assert self._channel is not None
@@ -365,6 +376,8 @@ class Worker:
                 self._channel.send([page])
         if ready.effects:
             self._perform(ready.effects)
+            if self._arena.unfreed and not self._arena.is_counted.is_set():
+                self._loop.call_soon(self._step)
         self._slots.after_step()
         if ready.messages:
             self._unsent += ready.messages
@@ -418,12 +431,15 @@ class Worker:
                     self._pleas.call(effect)
                 case effects.Punch():
                     (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
+                case effects.Warm():
+                    arena.make_ahead(effect.offset, effect.size)
                 case effects.Detach():
                     arena.separate(effect.start, effect.end)
                 case effects.Check():
                     self._when_done(spill.check(effect), partial(_checked, effect.copy))
                 case effects.Fill(source, offset, size):
                     data = arena.view(source, size) if isinstance(source, int) else source
+                    arena.await_cutting(offset, size)
                     arena.view(offset, size)[:] = data
                 case effects.Catalogue():
                     spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
@@ -461,21 +477,20 @@ class Worker:
         if copy.size > MOST_PACKED:
             self._arena.warm(copy.offset, copy.size)
 
-    def _when_done(
-        self, work: Future[Any], events_of: Callable[[Any], Iterable[events.Event]]
-    ) -> None:
-        """Reports the outcome of a thread's work."""
+    def _when_done(self, work: Future[Any], events_of: EventsOf) -> None:
+        """Reports the outcome of a thread's work, with the next step if one is sure to follow."""
 
-        def report() -> None:
-            if work.cancelled():  # the worker is stopping
-                return
-            for event in events_of(work.result()):
-                self._report(event)
-            self._step()
+        def step() -> None:
+            if self._done:
+                self._step()
 
         def wake(_: object) -> None:
-            with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
-                self._loop.call_soon_threadsafe(report)
+            if work.cancelled():  # the worker is stopping
+                return
+            self._done.append((work, events_of))
+            if not self._slots.is_gathering:
+                with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
+                    self._loop.call_soon_threadsafe(step)
 
         work.add_done_callback(wake)
 

@@ -8,16 +8,16 @@ from __future__ import annotations
 import ctypes
 import mmap
 
-from slackwater.config.limits import MIB, PAGE
+from slackwater.config.limits import HUGE_PAGE as HUGE_PAGE
+from slackwater.config.limits import LEAST_HUGE as LEAST_HUGE
 from slackwater.system.linux import checked, libc
 
-HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages
-LEAST_HUGE = 4 * MIB  # of a result that gets huge pages, and is written through a map
 WRITABLE = mmap.PROT_READ | mmap.PROT_WRITE
 
 _PYBUF_WRITE = 0x200
 _MAP_FIXED = 0x10
 _MAP_NORESERVE = 0x4000
+_MADV_COLD = 20
 _MADV_POPULATE_READ, _MADV_POPULATE_WRITE = 22, 23  # since Linux 5.14
 _MADV_COLLAPSE = 25  # since Linux 6.1; it works where shared memory gets no huge pages by default
 
@@ -63,6 +63,18 @@ def huge_pages_in(start: int, size: int) -> range:
 def make_pages(address: int, size: int) -> None:
     """Backs a range of shared memory, with huge pages where they fit, and keeps what it holds."""
     make_huge_pages(address, size)
+    populate_for_reading(address, size)
+
+
+def make_adjacent_pages(address: int, size: int) -> None:
+    """Ordinary pages that lie side by side in the machine, so the disk takes them as one piece.
+
+    They are huge pages, cut up. That needs them to be mapped by no other process yet.
+    """
+    make_huge_pages(address, size)
+    for page in huge_pages_in(address, size):
+        ctypes.string_at(page, 1)
+        libc.madvise(page, mmap.PAGESIZE, _MADV_COLD)  # advice on a part splits the whole
     populate_for_reading(address, size)
 
 

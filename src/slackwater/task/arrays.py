@@ -28,10 +28,11 @@ def recall(stored: memoryview, copy: bool) -> Any:
 
 def note(stored: memoryview, value: Any) -> None:
     """For any value that has just been deserialized."""
-    if not (is_array(type(value)) and is_plain_data(stored)):
+    kind: Any = type(value)
+    if not (is_array(kind) and is_plain_data(stored)):
         return
     if buffer_spans(stored) == [(HEAD_BYTES, len(stored) - HEAD_BYTES)]:
         if len(_known) == MOST_HEADS:
             _known.clear()
-        make = partial(type(value), value.shape, value.dtype.str)
+        make = partial(kind, value.shape, value.dtype.str)
         _known[stored[:HEAD_BYTES].tobytes()] = make, len(stored)

@@ -194,7 +194,10 @@ class Execution:
         started = time.perf_counter()
         with draws.Noting(given, placed.key):
             value = deserialize(stored, copy=copy)
-        if may_be_costly and (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY:
+        if (
+            may_be_costly
+            and (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY
+        ):
             self._link.send(Costly(placed.key, seconds))
         if placed.size > arrays.HEAD_BYTES:
             arrays.note(stored, value)

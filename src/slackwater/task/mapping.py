@@ -52,7 +52,9 @@ class ArenaMap:
     @property
     def is_referred_to(self) -> bool:
         """Whether anything that was lent is still in use, or was left to a task."""
-        return self.is_spoilt or self._is_used_here or bool(self._elders is not None and self._forks())
+        return (
+            self.is_spoilt or self._is_used_here or bool(self._elders is not None and self._forks())
+        )
 
     @property
     def _is_used_here(self) -> bool:

@@ -224,7 +224,7 @@ class Admission:
         slot.output = None if offset is None else Copy(run.key, output, 0, offset=offset)
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
-        spare //= 2 * slots.count
+        spare = 0 if run.overflow else spare // (2 * slots.count)
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
         slots.deal(slot, task)

@@ -55,6 +55,7 @@ class Copy(Struct, gc=False, eq=False):
     displaced_from: int = 0  # its result's key, while `key` is a negative alias
     packed: int = -1  # in the arena, of the bytes that its place on disk is still waiting for
     packed_size: int = 0  # in whole pages, if this worker packed it
+    is_new: bool = False  # it is of a group that will overflow, and no task has taken it yet
 
     @property
     def true_key(self) -> int:
@@ -67,6 +68,13 @@ class Punch(Struct, gc=False):
     offset: int
     size: int
     on_disk: bool = False
+
+
+class Warm(Struct, gc=False):
+    """Make a free range's pages soon, unless a later Punch takes them."""
+
+    offset: int
+    size: int
 
 
 class Detach(Struct, gc=False):
@@ -243,6 +251,7 @@ class Uninstall(Struct, gc=False):
 
 
 SlotEffect = Tell | Offer | Start | End | Cull | Leased | Install | Uninstall
-CopyEffect = Punch | Detach | Fill | Write | Pack | Flush | Read | Check | Fetch | Gather | Send
+SpaceEffect = Punch | Warm | Detach
+CopyEffect = SpaceEffect | Fill | Write | Pack | Flush | Read | Check | Fetch | Gather | Send
 NodeEffect = Catalogue | Uncatalogue | Call | Stranded | Exit
 Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect

@@ -60,6 +60,12 @@ class Measured(Struct, gc=False):
     overhead: int
 
 
+class Unfreed(Struct, gc=False):
+    """The huge pages of which a Punch could not free its part. They count as overhead meanwhile."""
+
+    pages: list[int]
+
+
 class Written(Struct, gc=False):
     copy: Copy
     error: str
@@ -170,7 +176,7 @@ class Ended(Struct, gc=False):
     slot: int
 
 
-NodeEvent = Found | Connected | Signal | Rates | Measured
+NodeEvent = Found | Connected | Signal | Rates | Measured | Unfreed
 PeerEvent = Received | Requested | Lagging | Sent | Awaited | Truce
 CopyEvent = Written | Shrinks | Flushed | Loaded | Checked | PeerEvent | Doubted | ReadBack
 Event = (

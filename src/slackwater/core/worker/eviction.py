@@ -3,7 +3,7 @@
 The least recently used goes first, unless it is likely to be needed before others. That is the
 case for data that is read in order, where plain LRU evicts each part just before its use. Then
 the newest that is already on disk goes, so each pass reads the same parts and writes none.
-Failing that, the one that is needed last goes.
+Failing that, the one that is needed last goes. Age says nothing of one whose user is still to come.
 """
 
 from __future__ import annotations
@@ -76,7 +76,8 @@ class Eviction:
 
     def __init__(self) -> None:
         self._shares: dict[int, _Share] = {}
-        self._owners: dict[int, tuple[int, float]] = {}  # each session's user, and their weight
+        # Each session's user, their weight, and the key of its latest task here.
+        self._owners: dict[int, tuple[int, float, int]] = {}
         self._now = 0.0
 
     def likely_spares(self) -> Iterator[Copy]:
@@ -91,7 +92,7 @@ class Eviction:
         owners, session = self._owners, key >> COUNTER_BITS
         if session not in owners and len(owners) > len(self._shares) + REMEMBERED:
             self._owners = {each: owners[each] for each in self._shares if each in owners}
-        self._owners[session] = user, weight
+        self._owners[session] = user, weight, key
 
     def forget_owners(self) -> None:
         self._owners.clear()
@@ -132,14 +133,20 @@ class Eviction:
             return None
         copies = share.copies
         victim = next(iter(copies.values()))
-        if victim.hot or victim.touched < share.horizon:  # others have been used twice since
+        is_stale = victim.touched < share.horizon  # others have been used twice since
+        if victim.hot or (is_stale and not self._is_awaited(victim)):
             return victim
-        if share.written:
-            return next(reversed(share.written.values()))
+        if written := share.written.values():
+            newest = next(reversed(written))
+            return next(iter(written)) if newest.is_new else newest  # its user may be on its way
         if share.seems_abandoned(victim, now):
             return victim
         others = next(reversed(copies.values())), share.farthest_unwritten()
         return max([victim, *(each for each in others if each and not each.hot)], key=_distance)
+
+    def _is_awaited(self, copy: Copy) -> bool:
+        owner = self._owners.get(copy.key >> COUNTER_BITS)
+        return owner is not None and copy.next_use > owner[2]
 
     def _largest_share(self) -> _Share | None:
         if len(self._shares) < 2:
@@ -147,7 +154,7 @@ class Eviction:
         kept: dict[int, float] = {}
         largest: dict[int, _Share] = {}
         for session, share in self._shares.items():
-            user, weight = self._owners.get(session) or (~session, 1.0)
+            user, weight, _ = self._owners.get(session) or (~session, 1.0, 0)
             kept[user] = kept.get(user, 0.0) + share.size / weight
             if share.size > largest.setdefault(user, share).size:
                 largest[user] = share

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import ARENA_SPAN
+from slackwater.config.limits import ARENA_SPAN, LEAST_HUGE
 from slackwater.core.worker.effects import Effect, Punch
 from slackwater.core.worker.extents import MOST_PACKED, Extents, whole_pages
 
@@ -22,9 +22,10 @@ class Ledger:
         self.overhead = overhead  # the worker process as measured, and slack
         self.heap = 0  # bookkeeping and tiny results, inside the worker process
         self.allowances = 0  # what task processes may hold
-        self._may_fragment = 0 < span < cap * ARENA_SPAN
-        self.arena = Extents(span if self._may_fragment else cap * ARENA_SPAN)  # for results
+        self.may_fragment = 0 < span < cap * ARENA_SPAN
+        self.arena = Extents(span if self.may_fragment else cap * ARENA_SPAN)  # for results
         self.effects = effects
+        self.modest_bytes = 0  # ever reserved in ranges too short for huge pages of their own
 
     @property
     def usable(self) -> int:
@@ -33,7 +34,7 @@ class Ledger:
     @property
     def available(self) -> int:
         free = self.cap - self.overhead - self.heap - self.allowances - self.arena.used
-        if self._may_fragment:  # nothing stays warm then, as a warm gap can't merge with a cold one
+        if self.may_fragment:  # nothing stays warm then, as a warm gap can't merge with a cold one
             self._cool(self.arena.warm)
             return min(free, self.arena.widest)
         return free
@@ -61,11 +62,16 @@ class Ledger:
 
         A small range that is `packed` shares its pages, and so may round up by one page.
         """
+        arena, available = self.arena, self.available
+        most = available + arena.used
         if packed and size <= MOST_PACKED:
-            offset = self.arena.pack(size) if size <= self.available else None
+            offset = arena.pack(size) if size <= available else None
         else:
-            offset = self.arena.allocate(size) if whole_pages(size) <= self.available else None
-        self.settle()
+            offset = arena.allocate(size) if whole_pages(size) <= available else None
+        if size < LEAST_HUGE:
+            self.modest_bytes += size
+        if arena.used + arena.warm > most:
+            self.settle()
         return offset
 
     def settle(self, spare: int = 0) -> None:

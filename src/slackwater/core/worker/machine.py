@@ -31,6 +31,7 @@ from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
 from slackwater.core.worker.timesheet import Timesheet
 from slackwater.core.worker.vouching import Vouching
+from slackwater.core.worker.warming import Warming
 from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
@@ -39,8 +40,9 @@ from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
-LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.02, 1 / 3  # seconds, and of the queue's work
+LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.05, 1 / 3  # seconds, and of the queue's work
 REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
+MANY_OFFERS, RARE_REGRANT_SECONDS = 4, 4.0  # a slot, which would all have to be offered again
 # These change nothing that a worker with plenty on offer must decide at once.
 _ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
 _ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent}
@@ -82,6 +84,7 @@ class WorkerMachine:
         self._vouching = vouching = Vouching(store)
         self._rereading = Rereading(store, vouching)
         self._assembling = Assembling(store)
+        self._warming = Warming(self.ledger)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
         self._departure = Departure(store, settings.drain_timeout)
@@ -118,6 +121,7 @@ class WorkerMachine:
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
             events.Shrinks: lambda it: store.shrinks(it.copy, it.estimate),
             events.Flushed: lambda it: store.flushed(it.copy, it.error),
+            events.Unfreed: self._warming.punch_again,
             events.Loaded: self._rereading.loaded,
             events.Checked: self._rereading.checked,
             events.Lagging: lambda lagging: store.lagging(lagging.copy, lagging.silent),
@@ -162,8 +166,9 @@ class WorkerMachine:
             self.board.collect()
             self._advance()
         self.store.disk.end_run()  # a page on disk is written only once
-        if self.ledger.arena.warm:
-            self.ledger.settle(spare=self.slots.exposed)
+        if not self.is_behind:
+            self.ledger.settle(spare=(exposed := self.slots.exposed))
+            self._warming.advance(exposed)
         greeting = None
         if self._connecting is not None:
             self.store.refuse_incoming()  # a Locate made while disconnected was never heard
@@ -361,7 +366,9 @@ class WorkerMachine:
 
     def _tick(self) -> None:
         store, now = self.store, self.store.now
-        if now > self._regranted_at + REGRANT_SECONDS or self.slots.has_useless_leader:
+        has_many = len(self.board.offered) > MANY_OFFERS * self.settings.slots
+        seconds = RARE_REGRANT_SECONDS if has_many else REGRANT_SECONDS
+        if now > self._regranted_at + seconds or self.slots.has_useless_leader:
             self._regranted_at = now
             self.board.clear()
         store.expire_offers()

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 from itertools import islice
 
+from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import LEAST_GRANT, LOOKAHEAD
 from slackwater.core.worker.board import Board
 from slackwater.core.worker.effects import Copy, Offer
@@ -18,8 +19,10 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.slots import Execute
 
-REACH_SECONDS = 0.025  # of work for each slot, which outlasts a busy turn of the worker's loop
+REACH_SECONDS = 0.1  # of work for each slot, which outlasts a busy turn of the worker's loop
+QUICK_SECONDS = 0.025  # of slower tasks, one a slot is enough
 LEAST_SECONDS = 1e-4  # that a task is taken to last
+COMING_A_SLOT = 8 * MIB  # of inputs, for tasks that can't be offered yet. More only evict others
 MEMORY_SHARE = 8  # offers pin and reserve at most this fraction of usable memory
 
 
@@ -36,13 +39,15 @@ class Offering:
     def advance(self, room: int) -> None:
         """Comes last in a step. Results' space may take `room` bytes."""
         store, slots, board, usable = self._store, self._slots, self._board, self._ledger.usable
-        each_slot = 1 + int(REACH_SECONDS / max(board.seconds, LEAST_SECONDS))
+        is_quick = board.seconds < QUICK_SECONDS
+        each_slot = 1 + is_quick * int(REACH_SECONDS / max(board.seconds, LEAST_SECONDS))
         reach = min(slots.count * each_slot, (len(slots.spare_cards) + len(board.offered)) // 2)
         most, keep_free = usable // MEMORY_SHARE, int(usable * self._reserve_share)
         room = min(room, self._ledger.available - LEAST_GRANT)
         modest, largest_output = slots.small_grant, slots.largest_output
         leaders: dict[tuple[int, int, int, bool], Process | None] = {}
-        offer, size = Offer([], []), 0
+        offer, size, coming = Offer([], []), 0, 0
+        most_coming = min(most // 4, slots.count * COMING_A_SLOT)
         order = offer.order
         for task in islice(slots.queue, reach + len(board.offered) + LOOKAHEAD):
             if (card := task.card) is None:
@@ -55,6 +60,9 @@ class Offering:
                     if task.reused:
                         slots.sharing.note_holders(task)
                     is_staged = task.losses_when_staged == store.losses
+                    if not is_staged and coming > most_coming:
+                        order += self._behind(task)
+                        break
                     if not is_staged and store.is_swamped and task.lacks_input(store):
                         break
                     if not is_staged and task.stage(store, task.resident_inputs, keep_free) != 0:
@@ -62,6 +70,7 @@ class Offering:
                     if not task.has_inputs(store):
                         if task.lost_inputs:
                             break
+                        coming += task.cold_bytes
                         continue
                 run, expected = task.run, task.expected_growth()
                 if expected > modest and expected > (modest := max(modest, self._leeway())):

@@ -22,6 +22,7 @@ LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would ta
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
 
+MOST_FORECASTS = 16
 SWELL = 1.25  # what a worker stores may rise and fall by this factor, and still not be growing
 # On a worker that spills, inputs that are being gathered take up to this fraction of the cap.
 COMING_SHARE, LEAST_COMING = 20, MIB
@@ -38,6 +39,7 @@ class Spilling(Tier):
         self.reading = 0  # copies that tasks are waiting for, which writes would hold up
         self.ahead: set[int] = set()  # keys that are being written, but will stay in memory
         self._owed = 0.0  # bytes to write ahead of need
+        self._forecasts: dict[int, tuple[float, float]] = {}  # by group: its most, and its bytes
         self._most_stored = 0.0  # lately, when writing ahead
         self._growth = 0  # bytes of new results, lately, beyond what has been spilled
         self._coming: dict[Copy, float] = {}  # large inputs, and since when; entries go stale
@@ -87,14 +89,20 @@ class Spilling(Tier):
                 return False
         return True
 
-    def write_ahead(self, share: float, size: int) -> None:
+    def write_ahead(self, group: int, share: float, size: int) -> None:
         """Schedules a share of a new result's bytes for writing, to stay in memory until needed.
 
         The disk then works from the start of a phase. If it keeps up, the parts on it are evenly
         spread, and so keep it evenly busy when they are read back. A result that only takes the
-        place of one that was freed, as in a loop, counts for nothing.
+        place of one that was freed, as in a loop, counts for nothing. A share that rises, as it
+        does while a graph arrives, holds for the group's earlier results too.
         """
-        self._owed += share * min(max(self.stored - self._most_stored, 0), size)
+        growth = min(max(self.stored - self._most_stored, 0), size)
+        if group not in self._forecasts and len(self._forecasts) == MOST_FORECASTS:
+            self._forecasts.clear()
+        most, made = self._forecasts.get(group, (share, 0.0))
+        self._forecasts[group] = max(most, share), made + growth
+        self._owed += share * growth + max(share - most, 0.0) * min(made, self.stored)
         self._most_stored = min(max(self._most_stored, self.stored), self.stored * SWELL)
         self._keep_writing()
 

@@ -69,6 +69,7 @@ class Store(Spilling):
             return True
         self.eviction.discard(copy)
         copy.hot |= wanted.hot
+        copy.is_new = False
         if not (copy.number or copy.assembled) and copy.busy < Busy.LOCATING:
             self.announce(copy)  # struck from the record, but needed again before it went
         return True

@@ -267,7 +267,8 @@ class Tasks:
         self._forget(task)
         self._store.add(copy)
         if run.overflow:
-            self._store.write_ahead(run.overflow, copy.size)
+            copy.is_new = True
+            self._store.write_ahead(run.group, run.overflow, copy.size)
         if result.drew:
             self.drew.append((run.key, result.drew))
         self.recent.append(
