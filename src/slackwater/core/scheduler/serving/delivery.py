@@ -216,6 +216,7 @@ class Delivery:
         if collection.failed and _has_failed(collection.failed):  # bad news is told in its turn
             return self._fail(collection, collection.failed)
         news, is_ready, unsaved = News(is_awaited=True), True, None
+        is_fetched = False
         for piece in pieces(results):
             yield from spend(len(piece))
             for result in [each for each in piece if not each.ready or each.cancelled]:
@@ -227,11 +228,16 @@ class Delivery:
                     self._lifecycle.watch(result, collection.ended)
             if is_ready:
                 news.add([] if collection.has_waited else piece)
+                is_fetched = is_fetched or None in map(_DATA, piece)
                 unsaved = unsaved or next(filter(self._saving.is_due, piece), None)
         if not is_ready:
             collection.has_waited = False
         elif unsaved:
             self._unsaved.append((unsaved, collection))
+        elif not collection.request.fetched and is_fetched:
+            # This answer can't be final, so the client fetches while the disk writes.
+            self._good_news.postpones(news, lambda: None)
+            yield from self._answer(collection, may_be_final=False)
         elif not collection.has_waited and self._good_news.postpones(news, collection.stored):
             collection.is_waiting = True
         else:
@@ -249,7 +255,7 @@ class Delivery:
         del self._open[session][request]
         self._cluster.reply(session, link.Collected(request, [], failure=failure))
 
-    def _answer(self, collection: _Collection) -> Chore:
+    def _answer(self, collection: _Collection, may_be_final: bool = True) -> Chore:
         """Every value is read before any is delivered, and its checksum is then found unchanged.
         So they are all of the moment in between, however many turns this takes."""
         cluster, session, results = self._cluster, collection.session, collection.results
@@ -261,7 +267,7 @@ class Delivery:
             is_inline = is_inline and None not in map(_DATA, page)
             if request.fetched:
                 basis = basis_of([basis, *map(_CHECKSUM, page)])
-        final = is_inline or 0 != request.fetched == basis
+        final = may_be_final and (is_inline or 0 != request.fetched == basis)
         # After a crash a client can say what it saw, but not what that was made from. That
         # matters only if it holds other keys, which may share those ancestors.
         holds_others = len(session.held) > len(results)
