@@ -46,6 +46,7 @@ class Watch:
         """One that `undoes` changes needs more memory, and each check reads all containers."""
         self.sees_all = True  # or else `is_intact` means nothing
         self.outlasts_loads = False  # a new load in this process would not undo every change
+        self._undoes = undoes
         self._native = native = library()
         self._watch: int = native.watch_new()
         weakref.finalize(self, native.watch_free, self._watch)
@@ -66,12 +67,15 @@ class Watch:
         try:
             self._walk(value)
             self._survey()
+            self._walk(*(dicts := self._drop_dicts()))
+            self._survey()
             self.sees_all &= takes_handles or not self.handles
             if undoes and self.sees_all:
                 self.undoing = Undoing(self._containers, self._members)
             started = time.thread_time()
             self._digest = self._digest_rest()
             self.pickling_seconds = time.thread_time() - started  # in each check
+            self.sees_all &= len(self._drop_dicts()) == len(dicts)
         except MemoryError:
             raise
         except Exception:
@@ -146,12 +150,17 @@ class Watch:
         held += [id(part) for each in self._enums for part in vars(each).values()]
         return opaque.digest(self._opaque, self._parts), held
 
+    def _drop_dicts(self) -> list[Any]:
+        """Those that looking into objects has given to instances. Returns any that must stay."""
+        self._native.watch_drop_dicts(self._watch, rest := list[Any]())
+        return rest
+
     def _walk(self, *roots: Any) -> None:
         self._walk_from((ctypes.py_object * len(roots))(*roots), len(roots))
 
     def _walk_from(self, table: Any, count: int) -> None:
         lists = self._members, self._leaves, self._others, self._containers
-        self._native.watch_walk(self._watch, *lists, self._kinds, table, count)
+        self._native.watch_walk(self._watch, *lists, self._kinds, table, count, self._undoes)
 
     def _survey(self) -> None:
         while self._others:

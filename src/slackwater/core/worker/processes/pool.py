@@ -84,7 +84,8 @@ class Pool:
                 return None
             able = [p for p in self.all if p.is_idle and p.is_sound and not p.lacks(values)]
             if owners := [p for p in able if setup.has_own(p, user) and p.is_open_to(user)]:
-                return max(owners, key=lambda each: each.started)
+                # A new fork would copy again the pages that a used one has copied already.
+                return max(owners, key=lambda each: (each.is_used, each.started))
             if self.sharing.must_take_turns(task, values):
                 return None
             holder = self.sharing.holder_for(task, values)

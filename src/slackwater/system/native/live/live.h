@@ -2,6 +2,7 @@
  *
  * To tell whether such a value has changed, from the words of memory that make it up:
  *   walk.c     marks those words, which never include a reference count
+ *   instances.c does so for attributes that are in no dict
  *   words.c    keeps the marks, and a digest of each page's marked words
  *   written.c  finds the pages that were written to, as only those need comparing
  *   undo.c     takes dicts and lists instead, if tasks are known to change them
@@ -22,12 +23,16 @@
 #define PAGES 512 /* in a region */
 #define PAGE_BYTES (8 * WORDS)
 #define REGION_BYTES ((uintptr_t)PAGE_BYTES * PAGES)
+#define REMEMBERED 61 /* regions, that are found without a search */
 #define GROUPS (PAGES / 64)
 
 /* Layouts, here and in the other files, are those of Python 3.11 to 3.14. */
 typedef struct { intptr_t references; void *type; } Object;
 typedef struct { Object head; intptr_t length; Object **items; } List;
+typedef struct { Object head; intptr_t used, version; void *keys; uint8_t *values; } Dict;
 
+extern const unsigned long Py_Version;
+extern void Py_DecRef(Object *);
 extern int PyList_Append(List *, Object *), PyDict_Next(Object *, intptr_t *, Object **, Object **);
 extern unsigned long PyType_GetFlags(void *);
 enum { IS_DICT = 1 << 29 };
@@ -41,6 +46,7 @@ struct region {
     uintptr_t base;
     Pages used[LAYERS], suspect;
     uint64_t digests[LAYERS][PAGES], marks[LAYERS][PAGES][WORDS / 64];
+    uint64_t instances[PAGES][WORDS / 64]; /* see instances.c */
 };
 
 struct watch {
@@ -48,7 +54,8 @@ struct watch {
     int inherited; /* from a parent that is still there */
     int protected; /* the kernel notes writes to its pages */
     int cleared;   /* the suspects were protected before the last check, which they passed */
-    struct region **regions, *latest; /* in order of address */
+    struct region **regions; /* in order of address */
+    struct region *latest[REMEMBERED];
     struct watch *next;
 };
 
@@ -67,6 +74,8 @@ extern struct watch *watches;
 
 struct region *find_region(struct watch *watch, uintptr_t address);
 EXPORT int watch_mark(struct watch *watch, enum layer layer, uintptr_t start, int64_t size);
+int mark_bare_table(struct watch *watch, Object *object);
+void drop_dicts(struct region *region, int page, List *rest);
 uint64_t mix(uint64_t word, uint64_t place);
 
 #define CHUNK ((uintptr_t)2 << 20)

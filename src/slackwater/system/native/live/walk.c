@@ -1,13 +1,11 @@
 #include "live.h"
 
 typedef struct { Object head; intptr_t fill, used, mask; void *table; } Set;
-typedef struct { Object head; intptr_t used, version; void *keys; uint8_t *values; } Dict;
 typedef int Traverse(Object *, int (*)(Object *, void *), void *);
 
 extern Object *PyObject_GenericGetDict(Object *, void *), *PyObject_CallFunctionObjArgs(Object *, ...);
-extern const unsigned long Py_Version;
 extern long long PyLong_AsLongLong(Object *);
-extern void Py_DecRef(Object *), *PyType_GetSlot(void *, int);
+extern void *PyType_GetSlot(void *, int);
 extern __attribute__((weak)) int PyDict_AddWatcher(void *), PyDict_Watch(int, Object *);
 enum { TP_TRAVERSE = 71, DICT_DEALLOCATED = 5 };
 
@@ -21,7 +19,7 @@ struct walk {
     struct watch *watch;
     List *members, *leaves, *others, *containers;
     Object *classify;
-    int keeps_leaves;
+    int keeps_leaves, undoes;
     struct { void *type; int64_t kind; } kinds[64];
 };
 
@@ -68,7 +66,9 @@ static int expand(struct walk *walk, Object *object) {
     List *list = (List *)object;
     Set *set = (Set *)object;
     if (kind < 0) return -1;
-    if (kind & ATTRIBUTES) {
+    int is_bare = kind & MANAGED && !walk->undoes ? mark_bare_table(watch, object) : 0;
+    if (is_bare < 0) return -1;
+    if (kind & ATTRIBUTES && !is_bare) {
         Object *attributes = PyObject_GenericGetDict(object, NULL);
         if (!attributes) return -1;
         failed |= visit(attributes, walk);
@@ -93,8 +93,8 @@ static int expand(struct walk *walk, Object *object) {
 
 /* Marks all that is reached from `count` objects. What `classify` calls OTHER goes in `others`. */
 EXPORT int watch_walk(struct watch *watch, List *members, List *leaves, List *others,
-                      List *containers, Object *classify, Object **roots, int64_t count) {
-    struct walk walk = {watch, members, leaves, others, containers, classify, 1};
+                      List *containers, Object *classify, Object **roots, int64_t count, int undoes) {
+    struct walk walk = {watch, members, leaves, others, containers, classify, 1, undoes};
     intptr_t next = members->length;
     for (int64_t i = 0; i < count; i++)
         if (roots[i] && visit(roots[i], &walk)) return -1;

@@ -33,10 +33,11 @@ static int64_t place_of(struct watch *watch, uintptr_t base) {
 
 struct region *find_region(struct watch *watch, uintptr_t address) {
     uintptr_t base = address & -REGION_BYTES;
-    if (watch->latest && watch->latest->base == base) return watch->latest;
+    struct region **latest = &watch->latest[base / REGION_BYTES % REMEMBERED];
+    if (*latest && (*latest)->base == base) return *latest;
     int64_t at = place_of(watch, base);
     if (at == watch->count || watch->regions[at]->base != base) return NULL;
-    return watch->latest = watch->regions[at];
+    return *latest = watch->regions[at];
 }
 
 static struct region *add_region(struct watch *watch, uintptr_t address) {
@@ -96,6 +97,9 @@ EXPORT void watch_seal(struct watch *watch) {
 /* Compares the pages that `watch_find_written` suspects. */
 EXPORT int watch_is_intact(struct watch *watch, enum layer layer) {
     EACH_REGION(watch) EACH_PAGE(region->used[layer][group] & region->suspect[group])
-        if (region->digests[layer][page] != digest(region, layer, page)) return 0;
+        if (region->digests[layer][page] != digest(region, layer, page)) {
+            drop_dicts(region, page, NULL);
+            if (region->digests[layer][page] != digest(region, layer, page)) return 0;
+        }
     return 1;
 }
