@@ -246,6 +246,13 @@ def test_idle_forks_give_way_to_a_task_that_needs_their_memory():
     assert node.has(slot, 950)
 
 
+def test_processes_that_have_run_nothing_give_way_to_forks_that_have_the_libraries():
+    node = Forking(4)
+    node.says(node.start().index, Importing("pandas"))
+    node.answer()
+    assert all(node.start().origin is node.slots.setup.template for _ in range(3))
+
+
 def test_a_library_that_is_missing_is_tried_once():
     node = Forking(4)
     for _ in range(10):

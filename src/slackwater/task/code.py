@@ -12,6 +12,7 @@ from types import ModuleType
 from slackwater import program
 from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.slots import INSTALLED
+from slackwater.task import s3_models
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
@@ -93,6 +94,8 @@ class Code:
         for module in modules:
             with contextlib.suppress(Exception):  # a task that needs it will say what is wrong
                 importlib.import_module(module)
+                if module == "s3fs":
+                    s3_models.load_for_forks()
         self.use(files)
 
     def after_fork(self) -> None:

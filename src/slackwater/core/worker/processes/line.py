@@ -305,8 +305,13 @@ class Line:
         self.catch_up()
 
     def has_only_copies(self, process: Process) -> bool:
-        """Whether it holds little but libraries that a new fork would share."""
-        if not (process.has_imported and self.template) or process.origin is self.template:
+        """Whether it holds little but libraries that a new fork would share, or has yet to
+        run a task, and would then import them for itself."""
+        is_new = process.is_idle and not process.is_used and not self._shared.isdisjoint(LIBRARIES)
+        if (
+            not ((process.has_imported or is_new) and self.template)
+            or process.origin is self.template
+        ):
             return False
         shared = sum(each.held for each in self.template.lineage())
         return not self.is_importing and process.held < MOST_KEPT * shared
