@@ -5,11 +5,13 @@ from __future__ import annotations
 from bisect import bisect_left, insort
 from itertools import product
 
-from slackwater.config.limits import KIB, PAGE
+from slackwater.config.limits import KIB, MIB, PAGE
 
 MOST_PACKED = 4 * PAGE  # a larger result wastes at most a fifth of its pages
 PACK_ALIGNMENT = 64  # of the buffers inside a stored value
 RUN_BYTES = max(256 * KIB, 4 * MOST_PACKED)  # packed end to end, and written to disk in one call
+LEAST_STRETCHED = 2 * MIB  # of a range that may be partly warm, as large ones differ in size
+GAPS_TRIED = 8  # of the widest warm ones, for such a range
 
 
 def whole_pages(size: int) -> int:
@@ -66,6 +68,24 @@ class _Gaps:
             self.add(start + size, rest)
         return start
 
+    def widest_few(self, count: int) -> list[tuple[int, int]]:
+        """Their starts and ends."""
+        return [(start, start + size) for size, start in self._by_size[: -count - 1 : -1]]
+
+    def around(self, start: int, end: int) -> tuple[int, int]:
+        """A range, with any gap that touches either end."""
+        return self._start_before.get(start, start), end + self._size_at.get(end, 0)
+
+    def cut(self, gap: int, start: int, end: int) -> int:
+        """Takes what lies in a range out of the gap that starts at `gap`, if any. Gives its end."""
+        if gap not in self._size_at:
+            return gap
+        last = gap + self._remove(gap)
+        for first, stop in ((gap, min(start, last)), (max(end, gap), last)):
+            if first < stop:
+                self.add(first, stop - first)
+        return last
+
     def take_smallest(self, most: int) -> tuple[int, int]:
         size, start = self._by_size[0]
         size = min(size, most)
@@ -121,7 +141,9 @@ class Extents:
 
     def allocate(self, size: int) -> int | None:
         size = whole_pages(size)
-        if (start := self._warm.take(size)) is None:
+        if (start := self._warm.take(size)) is None and size >= LEAST_STRETCHED:
+            start = self._stretch(size)
+        if start is None:
             start = self._cold.take(size)
         if start is not None:
             self.used += size
@@ -196,6 +218,21 @@ class Extents:
         for page in pages_of(start, size):
             sharers = self._sharers[page] = self._sharers.get(page, 0) + 1
             self.used += PAGE * (sharers == 1)
+
+    def _stretch(self, size: int) -> int | None:
+        """Takes a warm gap that is too short, and what is free beside it."""
+        for start, end in self._warm.widest_few(GAPS_TRIED):
+            first, last, before = start, end, 0
+            while before < last - first < size:
+                before = last - first
+                first, last = self._warm.around(*self._cold.around(first, last))
+            if last - first >= size:
+                start = min(start, last - size)
+                while first < last:
+                    for gaps in (self._warm, self._cold):
+                        first = gaps.cut(first, start, start + size)
+                return start
+        return None
 
     def _unshare(self, start: int, size: int) -> None:
         for page in pages_of(start, size):
