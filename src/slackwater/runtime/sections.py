@@ -35,7 +35,7 @@ from slackwater.runtime.hangs import give_back
 from slackwater.runtime.rates import Stopwatch
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
-from slackwater.system.pages import address_of
+from slackwater.system.pages import HUGE_PAGE, address_of
 from slackwater.system.ranges import move_ranges, read_ranges
 
 # Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
@@ -72,6 +72,15 @@ class _Batch:
 
 def _within(bounds: range, value: int) -> int:
     return min(max(value, bounds[0]), bounds[-1])
+
+
+def _unbroken(size: int) -> memoryview:
+    """Memory in huge pages, where they fit. A disk has to be told of every page that it fills."""
+    space = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE)
+    start = -address_of(memoryview(space)) % HUGE_PAGE
+    with contextlib.suppress(OSError):  # the kernel may have none
+        space.madvise(mmap.MADV_HUGEPAGE, start, size)
+    return memoryview(space)[start : start + size]
 
 
 def _finish(into: memoryview, spans: list[Span], digest: xxh3_64 | None) -> Copy | None:
@@ -115,10 +124,9 @@ class Sections:
         count = _within(BUFFERS, self._budget // self._buffer_bytes)
         self._readers = ThreadPoolExecutor(count, "section-reader")
         self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
-        for _ in range(count):
-            self._buffers.put_nowait(
-                memoryview(mmap.mmap(-1, self._buffer_bytes, mmap.MAP_PRIVATE))
-            )
+        space = _unbroken(count * self._buffer_bytes)
+        for at in range(0, len(space), self._buffer_bytes):
+            self._buffers.put_nowait(space[at : at + self._buffer_bytes])
         self._filling: dict[int, Future[Copy | None]] = {}  # the latest read, by a buffer's id
         self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
         self._index_bytes = self._latest_index_bytes = 0
