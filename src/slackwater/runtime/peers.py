@@ -276,14 +276,19 @@ class Peers:
         is_large = max(copy.size for copy in batch) >= LEAST_PACKED
         worth = self._worth(channel) if address and is_large else 0.0
         channel.send(Get([(copy.true_key, copy.checksum) for copy in batch], worth))
+
+        def timed(size: int, seconds: float) -> None:
+            sharing = len(self._queues[address][1])
+            self._rates[channel.encrypted].add(size, seconds / sharing)
+
         for copy in list(batch):
-            view, rate = self._arena.view(copy.offset, copy.size), self._rates[channel.encrypted]
+            view = self._arena.view(copy.offset, copy.size)
             if worth:
                 began, arrival = time.monotonic(), Arrival(copy, view)
                 if (intact := await arrival.receive(channel)) and not arrival.waited:
-                    rate.add(copy.size, time.monotonic() - began)
+                    timed(copy.size, time.monotonic() - began)
             else:
-                intact = await receive_result(channel, view, copy.checksum, rate.add)
+                intact = await receive_result(channel, view, copy.checksum, timed)
             self._report(Received(batch.popleft(), address, intact))
             if not batch or size > EAGER_BYTES:
                 self._step()
