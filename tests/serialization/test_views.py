@@ -208,7 +208,7 @@ def test_a_task_of_an_earlier_release_stores_views_and_masks_as_it_did():
         in_former_way.reset(token)
 
 
-@pytest.mark.parametrize("dtype", ["i4", "u1", "M8[s]", "f4"])
+@pytest.mark.parametrize("dtype", ["i4", "u1", "M8[s]", "f4", "c16"])
 def test_a_view_has_the_same_bytes_in_runs_as_in_a_copy(dtype, monkeypatch):
     rng, in_runs = np.random.default_rng(1), 0
     for _ in range(100):
@@ -219,4 +219,4 @@ def test_a_view_has_the_same_bytes_in_runs_as_in_a_copy(dtype, monkeypatch):
         assert serialize([view]).tobytes() == copied.tobytes()
         assert (round_trip(view) == view).all()
         in_runs += len(serialize([view]).parts) > len(copied.parts)
-    assert in_runs or dtype == "f4"
+    assert in_runs

@@ -419,10 +419,22 @@ class _Storing(Output):
         reduced = NotImplemented if reducer is None else reducer(value)
         return usual(value) if reduced is NotImplemented else reduced
 
+    def _buffer_of(self, parts: list[memoryview]) -> pickle.PickleBuffer:
+        """Pickle marks read-only buffers as such, so it is shown a writable stand-in."""
+        self._arrays[id(buffer := pickle.PickleBuffer(_WRITABLE))] = parts
+        return buffer
+
+    def _spaced(self, rows: Any) -> canonical.Call | None:
+        code, gap = dtype_code(rows.dtype), _ZEROS[: rows.itemsize]
+        if code is None or len(runs := _runs_of(rows)) < len(rows):
+            return None
+        data = self._buffer_of([*(part for run in runs for part in (run, gap)), gap])
+        return canonical.Call(type(rows), ((rows.size + len(rows) + 1,), code, data, 0, None))
+
     def _reduce_array(self, array: Any) -> Any:
         reduced = NotImplemented
         if not (self._is_former or self._dense or array.flags.c_contiguous):
-            reduced = views.reduce_view(array)
+            reduced = views.reduce_view(array, self._spaced)
         if reduced is NotImplemented and array.nbytes > _IN_BAND_BYTES and not all(array.strides):
             reduced = views.reduce_broadcast(array)
         if reduced is not NotImplemented:
@@ -447,8 +459,6 @@ class _Storing(Output):
         if array.nbytes <= _IN_BAND_BYTES:
             data = bytearray(dense.tobytes())
         else:
-            # Pickle marks read-only buffers as such, so it is shown a writable stand-in.
-            data = pickle.PickleBuffer(_WRITABLE)
-            self._arrays[id(data)] = _runs_of(dense)
+            data = self._buffer_of(_runs_of(dense))
         dtype = dtype_code(array.dtype) or array.dtype
         return type(array), (array.shape, dtype, data, 0, strides)

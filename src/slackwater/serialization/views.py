@@ -11,6 +11,7 @@ numpy is imported only when an array is at hand.
 from __future__ import annotations
 
 import math
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from slackwater.serialization.canonical import Call
@@ -45,8 +46,11 @@ def core_of(array: Any) -> Core:
     return Core(_restrided(forwards, counts or [1], units or [array.itemsize]), places)
 
 
-def reduce_view(array: Any) -> Any:
-    """NotImplemented if a dense copy with the same order of axes would act the same."""
+def reduce_view(array: Any, spaced: Callable[[Any], Any] = lambda _: None) -> Any:
+    """NotImplemented if a dense copy with the same order of axes would act the same.
+
+    `spaced` may give a stand-in for some rows, end to end, with a zero after each and one more.
+    """
     import numpy as np
 
     if array.size < 2 or not has_core(array):
@@ -65,8 +69,9 @@ def reduce_view(array: Any) -> Any:
         units = [1 + (has_gaps and items.strides[-1] != array.itemsize)]
         for count in items.shape[:0:-1]:
             units.insert(0, units[0] * (count + has_gaps))
-        base = np.zeros(units[0] * (len(items) - (items.ndim == 1)) + 1, array.dtype)
-        load_view(base, items.shape, 0, units, True)[...] = items
+        if not (has_gaps and items.ndim == 2 and (base := spaced(items))):
+            base = np.zeros(units[0] * (len(items) - (items.ndim == 1)) + 1, array.dtype)
+            load_view(base, items.shape, 0, units, True)[...] = items
     steps = [units[axis] * step for axis, step in places]
     start = sum(-step * (n - 1) for step, n in zip(steps, array.shape, strict=True) if step < 0)
     return load_view, (base, array.shape, start, steps, array.flags.writeable or not repeats)
