@@ -77,13 +77,23 @@ EXPORT void join_words(
     }
 }
 
+// Short strings differ in length, which libc's branches would guess wrong. These words may overlap.
+static inline void copy_span(char *to, const char *from, number length) {
+    if (length < WORD || length > 4 * WORD) return (void)memcpy(to, from, length);
+    number last = length - WORD, second = last < WORD ? last : WORD, third = last - second;
+    memcpy(to, from, WORD), memcpy(to + second, from + second, WORD);
+    memcpy(to + third, from + third, WORD), memcpy(to + last, from + last, WORD);
+}
+
 EXPORT void scatter_spans(
     number count, const uint32_t *sections, char **cursors, const char *base, const number *starts,
     const number *lengths
 ) {
     for (number row = 0; row < count; row++) {
-        memcpy(cursors[sections[row]], (const char *)((intptr_t)base + starts[row]), lengths[row]);
-        cursors[sections[row]] += lengths[row];
+        char *to = cursors[sections[row]];
+        cursors[sections[row]] = to + lengths[row];
+        __builtin_prefetch(to + 128, 1);
+        copy_span(to, (const char *)((intptr_t)base + starts[row]), lengths[row]);
     }
 }
 
