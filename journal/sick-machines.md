@@ -193,7 +193,7 @@ against 13 clean. See [that bug](bugs/healthy-machines-have-tasks-remade.md), an
 ## What is left
 
 - A machine that falls sick just before a barrier keeps the tasks that it has begun.
-- A disk that is under 4 times slower, or a link under 8, is treated as healthy. From 4 to 12 a disk
+- A disk that is under 4 times slower, or a link under 5.5, is treated as healthy. Up to a verdict it
   [lags](bugs/somewhat-slow-machine-sets-the-pace.md), which has only been simulated.
 - On 1,000 real nodes at `6757c70`, one disk of 30 MiB/s took the night of 8 MiB parts from 41.8 s to
   70.4 and 120. In the shorter run the disk was found within 12 s, and 99.8% of the tasks were done by

@@ -288,7 +288,6 @@ def test_a_link_that_is_four_times_slower_does_not_set_the_pace_of_exchanges():
     assert shuffled(4) < 1.4 * shuffled(1)
 
 
-@pytest.mark.xfail(strict=True, reason="a link under 8 times slower can count as healthy")
 def test_a_link_that_is_seven_times_slower_does_not_set_the_pace_of_exchanges():
     def shuffled(factor):
         stage = warmed(8, cap=GIB, link_rate=250e6)

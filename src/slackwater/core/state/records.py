@@ -413,7 +413,7 @@ class Worker:
     assigned: ByKey[Task] = field(default_factory=ByKey)  # its window: running or queued there
     busy_since: float = 0.0  # when it last finished a task, or was sent one while it had none
     slow: Slowness | None = None  # see `core.state.speeds`, which keeps the next three as well
-    spared: Slowness | None = None  # that, or a lagging disk, for which it passes tasks on
+    spared: Slowness | None = None  # that, or a lagging disk or link: it passes tasks on
     pace: float = 1.0  # its latest tasks' time over their siblings',
     pace_lapses: float = 0.0  # and until when that is held against it
     one_slow_task: bool = False  # is all that its pace rests on, so the task may be to blame

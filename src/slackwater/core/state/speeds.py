@@ -24,6 +24,7 @@ from slackwater.protocol.workers import Health
 SLOW_TASKS, SLOW_DISK, SLOW_LINK = 3.5, 12.0, 8.0
 LAGGING = 1.5  # too little for a verdict, but enough to go last among free workers
 LAGGING_DISK = 4.0  # likewise, but enough to pass on the tasks that would outrun that disk
+LAGGING_LINK = 5.5  # and for a link. A mistake costs its share of exchanges, so needs 8 machines
 # A machine sends slowly if for so many counts it sends that much less than most have, while a third
 # of the workers wait for it, or so many, and far more than wait for others. Few machines are sick.
 STRAINED_COUNTS, SLOW_SENDER, SLOWEST = 2, 5.0, 100.0
@@ -188,11 +189,12 @@ class Speeds:
 
     def __init__(self, cluster: _Cluster) -> None:
         self.slow: dict[Worker, None] = {}
-        self.spared: dict[Worker, None] = {}  # those, and the ones whose disks only lag
+        self.spared: dict[Worker, None] = {}  # those, and the ones whose disks or links lag
         self._lagging_disks: dict[str, float] = {}
+        self._lagging_links: dict[str, float] = {}
         self.timed_disks: dict[str, float] = {}  # times as slow, by their own writes and reads
         self._cluster = cluster
-        self._disks, self._links = _Rates(LAGGING_DISK), _Rates(SLOW_LINK)
+        self._disks, self._links = _Rates(LAGGING_DISK), _Rates(LAGGING_LINK)
         self._disk_rates = _DiskRates()
         self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
         self._poor_disks: set[str] = set()
@@ -258,9 +260,12 @@ class Speeds:
         }
         senders = self._senders.slow_machines(workers, now)
         disks = {host: senders[host] for host in self._senders.by_disk} | self.timed_disks
-        links = senders | self._links.slow_machines(fetched, now)
+        links = self._links.slow_machines(fetched, now)
+        worst = nlargest(len(deliveries.lately) // ONE_SICK_IN, links, key=links.__getitem__)
+        self._lagging_links = {host: links[host] for host in worst}
+        links = senders | {host: times for host, times in links.items() if times >= SLOW_LINK}
         self.slow, self.spared = {}, {}
-        suspects = {*disks, *links, *self._lagging_disks}
+        suspects = {*disks, *links, *self._lagging_disks, *self._lagging_links}
         for worker in workers:
             if worker.slow is not None and worker.pace_lapses < now:
                 worker.pace = min(worker.pace, 2 * self._typical)
@@ -297,6 +302,7 @@ class Speeds:
         else:
             worker.slow, self.slow[worker] = slow, None
         spared = slow._replace(disk=max(disk, self._lagging_disks.get(worker.host, 1.0)))
+        spared = spared._replace(link=max(link, self._lagging_links.get(worker.host, 1.0)))
         if max(spared) == 1.0:
             worker.spared = None
             self.spared.pop(worker, None)
