@@ -49,6 +49,10 @@ parts = dd.from_pandas(frame, npartitions=8)
 joined = parts.merge(parts.rename(columns={"v": "w"}), on="k").persist()
 assert joined.w.sum().compute() == 4 * frame.v.sum()
 assert da.ones((400, 400), chunks=(20, 400)).rechunk((400, 20)).sum().compute() == 160_000
+try:
+    assert client.run_on_scheduler(lambda: "a") == team
+except slackwater.EnvironmentMismatch:
+    assert team == "b"
 client.publish_dataset(joined, name=team)
 slackwater.Event(team + " published").set()
 slackwater.Event(rival + " published").wait()

@@ -79,6 +79,16 @@ def test_a_team_whose_workers_are_away_waits_is_told_why_and_at_last_fails():
     assert failed.failure.cause is Cause.UNLIKE and "pandas 3.1" in failed.failure.text
 
 
+def test_work_that_came_first_is_soon_refused_if_only_unlike_workers_come():
+    desk = Desk()
+    plain, named = connect(desk, 1, OLD), connect(desk, 2, OLD | {"name": "risk"})
+    plain.submit()
+    named.submit()
+    desk.worker("new", versions=NEW)
+    desk.wait(40)
+    assert plain.heard(clients.Failed) and not named.heard(clients.Failed)
+
+
 def test_with_no_workers_at_all_work_waits_for_ever():
     desk = Desk(environment_timeout=1.0)
     client = connect(desk, 1, OLD)

@@ -16,7 +16,6 @@ from slackwater.protocol.environments import (
     parts,
     text_of,
 )
-from slackwater.serialization import bytecode
 
 
 def made_with(libraries: list[str], client: Connection) -> str:
@@ -47,12 +46,12 @@ def check_made_with(theirs: str, client: Connection) -> None:
 
 def check_scheduler_can_load(pickled: bytes, client: Connection) -> None:
     """Only the libraries that it names count, and Python only if it has code."""
-    modules = {each: each for each in LIBRARIES} | {"python": bytecode.__name__}
+    signs = {each: each for each in LIBRARIES} | {"python": "CodeType"}
     own = parts(client.link.environment)
     named = (
         each
-        for each, module in modules.items()
-        if re.search(rb"\x8c.%b[.\x94]" % module.encode(), pickled, re.DOTALL)  # a short string
+        for each, sign in signs.items()
+        if re.search(rb"\x8c.%b[.\x94]" % sign.encode(), pickled, re.DOTALL)  # a short string
     )
     ours = text_of({each: own[each] for each in named if each in own})
     if text := difference(ours, environment_of(client.link.welcome.versions[0])):

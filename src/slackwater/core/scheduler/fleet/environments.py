@@ -21,6 +21,7 @@ from slackwater.protocol.views import EnvironmentView
 
 REVIEW_SECONDS = 1.0
 WARNING_SECONDS = 3.0  # of waiting for workers, after which a client is told why
+UNEXPECTED_SECONDS = 30.0  # for which a job that came first waits, as teams start in any order
 MOST_NAMED = 3  # environments, in one message
 _UNKNOWN = StoredEnvironment("", None)
 
@@ -76,7 +77,8 @@ class Environments:
         """Why its work must be refused. It waits instead if its workers can be expected."""
         if len(own := self.workers_for(session)) == len(self._cluster.workers):
             return ""
-        if not (own or self._cluster.recovering or self._is_expected(session)):
+        may_wait = self._cluster.recovering or (session.tasks and self._is_unserved(session))
+        if not (own or may_wait or self._is_expected(session)):
             return self.lack(session)
         options = (each.options for each in specs if each.options)
         for names in {tuple(each.workers) for each in options if not each.allow_other_workers}:
@@ -118,8 +120,9 @@ class Environments:
         self._waiting = {each: self._waiting.get(each, cluster.now) for each in unserved}
         warnings = self._short_of_resources()
         for session, since in self._waiting.items():
-            if cluster.now - since > cluster.settings.environment_timeout:
-                self._lifecycle.chores.start(self._fail(session, unserved[session]))
+            if cluster.now - since > (seconds := self._patience(session)):
+                why = f"after {seconds:g} s, {unserved[session]}"
+                self._lifecycle.chores.start(self._fail(session, why))
                 self._waiting[session] = cluster.now
             elif cluster.now - since >= WARNING_SECONDS:
                 warnings[session] = unserved[session]
@@ -148,10 +151,15 @@ class Environments:
     def _is_expected(self, session: Session) -> bool:
         wanted = self.wanted_by(session)
         known = self._cluster.upgrades.current()
-        has_begun = bool(session.tasks) and self._rows.get(session.number, _UNKNOWN).given is None
-        return (
-            has_begun or NAME in parts(wanted) or any(not differing(wanted, each) for each in known)
-        )
+        return NAME in parts(wanted) or any(not differing(wanted, each) for each in known)
+
+    def _is_unserved(self, session: Session) -> bool:
+        return self._rows.get(session.number, _UNKNOWN).given is None
+
+    def _patience(self, session: Session) -> float:
+        seconds = self._cluster.settings.environment_timeout
+        is_unexpected = self._is_unserved(session) and not self._is_expected(session)
+        return min(seconds, UNEXPECTED_SECONDS) if is_unexpected else seconds
 
     def _settle_all(self) -> list[Session]:
         """Returns those that are left with ready tasks and no workers."""
@@ -212,11 +220,10 @@ class Environments:
         return found
 
     def _fail(self, session: Session, why: str) -> Chore:
-        seconds = self._cluster.settings.environment_timeout
         for tasks in self._cluster.tasks.pages():
             for task in [each for each in tasks if each.group.session is session]:
                 if task.state in (RESERVING, QUEUED):
-                    self._lifecycle.fail(task, Failure(Cause.UNLIKE, f"after {seconds:g} s, {why}"))
+                    self._lifecycle.fail(task, Failure(Cause.UNLIKE, why))
             yield
 
 

@@ -30,7 +30,10 @@ class Placements(dict[str, Placement]):
 
     @property
     def idle_workers(self) -> int:
-        return sum([each.idle_workers for each in self.values()])
+        count = 0
+        for each in self.values():
+            count += each.idle_workers
+        return count
 
     def count_ready(self) -> int:
         return sum(each.count_ready() for each in self.values())
