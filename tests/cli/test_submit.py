@@ -122,6 +122,36 @@ def test_scripts_share_one_slot_with_their_tasks_and_their_own_scripts(user, tmp
         assert status == 7 and b"run 1\n100000\n" in out
 
 
+def test_variables_and_folders_reach_the_script_and_its_tasks(user, tmp_path, monkeypatch):
+    (project := tmp_path / "my project" / "bin").mkdir(parents=True)
+    (project / "beside.py").touch()
+    (project.parent / "rates.txt").write_text("5%")
+    (project.parent / "steps.py").write_text("import os\ndef read(name): return os.environ[name]")
+    (tmp_path / "extra.py").write_text("def two(): return 2")
+    source = """
+import beside, extra, steps, slackwater
+client = slackwater.Client()
+print(steps.read("A"), *client.gather(client.map(steps.read, "AB")), open("rates.txt").read())
+print(client.submit(extra.two).result(), file=open("rates.txt", "w"))
+"""
+    monkeypatch.setenv("B", "secret")
+    flags = ["--env=A=b=c", "--env=B", "--package", tmp_path / "extra.py"]
+    flags += ["--working-dir", project.parent]
+    for _ in range(2):
+        job = user.submit(source, flags=flags, name="my project/bin/night.py")
+        status, out, _ = user.outcome(job)
+        assert out.startswith(b"b=c b=c secret 5%\n") and status == 0
+        assert out.endswith(b"deleted, with 1 file that it wrote, such as 'rates.txt'\n")
+
+
+def test_unlike_workers_refuse_a_script_unless_versions_are_ignored(user, monkeypatch):
+    monkeypatch.setattr("slackwater.client.connection.versions", lambda: {"python": "3.99.0"})
+    status, _, error = user.run("submit", __file__)
+    assert status == 1 and "not 3.99" in error
+    job = user.submit(GATED, user.folder, flags=["--ignore-versions"])
+    assert user.outcome(job)[0] == 7
+
+
 def test_a_repeated_submit_gives_the_first_job(user, tmp_path):
     source, flags = "import sys; open(sys.argv[1], 'a').write('x')", ["--id=a night", "--wait"]
     jobs = {user.submit(source, tmp_path / "runs", flags=flags) for _ in range(2)}
@@ -167,6 +197,8 @@ os._exit(0)
         (["submit", "--id=12-3", __file__], "not look like a job's number"),
         (["submit", "--restarts=-1", __file__], "restarts must be"),
         (["submit", "--resources=GPU", __file__], "names with amounts"),
+        (["submit", "--env=NOT_SET_HERE", __file__], "env must be"),
+        (["submit", "--working-dir", __file__, __file__], "must be a folder"),
         (["wait", "--timeout=soon", "x"], "timeout must be"),
     ],
 )
@@ -199,6 +231,7 @@ def test_a_lost_script_fails_by_name_and_runs_again_only_if_asked(fleet, owner, 
     fleet.worker("w1", cap="384MiB", machine=1)
     status, out, error = owner.outcome(plain)
     assert (status, out) == (125, b"run 1\n") and "its worker w0 on 127.0.1.1 was lost" in error
+    assert b"its worker w0" in owner.run("report", "--timeout=60", plain)[1]
     status, out, _ = owner.outcome(hardy)
     assert status == 7 and out.startswith(b"run 1\n") and out.endswith(b"lost\nrun 2\n100000\n")
 

@@ -1,76 +1,33 @@
-"""`slackwater submit`, `jobs`, `logs`, `wait` and `cancel`."""
+"""`slackwater jobs`, `logs`, `wait` and `cancel`."""
 
 from __future__ import annotations
 
 import argparse
 import codecs
-import hashlib
 import os
 import re
-import secrets
 import sys
 import threading
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import msgspec
 
 from slackwater.cli import CommandError
 from slackwater.cli.questions import connected, printed_as_json
-from slackwater.client import Client, work
-from slackwater.client.driver import ask, run_script
-from slackwater.client.errors import ClusterError
-from slackwater.client.spans import checked_name, span
-from slackwater.config.limits import MAX_FILE_BYTES, MIB, SCRIPT_PLACES
-from slackwater.config.settings import SettingError, WorkerSettings
+from slackwater.client import Client
+from slackwater.client.driver import ask
+from slackwater.config.settings import SettingError
 from slackwater.deploy.sources import parse_seconds
 from slackwater.observe.text import printable, seconds_text, table_text
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import sendable
-from slackwater.protocol.clients import Options
-from slackwater.protocol.scripts import DRIVER_DEPTH, MOST_ID_CHARS, Excerpt, ScriptView
+from slackwater.protocol.scripts import Excerpt, ScriptView
 from slackwater.protocol.views import Report
 
 TIMED_OUT, NO_STATUS, NOT_KNOWN = 124, 125, 126  # what `wait` exits with, but for a script's own
 STOPPING_SECONDS = 10.0  # for which `cancel` waits to see a script gone
-MOST_RESTARTS = 1_000
-SLIVER = 1e-12  # of a place, which fits on any worker that has places
-_JOB_NUMBER = re.compile(r"\d+-\d+")
 _CONTROLS = re.compile(r"[\x00-\x08\x0b\x0c\x0e-\x1f\x7f-\x9f]")
-
-
-def submit(options: argparse.Namespace) -> int:
-    words = options.script[options.script[:1] == ["--"] :]
-    if not words:
-        raise SettingError("give a script, as in `slackwater submit night.py`")
-    path = Path(words[0])
-    call = os.fsencode(path.name), _source(path), list(map(os.fsencode, words[1:]))
-    placing, id = _placing(options), _checked_id(options.id)
-    try:
-        name = checked_name(path.name if options.name is None else options.name)
-    except ValueError as error:
-        raise SettingError(str(error)) from None
-    if not 0 <= options.restarts <= MOST_RESTARTS:
-        raise SettingError(f"restarts must be from 0 to {MOST_RESTARTS:,}, not {options.restarts}")
-    digest = hashlib.sha256(msgspec.msgpack.encode(call)).hexdigest()[:32]
-    with connected(options) as client:
-        if not (answer := id and ask(client, steps.Find(id, digest))):
-            with span(name):
-                [driver] = work.submit_calls(client, run_script, [("script", call, {})], placing)
-            adopt = steps.Adopt(driver.id, secrets.randbits(62), id, digest, options.restarts)
-            try:
-                answer = ask(client, adopt)
-            except ClusterError:
-                if driver.status == "error":
-                    driver.result()  # which says why it was refused
-                raise
-        view = msgspec.convert(answer, ScriptView)
-        if not printed_as_json(options, msgspec.to_builtins(view)):
-            print(view.job, file=sys.stderr if options.follow else sys.stdout)
-        sys.stdout.flush()
-    options.job, options.limit = view.job, None
-    return wait(options) if options.wait or options.follow else 0
 
 
 def jobs(options: argparse.Namespace) -> None:
@@ -94,11 +51,11 @@ def jobs(options: argparse.Namespace) -> None:
 
 def logs(options: argparse.Namespace) -> None:
     with connected(options) as client:
-        _copy_output(client, _typed(options.job), options.follow, None)
+        _copy_output(client, typed(options.job), options.follow, None)
 
 
 def wait(options: argparse.Namespace) -> int:
-    job, limit = _typed(options.job), _limit(options.limit)
+    job, limit = typed(options.job), _limit(options.limit)
     deadline = None if limit is None else time.monotonic() + limit
     if limit is not None:
         options.timeout = min(options.timeout, limit)
@@ -121,7 +78,7 @@ def wait(options: argparse.Namespace) -> int:
 
 
 def cancel(options: argparse.Namespace) -> None:
-    job = _typed(options.job)
+    job = typed(options.job)
     with connected(options) as client:
         if scripts := _listed(client, job):
             if scripts[1:]:
@@ -141,27 +98,6 @@ def cancel(options: argparse.Namespace) -> None:
         print(f"Cancelled {printable(job)}")
 
 
-def _source(path: Path) -> bytes:
-    try:
-        with path.open("rb") as file:
-            source = file.read(MAX_FILE_BYTES + 1)
-    except OSError as error:
-        raise SettingError(f"can't read the script {str(path)!r}: {error.strerror}") from None
-    if len(source) > MAX_FILE_BYTES:
-        raise SettingError(f"a script may have at most {MAX_FILE_BYTES // MIB} MiB")
-    return source
-
-
-def _checked_id(given: str | None) -> str:
-    id = _typed(given or "")
-    if given is not None and (not 0 < len(id) <= MOST_ID_CHARS or _JOB_NUMBER.fullmatch(id)):
-        raise SettingError(
-            f"id must have 1 to {MOST_ID_CHARS} characters, and not look like a job's number, "
-            f"as in night-2027-01-08; not {given!r}"
-        )
-    return id
-
-
 def _limit(text: str | None) -> float | None:
     if text is None:
         return None
@@ -171,16 +107,8 @@ def _limit(text: str | None) -> float | None:
     raise SettingError(f"timeout must be seconds above 0, or a time such as 2h, not {text!r}")
 
 
-def _placing(options: argparse.Namespace) -> Options:
-    """A script may wait for one that it submits, so that one must not wait for its place."""
-    resources = {SCRIPT_PLACES: SLIVER if os.environ.get("SLACKWATER_JOB") else 1.0}
-    resources |= WorkerSettings(resources=options.resources).resource_amounts
-    workers = list(map(_typed, options.worker))
-    return Options(workers=workers, depth=DRIVER_DEPTH, resources=resources, once=True)
-
-
 def _listed(client: Client, job: str | None) -> list[ScriptView]:
-    return msgspec.convert(ask(client, steps.List(job and _typed(job))), list[ScriptView])
+    return msgspec.convert(ask(client, steps.List(job and typed(job))), list[ScriptView])
 
 
 def _row(view: ScriptView) -> list[str]:
@@ -229,7 +157,7 @@ def _left(deadline: float | None) -> float | None:
     return None if deadline is None else max(deadline - time.monotonic(), 1.0)
 
 
-def _typed(word: str) -> str:
+def typed(word: str) -> str:
     return sendable(word.strip())
 
 

@@ -161,7 +161,7 @@ def build_parser() -> Parser:
 
 
 def _add_submit(submit: Parser) -> None:
-    submit.set_defaults(module="jobs", timeout=30)
+    submit.set_defaults(module="submit", timeout=30)
     submit.usage = "slackwater submit [options] SCRIPT [ARGUMENT ...]"
     add = submit.add_argument
     add("script", metavar="SCRIPT", nargs=argparse.REMAINDER, help="all after it are its arguments")
@@ -169,14 +169,14 @@ def _add_submit(submit: Parser) -> None:
     add("-f", "--follow", action="store_true", help="the same, and print its output")
     add("--id", help="a name of your own; a second submit with it only gives the first one's job")
     add("--name", help="for lists and the history (default: the script's file name)")
+    repeated: dict[str, Any] = {"action": "append", "default": []}
+    add("--env", metavar="NAME[=VALUE]", help="a variable for it and its tasks", **repeated)
+    add("--working-dir", metavar="FOLDER", help="ship this, and run it in a copy")
+    add("--package", metavar="PATH", help="ship this, for it and its tasks to import", **repeated)
+    add("--environment", metavar="NAME", help="use the workers that were given this name")
+    add("--ignore-versions", action="store_true", help="even if theirs differ from this machine's")
     add("--restarts", type=int, default=0, metavar="N", help="times to run it again if it is lost")
-    add(
-        "--worker",
-        action="append",
-        default=[],
-        metavar="NAME",
-        help="run it there, or on that host",
-    )
+    add("--worker", metavar="NAME", help="run it there, or on that host", **repeated)
     add(
         "--resources", default="", metavar="TEXT", help="what it takes of its worker's, as in GPU=1"
     )

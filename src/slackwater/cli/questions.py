@@ -6,6 +6,7 @@ import argparse
 import json
 import math
 import sys
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -16,6 +17,7 @@ from slackwater.cli import CommandError, tables
 from slackwater.cli.locate import scheduler_address
 from slackwater.cli.vacancy import why_none_leads
 from slackwater.client import Client
+from slackwater.client.connection import VersionMismatchWarning
 from slackwater.client.driver import running_scripts
 from slackwater.client.errors import ClusterError
 from slackwater.config.settings import SettingError
@@ -125,20 +127,22 @@ def _slots(name: str, text: str, least: int, default: str) -> int:
 
 
 @contextmanager
-def connected(options: argparse.Namespace) -> Iterator[Client]:
+def connected(options: argparse.Namespace, **choices: Any) -> Iterator[Client]:
     address = scheduler_address(options.address)
     if not 0 < options.timeout < math.inf:
         raise SettingError(f"timeout must be a number of seconds above 0, not {options.timeout}")
     try:
-        with _client(address, options.timeout) as client:
+        with _client(address, options.timeout, choices) as client:
             yield client
     except (ClusterError, ValueError) as error:
         raise CommandError(str(error)) from None
 
 
-def _client(address: str, timeout: float) -> Client:
+def _client(address: str, timeout: float, choices: dict[str, Any]) -> Client:
     try:
-        return Client(address, timeout=timeout, set_as_default=False)
+        # No command pickles a user's objects.
+        with warnings.catch_warnings(action="ignore", category=VersionMismatchWarning):
+            return Client(address, timeout=timeout, set_as_default=False, **choices)
     except OSError:
         if reason := why_none_leads(address):
             raise CommandError(reason) from None

@@ -8,19 +8,21 @@ import secrets
 import select
 import shutil
 import signal
+import stat
 import subprocess
 import sys
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterFull, SessionLost
 from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.observe.text import count_text
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
@@ -30,6 +32,16 @@ from slackwater.task import worker
 
 PAUSE_SECONDS = 0.1  # between pieces, so that no script's output can fill the scheduler's time
 RETRY_SECONDS = 1.0
+WORKING_FOLDER = "work"
+
+
+class Program(NamedTuple):
+    """Names and arguments are bytes, as the kernel has them."""
+
+    path: bytes  # within the driver's own folder
+    source: bytes
+    arguments: list[bytes]
+    package: bytes  # the shipped one that is its working folder, if any
 
 
 class ScriptFailed(Exception):
@@ -52,7 +64,8 @@ def running_scripts(client: Connection, timeout: float | None = None) -> list[st
     return [each for each in views if each.state == "running"]
 
 
-def run_script(name: bytes, source: bytes, arguments: list[bytes]) -> None:
+def run_script(*fields: Any) -> None:
+    program = Program(*fields)
     assert worker.task is not None
     worker.secede()
     access, runner = worker.task.ask_for_access(), secrets.randbits(62) + 1
@@ -73,9 +86,10 @@ def run_script(name: bytes, source: bytes, arguments: list[bytes]) -> None:
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
         forwarding.start()
         try:
-            with _written(os.fsdecode(name), source) as path:
-                command = [sys.executable, str(path), *map(os.fsdecode, arguments)]
-                code = _run(command, _environment(access, permit), backlog)
+            with _own_folder() as home, _working_copy(program, home, backlog) as folder:
+                command = [sys.executable, str(home / os.fsdecode(program.path))]
+                command += map(os.fsdecode, program.arguments)
+                code = _run(command, folder, _environment(access, permit), backlog)
         finally:
             backlog.end()
             forwarding.join()
@@ -144,8 +158,8 @@ def _environment(access: Access, permit: steps.Permit) -> dict[str, str]:
 
 
 @contextlib.contextmanager
-def _written(name: str, source: bytes) -> Iterator[Path]:
-    """Also clears away the scripts of drivers that were killed."""
+def _own_folder() -> Iterator[Path]:
+    """Also clears away those of drivers that were killed."""
     home = Path(worker.get_worker().local_directory, ".scripts")
     for other in home.glob("*"):
         if other.name == str(os.getpid()) or not Path("/proc", other.name).exists():
@@ -153,13 +167,37 @@ def _written(name: str, source: bytes) -> Iterator[Path]:
     folder = home / str(os.getpid())
     folder.mkdir(parents=True)
     try:
-        (folder / name).write_bytes(source)
-        yield folder / name
+        yield folder
     finally:
         shutil.rmtree(folder, ignore_errors=True)
 
 
-def _run(command: list[str], environment: dict[str, str], backlog: Backlog) -> int:
+@contextlib.contextmanager
+def _working_copy(program: Program, home: Path, backlog: Backlog) -> Iterator[Path | None]:
+    """Writes the script. A shipped folder is read-only and shared, so it runs in a copy."""
+    copy, script = home / WORKING_FOLDER, home / os.fsdecode(program.path)
+    if program.package:
+        shipped = Path(worker.get_worker().local_directory, os.fsdecode(program.package))
+        shutil.copytree(shipped.resolve(), copy)
+        for each in (copy, *copy.rglob("*")):
+            each.chmod(each.stat().st_mode | stat.S_IWUSR)
+    script.parent.mkdir(parents=True, exist_ok=True)
+    script.write_bytes(program.source)
+    before = _files_in(copy)
+    yield copy if program.package else None
+    if written := _files_in(copy) - before:
+        what = f"{count_text(len(written), 'file')} that it wrote, such as {min(written)[0]!r}"
+        backlog.add(f"slackwater: its working folder is deleted, with {what}\n".encode())
+
+
+def _files_in(folder: Path) -> set[tuple[str, int]]:
+    files = (each for each in folder.rglob("*") if each.suffix != ".pyc" and each.is_file())
+    return {(str(each.relative_to(folder)), each.stat().st_mtime_ns) for each in files}
+
+
+def _run(
+    command: list[str], folder: Path | None, environment: dict[str, str], backlog: Backlog
+) -> int:
     """The script's children may keep its pipe open, so its end is watched apart from that."""
     earlier = set(process_tree(os.getpid()))
     with subprocess.Popen(
@@ -167,6 +205,7 @@ def _run(command: list[str], environment: dict[str, str], backlog: Backlog) -> i
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
+        cwd=folder,
         env=environment,
         process_group=0,  # so that it can signal its own group
     ) as script:

@@ -82,7 +82,10 @@ class Drivers:
             self.change(key, runner=0, reason=self._why_lost(script, failure))
             self._review(key, self._rows.all[key], task)
         elif not self._may_restart(key, script, failure):
-            self._end(key, reason=script.reason or f"its driver {_first_sentence(failure)}")
+            reason = script.reason or f"it could not be started: {_gist(failure)}"
+            if error := task.group.job.error:
+                error.text = reason  # for the history and the dashboard
+            self._end(key, reason=reason)
         elif not self._is_working(script):
             self.change(key, tries=script.tries + 1)
             self._engine.retries.retry([task.result])
@@ -115,7 +118,7 @@ class Drivers:
             return f"{where} was told to stop, and did so before the script had ended"
         if worker is None or worker.process != script.process:
             return f"{where} was lost"
-        return f"on {script.worker}, its driver {_first_sentence(failure)}"
+        return f"on {script.worker}, its driver {_gist(failure)}"
 
     def _end(self, key: int, **fields: Any) -> None:
         self._stop_work(self._rows.all[key])
@@ -158,8 +161,8 @@ class Drivers:
         self._durable.commit(Shelf.SCRIPT, key, None)
 
 
-def _first_sentence(failure: Failure) -> str:
-    """The rest is advice for a task's user."""
+def _gist(failure: Failure) -> str:
+    """Without the advice to `retry`, which is for a task's user."""
     if failure.cause is Cause.RAISED:
         return f"raised {failure.text[:500]}"
-    return failure.text.partition(". ")[0]
+    return failure.text.partition(". ")[0] if failure.cause is Cause.CRASHED else failure.text
