@@ -114,12 +114,15 @@ def test_a_script_past_the_cap_fails_and_says_so(user):
     assert status == 125 and "cap of 384 MiB" in error
 
 
-def test_scripts_share_one_slot_with_their_tasks_and_their_own_scripts(user, tmp_path):
+def test_scripts_take_turns_on_one_slot_but_never_wait_for_their_own(user, tmp_path):
     (inner := tmp_path / "inner.py").write_text(GATED)
     outer = "import sys; from slackwater.cli import main; exit(main(['submit', *sys.argv[1:]]))"
-    jobs = [user.submit(outer, "-f", inner, tmp_path), user.submit(GATED, tmp_path)]
-    for status, out, _ in map(user.outcome, jobs):
-        assert status == 7 and b"run 1\n100000\n" in out
+    jobs = [user.submit(outer, "-f", inner, tmp_path / "go")]
+    jobs += [user.submit("") for _ in range(4)]
+    (tmp_path / "go").touch()
+    (status, out, _), *others = map(user.outcome, jobs)
+    assert status == 7 and b"run 1\n100000\n" in out and others == [(0, b"", "")] * 4
+    assert sorted(jobs, key=lambda job: user.view(job)["started"]) == jobs
 
 
 def test_variables_and_folders_reach_the_script_and_its_tasks(user, tmp_path, monkeypatch):
@@ -232,8 +235,9 @@ def test_a_lost_script_fails_by_name_and_runs_again_only_if_asked(fleet, owner, 
     status, out, error = owner.outcome(plain)
     assert (status, out) == (125, b"run 1\n") and "its worker w0 on 127.0.1.1 was lost" in error
     assert b"its worker w0" in owner.run("report", "--timeout=60", plain)[1]
-    status, out, _ = owner.outcome(hardy)
-    assert status == 7 and out.startswith(b"run 1\n") and out.endswith(b"lost\nrun 2\n100000\n")
+    status, out, error = owner.outcome(hardy)
+    assert status == 7, error
+    assert out.startswith(b"run 1\n") and out.endswith(b"lost\nrun 2\n100000\n")
 
 
 def test_retiring_waits_for_a_script_and_stopping_says_what_it_ended(fleet, owner, tmp_path):

@@ -8,6 +8,7 @@ import os
 import re
 import secrets
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -84,7 +85,10 @@ def _variable(given: str) -> tuple[str, str]:
     name, has_value, value = given.partition("=")
     if not (has_value or name in os.environ):
         raise SettingError(f"env must be NAME=VALUE, or a variable that is set here, not {name!r}")
-    return name, value if has_value else os.environ[name]
+    value = value if has_value else os.environ[name]
+    if sendable(name + value) != name + value:
+        raise SettingError(f"the variable {name!r} must be UTF-8")
+    return name, value
 
 
 def _source(path: Path) -> bytes:
@@ -113,4 +117,5 @@ def _placing(options: argparse.Namespace) -> Options:
     resources = {SCRIPT_PLACES: SLIVER if os.environ.get("SLACKWATER_JOB") else 1.0}
     resources |= WorkerSettings(resources=options.resources).resource_amounts
     workers = list(map(typed, options.worker))
-    return Options(workers=workers, depth=DRIVER_DEPTH, resources=resources, once=True)
+    turn = -time.time_ns() // 1_000_000  # or else a user's scripts would start in random order
+    return Options(turn, workers=workers, depth=DRIVER_DEPTH, resources=resources, once=True)

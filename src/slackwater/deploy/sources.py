@@ -144,6 +144,10 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
 
 
 def _variables() -> dict[str, str]:
+    if PREFIX + "GATE" in os.environ:  # its workers' tasks would escape the cap
+        raise SettingError(
+            "a task or a submitted script can't start a cluster; use a plain Client()"
+        )
     known = [
         *OTHER_VARIABLES,
         *(variable_of(SchedulerSettings, name) for name in names_of(SchedulerSettings)),

@@ -82,7 +82,7 @@ class Drivers:
             self.change(key, runner=0, reason=self._why_lost(script, failure))
             self._review(key, self._rows.all[key], task)
         elif not self._may_restart(key, script, failure):
-            reason = script.reason or f"it could not be started: {_gist(failure)}"
+            reason = script.reason or f"its driver failed: {_gist(failure)}"
             if error := task.group.job.error:
                 error.text = reason  # for the history and the dashboard
             self._end(key, reason=reason)
