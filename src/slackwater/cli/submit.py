@@ -21,6 +21,7 @@ from slackwater.client.spans import checked_name, span
 from slackwater.config.limits import MAX_FILE_BYTES, MIB, SCRIPT_PLACES
 from slackwater.config.settings import SettingError, WorkerSettings
 from slackwater.protocol import scripts as steps
+from slackwater.protocol.base import sendable
 from slackwater.protocol.clients import Options
 from slackwater.protocol.environments import COMPARED
 from slackwater.protocol.scripts import DRIVER_DEPTH, MOST_ID_CHARS

@@ -158,8 +158,8 @@ class StoredScript(Struct, array_like=True):
     id: str
     digest: str
     restarts: int
-    tries: int = 1  # of its driver
-    runs: int = 0  # that got as far as the script
+    tries: int = 1  # of its driver, since one last got as far as the script
+    runs: int = 0
     runner: int = 0  # names the one that is going
     started: float = 0.0
     worker: str = ""

@@ -83,6 +83,8 @@ class Drivers:
             self._review(key, self._rows.all[key], task)
         elif not self._may_restart(key, script, failure):
             reason = script.reason or f"its driver failed: {_gist(failure)}"
+            if script.runs and script.tries:
+                reason += f", and its next driver failed: {_gist(failure)}"
             if error := task.group.job.error:
                 error.text = reason  # for the history and the dashboard
             self._end(key, reason=reason)
@@ -109,7 +111,7 @@ class Drivers:
         """A `once` task fails if it may have begun, but the record knows whether the script has."""
         if failure.cause is not Cause.CRASHED or self._cluster.begun.get(key) == Begun.SINCE_BACKUP:
             return False
-        return script.runs <= script.restarts and script.tries - script.runs < MOST_FALSE_STARTS
+        return script.runs <= script.restarts and script.tries < MOST_FALSE_STARTS
 
     def _why_lost(self, script: StoredScript, failure: Failure) -> str:
         where = f"its worker {script.worker} on {script.host}"

@@ -99,6 +99,7 @@ class Scripts:
                 key,
                 runner=step.runner,
                 runs=script.runs + 1,
+                tries=0,
                 started=script.started or self._cluster.now,
                 worker=step.worker,
                 host=worker.host if worker else "a lost machine",
