@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from slackwater import LocalCluster
 from slackwater.cli import main
 from slackwater.client import driver
 from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
@@ -256,6 +257,16 @@ def test_retiring_waits_for_a_script_and_stopping_says_what_it_ended(fleet, owne
     fleet.processes["w1"].send_signal(signal.SIGTERM)
     status, _, error = owner.outcome(second)
     assert status == 125 and "its worker w1 on 127.0.1.2 was told to stop" in error
+
+
+def test_scaling_down_keeps_a_scripts_worker(tmp_path, capsysbinary, monkeypatch):
+    with LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="384MiB") as cluster:
+        user = User(cluster.scheduler_address, tmp_path, capsysbinary, monkeypatch, cluster.token)
+        job = user.submit(GATED, tmp_path / "go", flags=["--worker=1"])
+        user.await_output(job, b"run 1\n")
+        cluster.scale(1)
+        (tmp_path / "go").touch()
+        assert list(cluster.workers) == ["1"] and user.outcome(job)[0] == 7
 
 
 @pytest.mark.parametrize("seed", range(20))
