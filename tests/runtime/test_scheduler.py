@@ -146,6 +146,7 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
             await expect(channel, clients.Ack(0))
         monkeypatch.setattr(driver, "HEAVY_SECONDS", -1)
         monkeypatch.setattr(driver.WorkerLinks, "waited", 60)  # the length of a rest
+        monkeypatch.setattr(driver, "LONGEST_REST", 1e9)
         for number, channel in links.items():
             keys = range(number << 32, (number << 32) + driver.BULK_BYTES // 10)
             tasks = [clients.TaskSpec(key, "task", 0, [], b"") for key in keys]

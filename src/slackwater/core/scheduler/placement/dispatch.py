@@ -11,7 +11,7 @@ from slackwater.core.scheduler.placement import locality
 from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
-from slackwater.core.scheduler.placement.estimate import ending
+from slackwater.core.scheduler.placement.estimate import ending, longest_unbroken
 from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.pacing import Pacing, is_large
@@ -269,9 +269,7 @@ class Placement:
         def end(worker: Worker) -> float:
             running = min(len(worker.assigned), worker.slots)
             urgent = self._backlogs[worker].urgent
-            # Its slots may have begun together, and then none is free until a whole task has run.
-            times = [each.group.seconds for each in islice(worker.assigned.values(), running)]
-            together = min(times, default=0.0) * (running == worker.slots) * (1 - 1 / worker.slots)
+            together = longest_unbroken(worker)
             return ending(self._cluster, task, worker, running) + sum(urgent.values()) + together
 
         return min(self._backlogs.sample(2 * SAMPLE), key=end, default=None)

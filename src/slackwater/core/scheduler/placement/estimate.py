@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from itertools import islice
 
 from slackwater.core.scheduler.placement.tuning import FILLING, HOPELESS_SECONDS
 from slackwater.core.state.cluster import Cluster
@@ -40,6 +41,17 @@ def ending(
     # A task that is overdue is likely to stay so for as long again. [few-long, small-job]
     freeing = abs(due - cluster.now) if worker.assigned else seconds / slots
     return freeing + (ahead - slots) * seconds / slots + copying + seconds
+
+
+def longest_unbroken(worker: Worker) -> float:
+    """How much later than `ending` assumes a slot may come free, if all have begun together.
+
+    The worker may be a round or two further on than its reports show.
+    """
+    if (slots := worker.slots) == 1 or len(worker.assigned) < slots:
+        return 0.0
+    times = [task.group.seconds for task in islice(worker.assigned.values(), 3 * slots)]
+    return sorted(times)[-slots] * (1 - 1 / slots)
 
 
 def _slowly(cluster: Cluster, task: Task, worker: Worker, slow: Slowness) -> float:
