@@ -20,6 +20,7 @@ from slackwater.core.state import native, records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.keymap import ByKey, KeyMap
+from slackwater.core.worker.effects import Busy
 from slackwater.protocol.base import KEY_MASK, basis_of
 from slackwater.protocol.clients import Options, Release
 from slackwater.protocol.tasks import Done, Input, Run, unpacked
@@ -159,7 +160,7 @@ def test_every_name_that_the_c_uses_is_in_the_python():
         path = "slackwater." + modules.get(module, module).strip('"')
         assert hasattr(importlib.import_module(path), name), (path, name)
     package = Path(records.__file__).parents[2]
-    files = [*package.glob("core/[rs]*/**/*.py"), *package.glob("protocol/*.py")]
+    files = [*package.glob("core/*/**/*.py"), *package.glob("protocol/*.py")]
     python = "".join(map(Path.read_text, files))
     known = {*re.findall(r"\w+", python), "__copy__", "popleft"}
     flat = SOURCE
@@ -232,3 +233,8 @@ def test_the_table_is_clean_under_sanitizers(tmp_path):
     tests = [__file__, "tests/core/test_transitions.py", "tests/core/test_placement.py"]
     command = [sys.executable, "-c", SANITIZED, built, *tests]
     subprocess.run(command, cwd=CHECKOUT, env=os.environ | settings, check=True)
+
+
+def test_the_c_numbers_what_a_copy_is_busy_with_as_python_does():
+    for name, number in re.findall(r"(\w+) = (\d+)", re.search(r"enum \{ OFFERED.*", SOURCE)[0]):
+        assert Busy[name] == int(number)

@@ -4,6 +4,8 @@ The table has the records of tasks and results, and the steps that every task ta
 declared in its class, with no body. It has no other implementation, so rare cases and the
 simulator take the same steps. The C reads the other records' fields by name, and calls their
 methods for whatever is rare or a matter of choice: search it too before renaming one.
+
+A worker's commonest steps are in the same library, and are declared in the same way.
 """
 
 from __future__ import annotations

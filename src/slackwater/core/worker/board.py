@@ -13,11 +13,11 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Protocol
 
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Card, Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
-from slackwater.protocol.memory import SPARE
 from slackwater.protocol.slots import Result, WentOn
 
 MEMORY = 16  # tasks, over which the usual time of one is taken
@@ -44,6 +44,7 @@ class Untaken:
         return []
 
 
+@laid_out()
 class Board:
     """A task on offer stays in the queue, with its inputs pinned and space for its result."""
 
@@ -67,16 +68,12 @@ class Board:
         self.seconds += (min(seconds, LONG_SECONDS) - self.seconds) / MEMORY
 
     def collect(self) -> None:
-        if not self.offered:
-            return
-        slots = self._slots
-        for step in self._cards.collect():
-            slot, task = slots.at(step.slot), self.offered[step.card]
-            result, size, peak, free_heap, _ = step.outcome
-            slot.note_unlowered(size + SPARE, peak, free_heap)
-            self._finish(slot, result, True)
-            slots.go_on(slot, task, self._take(task))
-            self.steps += 1
+        if self.offered:
+            self._follow(self._cards.collect())
+
+    @native
+    def _follow(self, steps: list[WentOn], /) -> None:
+        """For each, notes what its process holds, finishes the old task and begins the new."""
 
     def withdraw(self, task: Task) -> bool:
         """False if it has begun. It has then left the queue, and may even have ended."""
@@ -104,9 +101,5 @@ class Board:
             self.withdraw(task)
         return bool(tasks)
 
-    def _take(self, task: Task) -> Card:
-        card, task.card = task.card, None
-        assert card is not None
-        del self.offered[card.number]
-        self.size -= card.size
-        return card
+    @native
+    def _take(self, task: Task, /) -> Card: ...

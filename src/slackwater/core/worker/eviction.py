@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from heapq import heapify, heappop, heappush
 
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 
@@ -70,6 +71,7 @@ class _Share:
         return not copy.next_use and now - copy.touched > max(ABANDONED_SECONDS, 2 * self.gap)
 
 
+@laid_out()
 class Eviction:
     """Orders unused results. Takes from the user who keeps the most here for their weight, and
     from that user's session that keeps the most."""
@@ -104,19 +106,13 @@ class Eviction:
             share.add(copy)
             self._now = max(self._now, copy.touched)
 
-    def discard(self, copy: Copy) -> None:
+    @native
+    def discard(self, copy: Copy, /) -> None:
         """A copy is wanted again, or has been deleted."""
-        if (share := self._shares.get(owner := copy.key >> COUNTER_BITS)) is None:
-            return
-        if share.copies.get(copy.key) is copy:
-            del share.copies[copy.key]
-            share.written.pop(copy.key, None)
-            share.others.pop(copy.key, None)
-            share.size -= copy.size
-            if not share.copies:
-                del self._shares[owner]
-        elif copy.number and copy.offset < 0 <= copy.disk and copy.touched and not copy.hot:
-            # It must be read back, so whatever has lain unused for longer had less right to stay.
+
+    def _is_missed(self, share: _Share, copy: Copy) -> None:
+        """It must be read back, so whatever has lain unused for longer had less right to stay."""
+        if copy.touched and not copy.hot:
             share.horizon = max(share.horizon, copy.touched)
             share.gap = max(0.9 * share.gap, self._now - copy.touched)
 

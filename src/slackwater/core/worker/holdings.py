@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
 from slackwater.core.worker.eviction import Eviction
@@ -11,10 +12,6 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.pauses import UNCLAIMED
 
 COPY_BOOKKEEPING = 512  # bytes of heap for each copy: its record, and its entries in the tables
-
-
-def heap_of(copy: Copy) -> int:
-    return COPY_BOOKKEEPING + len(copy.data or b"")
 
 
 class Unclaimed(dict[Copy, None]):
@@ -49,6 +46,7 @@ class Unclaimed(dict[Copy, None]):
         return None
 
 
+@laid_out()
 class Holdings:
     """Decides how long a copy lives.
 
@@ -86,16 +84,15 @@ class Holdings:
         """False once it has been deleted or replaced."""
         return self.copies.get(copy.key) is copy
 
-    def insert(self, copy: Copy) -> None:
-        if (old := self.copies.get(copy.key)) is not None:
-            if old.checksum == copy.checksum:
-                copy.recorded_by = copy.recorded_by or old.recorded_by
-                self.delete(old)
-            else:
-                self.make_way(old)
-        self.copies[copy.key] = copy
-        self.stored += copy.size
-        self.ledger.charge(heap=heap_of(copy))
+    @native
+    def insert(self, copy: Copy, /) -> None: ...
+
+    def _replace(self, old: Copy, copy: Copy) -> None:
+        if old.checksum == copy.checksum:
+            copy.recorded_by = copy.recorded_by or old.recorded_by
+            self.delete(old)
+        else:
+            self.make_way(old)
 
     def make_way(self, copy: Copy) -> None:
         """For another generation of its result."""
@@ -139,55 +136,29 @@ class Holdings:
         copy.key, self.copies[key] = key, copy
         self.rest(copy, used=False)
 
-    def number(self, copy: Copy) -> None:
+    @native
+    def number(self, copy: Copy, /) -> None:
         """Names a copy as it goes on record. No two have the same number."""
-        self.unclaimed.discard(copy)
-        self.last_number = copy.number = self.last_number + 1
 
     def rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
-        if copy.disk_damaged and not copy.pins:
-            self.free_disk(copy)
-        if copy.busy is Busy.LOCATING and not copy.asked_for and copy.key not in self.uses:
-            self.delete(copy)
-        elif copy.pins or copy.busy:
-            return
-        elif not self.has(copy):
-            self.release(copy)
-        elif copy.key in self.uses:
-            return
-        elif not copy.number:
-            if copy in self.unclaimed:
-                if copy.disk >= 0 and copy.offset >= 0:
-                    self.unload(copy)
-                self.unclaimed.add(copy)
-            else:
-                self.delete(copy)
-        elif copy.offset >= 0:
-            if used:
-                copy.touched = self.now
-            self.eviction.add(copy)
+        self._rest(copy, used)
 
-    def delete(self, copy: Copy) -> None:
+    @native
+    def _rest(self, copy: Copy, used: bool, /) -> None: ...
+
+    @native
+    def delete(self, copy: Copy, /) -> None:
         """Takes a copy out of the index. Its space follows when nothing is using it."""
-        copy.number = 0
-        if self.has(copy):
-            del self.copies[copy.key]
-            self.stored -= copy.size
-            self._forget_alias(copy)
-            self.eviction.discard(copy)
-            self.unclaimed.discard(copy)
-            self.ledger.charge(heap=-heap_of(copy))
-            self.losses += copy.key in self.uses
-            if copy.busy >= Busy.LOCATING:
-                self.outbox.append(link.Declined(copy.true_key))
-        if copy.busy is Busy.OFFERED:
-            self.end_offer(copy)
-        elif copy.busy is Busy.LOCATING:
+
+    def _call_off(self, deleted: Copy, was_held: bool) -> None:
+        if was_held and deleted.busy >= Busy.LOCATING:
+            self.outbox.append(link.Declined(deleted.true_key))
+        if deleted.busy is Busy.OFFERED:
+            self.end_offer(deleted)
+        elif deleted.busy is Busy.LOCATING:
             self.fetching -= 1
-            copy.busy = Busy.NO
-        if not copy.pins and not copy.busy:
-            self.release(copy)
+            deleted.busy = Busy.NO
 
     def explain(self, lack: str) -> str:
         """Adds to the reason for a lack of room."""
@@ -219,8 +190,5 @@ class Holdings:
             self.disk.free(copy.disk, copy.size)
         copy.disk, copy.disk_damaged = -1, False
 
-    def release(self, copy: Copy) -> None:
-        if copy.offset >= 0:
-            self.ledger.arena.free(copy.offset, copy.size)
-        self.free_disk(copy)
-        copy.offset, copy.ready = -1, False
+    @native
+    def release(self, copy: Copy, /) -> None: ...

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from slackwater.config.limits import ARENA_SPAN, LEAST_HUGE
+from slackwater.core.state.native import laid_out
 from slackwater.core.worker.effects import Effect, Punch
 from slackwater.core.worker.extents import MOST_PACKED, Extents, whole_pages
 
 
+@laid_out()
 class Ledger:
     """Divides a node's cap, and refuses what would pass it.
 

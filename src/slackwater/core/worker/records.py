@@ -4,19 +4,24 @@ from __future__ import annotations
 
 from msgspec import Struct
 
-from slackwater.config.limits import ALWAYS_SHARED, CARD_BYTES, INLINE_BYTES, KIB, PAGE
+from slackwater.config.limits import INLINE_BYTES, KIB, PAGE
+from slackwater.core.state.native import native
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint, whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.spilling import LEAST_COMING
 from slackwater.core.worker.store import Store
-from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Execute, Placed
 from slackwater.protocol.tasks import Input, Run
 
 SHARED_IF_HOT = 256 * KIB
 ORDER_BYTES, PLACED_BYTES = 512, 64  # at most, when encoded without the bytes that they carry
+
+
+@native
+def _not_in_memory(store: Store, inputs: list[Input], /) -> list[Input] | None:
+    """None if the store has another generation of one of them."""
 
 
 class Card(Struct, gc=False):
@@ -61,23 +66,11 @@ class Task(Struct, gc=False, eq=False):
     rank: tuple[int, ...] = ()  # see queueing.py
 
     def __post_init__(self) -> None:
-        run = self.run
-        size = ORDER_BYTES + len(run.payload) + len(run.progress) + len(run.own_files)
-        is_plain = not (run.sets_up or run.bulk or run.outline or self.stepwise)
-        for each in run.inputs:
-            if each.data is not None:
-                size += PLACED_BYTES + len(each.data)
-                continue
-            size += PLACED_BYTES + (each.size if each.size <= INLINE_BYTES else 0)
-            if each.stays:
-                is_plain = False
-            if not each.hot:
-                self.cold_bytes += each.size
-            if each.size >= LARGE_VALUE and (each.hot or each.single) and not run.sets_up:
-                self.reused.append(each)
-        if run.logs:
-            size += sum(PLACED_BYTES + 4 * len(name) for name in run.logs)
-        self.fits_card = is_plain and size <= CARD_BYTES
+        self._weigh()
+
+    @native
+    def _weigh(self) -> None:
+        """Fills in `cold_bytes`, `reused` and `fits_card`."""
 
     @property
     def ousted(self) -> int:
@@ -99,19 +92,13 @@ class Task(Struct, gc=False, eq=False):
             return []
         return [e for e in self.stored if e.key not in self.loaded] if self.loaded else self.stored
 
-    def shares(self, wanted: Input) -> bool:
+    @native
+    def shares(self, wanted: Input, /) -> bool:
         """Whether an input is mapped from the arena, and not copied."""
-        if self.copies_inputs or self.from_disk:
-            return False
-        return wanted.size >= (SHARED_IF_HOT if wanted.hot or self.is_crowded else ALWAYS_SHARED)
 
+    @native
     def expected_growth(self) -> int:
         """The memory that it is likely to need, on top of what its process holds."""
-        size = self.run.bulk + self.run.size_hint
-        for each in () if self.stepwise else self.stored:
-            if not self.shares(each):
-                size += each.size
-        return size if size > self.scratch else self.scratch
 
     def output_size(self, most: int) -> int:
         """The space to set aside for its result, which saves asking for it later."""
@@ -133,16 +120,13 @@ class Task(Struct, gc=False, eq=False):
         Returns the bytes that are lacking for that (0 once they are on their way), or None if the
         store has another generation of one of them.
         """
-        absent, awaited, size = [], [], 0
-        for each in inputs:
-            copy = store.copies.get(each.key)
-            if copy is not None and copy.checksum != each.checksum:
-                return None
-            if copy is None or not copy.ready:
-                awaited.append(each)
-                if copy is None or copy.offset < 0:
-                    absent.append(each)
-                    size += footprint(each.size) + COPY_BOOKKEEPING
+        if (awaited := _not_in_memory(store, inputs)) is None:
+            return None
+        absent, size = [], 0
+        for each in awaited:
+            if (copy := store.copies.get(each.key)) is None or copy.offset < 0:
+                absent.append(each)
+                size += footprint(each.size) + COPY_BOOKKEEPING
         if absent:
             self.lost_inputs |= self.losses_when_staged >= 0
             if (short := size + PAGE + keep_free - store.ledger.available) > 0:
@@ -157,9 +141,6 @@ class Task(Struct, gc=False, eq=False):
         copies = (store.copies.get(e.key) for e in self.resident_inputs if e.size >= LEAST_COMING)
         return any(copy is None or copy.offset < 0 for copy in copies)
 
-    def has_inputs(self, store: Store) -> bool:
+    @native
+    def has_inputs(self, store: Store, /) -> bool:
         """Whether those that were last staged are all in memory."""
-        awaited, copies = self.awaited, store.copies
-        while awaited and copies[awaited[-1].key].ready:
-            awaited.pop()
-        return not awaited

@@ -3,15 +3,15 @@
 from __future__ import annotations
 
 from collections import deque
-from math import inf
 
-from slackwater.config.limits import MIB, MOST_OFFERS
+from slackwater.config.limits import MIB, MOST_OFFERS, PAGE
 from slackwater.config.settings import WorkerSettings
+from slackwater.core.state.native import native
 from slackwater.core.worker.effects import Copy, Detach
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.processes.pool import Pool
 from slackwater.core.worker.processes.process import Process, State
-from slackwater.core.worker.records import Card, Task
+from slackwater.core.worker.records import Task
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -49,7 +49,8 @@ class Slots(Pool):
     @property
     def small_grant(self) -> int:
         """What any task may take without anybody planning for it."""
-        return self.share // 24
+        ledger = self._ledger
+        return (ledger.cap - ledger.overhead) // (24 * self.count)
 
     @property
     def largest_output(self) -> int:
@@ -94,20 +95,8 @@ class Slots(Pool):
         parents = {*slot.lineage(), *(p for e in lines for p in (e.template, e.base))} - {slot}
         return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
 
-    def begin(self, slot: Process, task: Task, expected: int) -> None:
-        self.queue.remove(task)
-        slot.task, slot.started = task, self._store.now
-        slot.base, slot.peak, slot.expected = slot.held, 0, slot.held + expected
-        slot.denied, slot.left_behind = False, slot.growth
-        slot.counted_at, slot.stuck_since = -inf, None
-        task.waiting_since, task.losses_when_staged, task.has_begun = None, -1, True
-
-    def go_on(self, slot: Process, task: Task, card: Card) -> None:
-        """A process has taken a task from the board."""
-        self.begin(slot, task, card.expected)
-        slot.card, slot.pinned, slot.output = card.number, card.pinned, card.output
-        if task.reused:
-            self.sharing.place(slot, task, [])
+    @native
+    def begin(self, slot: Process, task: Task, expected: int, /) -> None: ...
 
     def leader_for(self, task: Task, expected: int) -> Process | None:
         """A running process that could go on to this task, as could all others of its suit."""
@@ -297,9 +286,9 @@ class Slots(Pool):
         if task is not None:
             slot.is_used = True
         if slot.is_used and slot.held != slot.base:
-            if task and slot.held - slot.base > self._ledger.usable // 4:
-                self._caching.append(session_of(task.run.key))
-            if task:
+            if task and slot.held - slot.base > LEAST_LEFT_BEHIND:
+                if slot.held - slot.base > self._ledger.usable // 4:
+                    self._caching.append(session_of(task.run.key))
                 self.sharing.caches.note_gain(slot, task, self.queue)
             slot.note_gain()
         is_new = task is not None and not (task.run.user in slot.users or task.run.sets_up)
@@ -325,54 +314,30 @@ class Slots(Pool):
     def pin(
         self, pinned: list[Copy], task: Task, inputs: list[Input], are_asked_for: bool = False
     ) -> list[process.Placed]:
-        all_placed = []
-        for each in inputs:
-            all_placed.append(
-                placed := process.Placed(each.key, each.checksum, each.size, 0, each.data)
-            )
-            if each.data is not None:
-                continue
-            if each.key in task.loaded and not are_asked_for:
-                placed.is_absent = True
-                continue
-            copy = self._store.copies[each.key]
-            placed.data = copy.data
-            if task.from_disk:  # not pinned, as the process checks what it reads
-                placed.offset, placed.on_disk = copy.disk, True
-            else:
-                copy.pins += 1
-                pinned.append(copy)
-                placed.offset, placed.hot = copy.offset, each.hot
-                placed.shared = task.shares(each)
-        return all_placed
+        """Says where each input is, and adds the copies that must stay there to `pinned`."""
+        return self._pin(pinned, task, inputs, are_asked_for)
 
-    def unpin(self, slot: Process) -> None:
-        for copy in slot.pinned:
-            self._store.unpin(copy)
-        slot.pinned = []
+    @native
+    def _pin(
+        self, pinned: list[Copy], task: Task, inputs: list[Input], are_asked_for: bool, /
+    ) -> list[process.Placed]: ...
 
-    def _let_go(self, slot: Process) -> None:
-        if slot.pinned:
-            self.unpin(slot)
-        if slot.output is not None:
-            self.drop_output(slot)
-        if slot.card:
-            self.spare_cards.append(slot.card)
-            slot.card = 0
+    @native
+    def unpin(self, slot: Process, /) -> None: ...
+
+    @native
+    def _let_go(self, slot: Process, /) -> None: ...
 
     def take_output(self, slot: Process, size: int) -> Copy:
         """The space that a finished task wrote to, cut down to the result's size."""
         output, slot.output = slot.output, None
         assert output is not None
-        if output.offset >= 0:
+        if output.offset >= 0 and (size - 1) // PAGE < (output.size - 1) // PAGE:
             start, end = output.offset + whole_pages(size), output.offset + whole_pages(output.size)
-            if start < end:
-                self._store.effects.append(Detach(start, end))
-                self._ledger.arena.free(start, end - start)
+            self._store.effects.append(Detach(start, end))
+            self._ledger.arena.free(start, end - start)
         output.size = size
         return output
 
-    def drop_output(self, slot: Process) -> None:
-        if slot.output is not None:
-            self._store.release(slot.output)
-            slot.output = None
+    @native
+    def drop_output(self, slot: Process, /) -> None: ...

@@ -164,13 +164,13 @@ class Tasks:
         copies = run.writes_inputs and size <= usable // 3
         task = Task(run, stored, stepwise, run.scratch, copies, False, description)
         if stored:
-            task.is_crowded = task.cold_bytes > self._slots.share // 8
+            task.is_crowded = task.cold_bytes > usable // (8 * self._slots.count)
         self.assigned[run.key] = task
         if stored:
             self._slots.sharing.partitions.add_to(task)
         self._slots.sharing.caches.add_to(task)
         if task.reused:
-            self._slots.sharing.values_of(task)  # which strikes those that are cheap to load
+            self._slots.sharing.strike_cheap(task)
         if not is_current:
             self.end(task)
         elif usable < size < self._ledger.cap and not stepwise and self._obstacle():

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
+from slackwater.core.state.native import native
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.memory import Holding, NeedMemory
 
@@ -50,19 +51,9 @@ class Account:
         self.recounting, self.counted_at = False, now
         self.request = None  # whoever still waits will ask again
 
-    def note_unlowered(self, size: int, peak: int, free_heap: int) -> None:
-        """As it goes on to another task, with the allowance that it has."""
-        if size > self.allowance:
-            size = self.allowance
-        self.free_heap = free_heap if free_heap < size else size
-        self.held = size - self.free_heap
-        if peak > self.peak:
-            self.peak = peak
-
+    @native
     def note_gain(self) -> None:
         """Since `base`. Imports and a cached model are gained once, but a leak again and again."""
-        least, second, first = sorted((self.held - self.base, *self.caches))
-        self.leak, self.caches, self.base = max(self.leak + least, 0), (first, second), self.held
 
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held = max(need.wanted - need.free_heap, 0)

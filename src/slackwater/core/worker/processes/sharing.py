@@ -9,8 +9,10 @@ A holder's fork may load another value, and become a holder of both.
 from __future__ import annotations
 
 from collections import OrderedDict
+from collections.abc import Container
 
 from slackwater.config.limits import MIB
+from slackwater.core.state.native import native
 from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.processes.caches import Caches
 from slackwater.core.worker.processes.holders import Holders
@@ -23,21 +25,26 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
 from slackwater.protocol.live import (
     CACHE_KEY,
-    COSTLY_BYTES,
-    LARGE_VALUE,
     MOST_UNDONE,
     Loaded,
     Stale,
 )
 from slackwater.protocol.slots import Placed
+from slackwater.protocol.tasks import Input
 
 TURN_SECONDS = 10.0  # for the tasks on one value, while others wait whose values don't fit too
 LEAST_WEAR = 32 * MIB  # that is worth a new fork
 MOST_STACKED = 8  # values in a holder, for tasks that take none of them to be put on top
 MOST_REMEMBERED = 1_024  # values
+MOST_GROUPS = 32
 FEW_CHANGES = 2  # by tasks, for which no value is loaded again
 MOST_RENEWALS = 2
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
+
+
+@native
+def _mark_kept(task: Task, inputs: list[Placed], values: Container[int], /) -> None:
+    """Those keys are kept, and so are modest inputs that are hot or single."""
 
 
 class Sharing:
@@ -53,6 +60,7 @@ class Sharing:
         # By key, checksum, and the uploaded code that each is loaded with.
         self._known: OrderedDict[tuple[int, int, Code], Value] = OrderedDict()
         self._loaded_at = 0.0
+        self._all_cheap: dict[int, list[Input]] = {}  # the latest such inputs of each group
 
     def values_of(self, task: Task) -> list[Value]:
         """Those of a task's large inputs that are to be kept loaded.
@@ -130,12 +138,19 @@ class Sharing:
     def mark(self, task: Task, inputs: list[Placed]) -> None:
         """Says which of a task's inputs are to be kept, whichever process takes it."""
         values = {each.key for each in self.values_of(task)} if task.reused else ()
-        for each, placed in zip(task.run.inputs, inputs, strict=False):
-            if each.hot or each.single:
-                is_modest = COSTLY_BYTES <= each.size < LARGE_VALUE and not task.from_disk
-                placed.keep = is_modest or each.key in values
-            elif each.key in values:
-                placed.keep = placed.is_partition = True
+        _mark_kept(task, inputs, values)
+
+    def strike_cheap(self, task: Task) -> None:
+        """From its `reused`. Most often they are the same tables as its siblings'."""
+        group, reused = task.run.group, task.reused
+        if self._all_cheap.get(group) == reused:
+            task.reused = []
+            return
+        self.values_of(task)
+        if not task.reused and all(each.hot for each in reused):
+            if len(self._all_cheap) == MOST_GROUPS:
+                self._all_cheap.clear()
+            self._all_cheap[group] = reused
 
     def place(self, process: Process, task: Task, inputs: list[Placed]) -> None:
         """A task is starting. If it was taken from the board, it is too late to give `inputs`."""
