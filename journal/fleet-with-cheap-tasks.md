@@ -41,3 +41,5 @@ We had expected the scheduler to. But it mostly used half a core.
 - One relay encrypts 400 MiB a second on loopback, and a broadcast is already relayed as it arrives. Where do
   its other 7 s go on real links: in changes of parent, in one TCP stream, or in new pages? Six machines can tell.
 - What do a new machine's pages and disk allow a night that keeps 24 GiB under a cap of 16?
+- Do huge pages made ahead, a native worker loop, link processes for few workers and several streams for one copy,
+  which one machine can't show, bring the rows above to their goals on 14 machines?
