@@ -107,3 +107,22 @@ def test_a_long_retry_takes_many_turns_and_its_clients_next_change_waits(thin):
     desk.wait(1)
     assert last.state == WAITING and session.seq == 3
     assert ann.heard(clients.Ack)[-1].seq == 3
+
+
+def test_a_short_chore_waits_for_no_round_of_long_ones_and_starves_none():
+    log, all_ = [], chores.Chores()
+
+    def chore(name, slices):
+        for _ in range(slices):
+            yield
+            log.append(name)
+
+    for number in range(50):
+        all_.start(chore(number, 100))
+        all_.advance()
+    log.clear()
+    for turn in range(1, 51):
+        all_.start(chore("short", 1))
+        all_.advance()
+        assert log.count("short") == turn
+    assert set(log) == {"short", *range(50)}

@@ -20,18 +20,33 @@ class Chores:
 
     def __init__(self) -> None:
         self.pending: deque[Chore] = deque()
+        self._fresh = 0  # those at the front, which have had only their first slice
         self.spent = 0  # in this turn: see `spend`
 
     def start(self, chore: Chore) -> None:
         """Does the first slice now, which is all that most have."""
         for _ in chore:
-            self.pending.append(chore)
+            self.pending.insert(self._fresh, chore)
+            self._fresh += 1
             break
 
     def advance(self) -> None:
+        """A new one may only have found its turn spent, so it waits for no round of long ones."""
+        if self._fresh:
+            self._fresh -= 1
+            has_older = len(self.pending) > self._fresh + 1
+            self._resume(0)
+            if not has_older:
+                return
         if self.pending:
-            self.spent = 0
-            self.start(self.pending.popleft())
+            self._resume(self._fresh)
+
+    def _resume(self, place: int) -> None:
+        chore, self.spent = self.pending[place], 0
+        del self.pending[place]
+        for _ in chore:
+            self.pending.append(chore)
+            break
 
     def spend(self, count: int) -> Chore:
         """`yield from` this before working on so many records. It waits only once the turn has had

@@ -22,6 +22,7 @@ from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams, has_team
 from slackwater.core.scheduler.placement.tuning import (
     BURSTING_JOB,
+    MOST_BURST,
     MOST_URGENT_SECONDS,
     SAMPLE,
     STUCK_TIMES,
@@ -240,7 +241,8 @@ class Placement:
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
             urgent = urgent and not self._settling.keeps_in_lane(task)
         if urgent and worker is None and not backlogs.idle:
-            worker = self._soonest_free(task)
+            is_burst = len(share.user.urgent) < 4 * MOST_BURST  # or a search costs too much
+            worker = self._soonest_free(task, 2 * SAMPLE if is_burst else 2)
         if not (urgent and worker and worker.open):
             return False
         if not backlogs[worker].urgent:
@@ -263,7 +265,7 @@ class Placement:
             backlogs.changed.update(dict.fromkeys(backlogs.sample(1)))
         return None if share.depth else lane
 
-    def _soonest_free(self, task: Task) -> Worker | None:
+    def _soonest_free(self, task: Task, count: int) -> Worker | None:
         """Of a sample of workers, the one where it would end first if it went ahead. [small-job]"""
 
         def end(worker: Worker) -> float:
@@ -272,7 +274,7 @@ class Placement:
             together = longest_unbroken(worker)
             return ending(self._cluster, task, worker, running) + sum(urgent.values()) + together
 
-        return min(self._backlogs.sample(2 * SAMPLE), key=end, default=None)
+        return min(self._backlogs.sample(count), key=end, default=None)
 
     def _offer(self, lane: Lane) -> list[Worker]:
         """Deals a lane's runs to idle workers, and returns them."""
