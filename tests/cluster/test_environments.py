@@ -7,7 +7,15 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from slackwater import EnvironmentMismatch, Queue, get_worker, wait, worker_client
+from slackwater import (
+    Client,
+    EnvironmentMismatch,
+    LocalCluster,
+    Queue,
+    get_worker,
+    wait,
+    worker_client,
+)
 
 
 def as_other_team(fleet, monkeypatch):
@@ -77,3 +85,17 @@ def test_each_team_keeps_to_its_own_workers(fleet, monkeypatch):
     with pytest.raises(EnvironmentMismatch):
         Queue("q", client=ours).get()
     assert list(Queue("q", client=theirs).get()) == [1]
+
+
+@pytest.mark.filterwarnings("ignore:no worker.s environment matches")
+def test_another_teams_idle_worker_does_not_keep_a_cluster_from_growing(fleet):
+    with LocalCluster(n_workers=0, memory_limit="256MiB") as cluster:
+        fleet.environment["SLACKWATER_TOKEN"] = cluster.token
+        flags = "--environment=ads", "--memory-limit=256MiB", f"--spill-dir={fleet.folder}/spill"
+        with Client(cluster, set_as_default=False) as client:
+            fleet.spawn("ads", "worker", cluster.scheduler_address, *flags)
+            while not client.ask("workers"):
+                pass
+            cluster.adapt(maximum=1, interval=0.1, wait_count=1_000)
+            client.wait_for_workers(1)
+            assert client.submit(lambda: get_worker().name).result() in cluster.workers

@@ -74,6 +74,8 @@ def test_a_team_whose_workers_are_away_waits_is_told_why_and_at_last_fails():
     desk.wait(8)
     (warning,) = client.heard(Output)
     assert "pandas 3.1, not 2.2" in warning.text and not client.heard(clients.Failed)
+    wanted = [each["wanted_workers"] for each in client.ask("status").value["environments"]]
+    assert wanted == [0, 1]
     desk.wait(5)
     (failed,) = client.heard(clients.Failed)
     assert failed.failure.cause is Cause.UNLIKE and "pandas 3.1" in failed.failure.text

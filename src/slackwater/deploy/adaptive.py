@@ -10,6 +10,8 @@ from concurrent.futures import Future as Reply
 from math import inf
 from typing import Any, Protocol
 
+from slackwater.protocol.environments import differing
+
 log = logging.getLogger(__name__)
 
 Workers = list[dict[str, Any]]  # as in `status`
@@ -67,6 +69,7 @@ class Adaptive:
         self._client, self._launcher = client, launcher
         self._targets: deque[int] = deque(maxlen=wait_count)
         self._retirement: Reply[Any] | None = None  # which may last as long as a task
+        self._environments: set[str] = set()  # of its own workers, once some have joined
         self._stopped = threading.Event()
         threading.Thread(target=self._run, name="slackwater-adaptive", daemon=True).start()
 
@@ -81,11 +84,21 @@ class Adaptive:
                 if not self._stopped.is_set():
                     log.warning("can't adapt the cluster just now: %s", error)
 
+    def _is_another_teams(self, environment: dict[str, Any]) -> bool:
+        """Until one of its own has joined, they are taken to be like this process."""
+        name, own = environment["id"], self._environments
+        if not environment["workers"]:
+            return bool(own) and all(differing(name, each) for each in own)
+        return name not in own if own else bool(differing(name, self._client.link.environment))
+
     def _look(self) -> None:
         status, launcher, targets = self._client.ask("status"), self._launcher, self._targets
         names = launcher.review(status["workers"])
         ours = [worker for worker in status["workers"] if worker["name"] in names]
+        self._environments = {each["environment"] for each in ours} or self._environments
         others = len(status["workers"]) - len(ours)
+        for each in filter(self._is_another_teams, status["environments"]):
+            others += each["wanted_workers"] - each["workers"]
         targets.append(int(min(max(status["wanted_workers"] - others, self.minimum), self.maximum)))
         launcher.grow_to(targets[-1], lambda: not self._stopped.is_set())
         if (retirement := self._retirement) is not None:

@@ -27,7 +27,7 @@ def problems(status: Status) -> list[str]:
     found += [
         f"No worker has {each.id}, for {count_text(each.running_jobs, 'job')} that can't go on."
         for each in status.environments
-        if status.workers and not (each.workers or status.recovering)
+        if status.workers and each.running_jobs and not (each.workers or status.recovering)
     ]
     if store := status.store:
         found += [f"The store is failing: {store.error}."] if store.error else []

@@ -103,6 +103,9 @@ def _labelled_gauges(status: Status) -> Iterator[Metric]:
     absent = [worker.name for worker in workers if worker.silent] + [w.name for w in status.lost]
     meaning = "1 for each worker that is silent, or was lost in the last hour and has not returned"
     yield _gauge("worker_absent", meaning, "worker", dict.fromkeys(absent, 1))
+    wanted = {each.id: each.wanted_workers for each in status.environments}
+    meaning = "Workers that each environment's backlog and results call for"
+    yield _gauge("environment_wanted_workers", meaning, "environment", wanted)
     held = {user.name: user.kept for user in status.users}
     yield _gauge("held_bytes", "Results of each user's jobs, counting every copy", "user", held)
     running = {user.name: user.running_jobs for user in status.users}

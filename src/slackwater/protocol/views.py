@@ -56,6 +56,7 @@ class WorkerView(Struct):
     slow_task: float = (
         0.0  # times as long as its siblings that one took, if that alone sidelines it
     )
+    environment: str = ""  # its id
 
 
 class LostWorker(Struct):
@@ -208,7 +209,7 @@ class StoreView(Struct):
 
 
 class EnvironmentView(Struct):
-    """One that has workers, or jobs that wait for some."""
+    """One that has workers, or is in want of some."""
 
     id: str
     name: str
@@ -216,6 +217,7 @@ class EnvironmentView(Struct):
     workers: int
     slots: int
     running_jobs: int
+    wanted_workers: int
 
 
 class Status(Struct):

@@ -55,23 +55,27 @@ class Demand:
         self._cluster = engine.cluster
         self._sizes: dict[str, _Size] = {}  # by environment, as of when it last had workers
         self._lasted: dict[Group, tuple[int, float]] = {}  # its runs, and seconds with no further
-        self._awaited = 0, 0.0  # workers, and until when
+        self._awaited: dict[str, tuple[int, float]] = {}  # workers, and until when
 
-    def expect(self, workers: int) -> None:
+    def expect(self, workers: int, environment: str) -> None:
         """A client is waiting for this many, as `scatter` does for one."""
-        if workers > len(self._cluster.workers):
-            self._awaited = max(workers, self._still_awaited()), self._cluster.now + AWAIT_SECONDS
+        placement = self._engine.placement.get(environment)
+        if workers > len(placement.pool.workers if placement else ()):
+            most = max(workers, self._still_awaited().get(environment, 0))
+            self._awaited[environment] = most, self._cluster.now + AWAIT_SECONDS
 
-    def _still_awaited(self) -> int:
-        workers, until = self._awaited
-        return workers if self._cluster.now < until else 0
+    def _still_awaited(self) -> dict[str, int]:
+        self._awaited = {
+            name: it for name, it in self._awaited.items() if self._cluster.now < it[1]
+        }
+        return {name: workers for name, (workers, _) in self._awaited.items()}
 
-    def wanted_workers(self) -> int:
+    def wanted_workers(self, by_environment: dict[str, int] | None = None) -> int:
         cluster = self._cluster
         if cluster.recovering:
             return max(len(cluster.workers) + self._engine.recovery.workers_awaited, 1)
-        needed = sum(self.by_environment().values())
-        return max(needed, self._still_awaited(), int(bool(cluster.requested_copies)))
+        needed = sum((by_environment or self.by_environment()).values())
+        return max(needed, int(bool(cluster.requested_copies)))
 
     def by_environment(self) -> dict[str, int]:
         cluster, jobs = self._cluster, defaultdict[str, list[Job]](list)
@@ -80,8 +84,8 @@ class Demand:
                 jobs[job.session.environment].append(job)
         self._time_unfinished()
         kept = self._kept_bytes(is_at_rest=not jobs) / max(cluster.stored, 1)
-        names = dict.fromkeys([*self._engine.placement, *jobs])
-        return {each: self._needed(each, jobs[each], kept) for each in names}
+        names = dict.fromkeys([*self._engine.placement, *jobs, *(awaited := self._still_awaited())])
+        return {it: max(self._needed(it, jobs[it], kept), awaited.get(it, 0)) for it in names}
 
     def _needed(self, environment: str, jobs: list[Job], kept: float) -> int:
         """`kept` is the share of the workers' bytes that must stay."""

@@ -131,14 +131,17 @@ class Environments:
                 cluster.reply(session, Output(0, "warning", f"UserWarning: tasks wait, as {why}"))
         self._warned = set(warnings)
 
-    def views(self) -> list[EnvironmentView]:
+    def views(self, wanted: dict[str, int]) -> list[EnvironmentView]:
         cluster = self._cluster
         jobs = Counter(each.session.environment for each in cluster.jobs.values() if each.active)
         found = []
-        for each in dict.fromkeys([*self._present(), *jobs]):
+        for each in dict.fromkeys([*self._present(), *jobs, *filter(wanted.get, wanted)]):
             versions, workers = dict(parts(each)), self._workers_in(each)
             name, slots = versions.pop(NAME, ""), sum(worker.slots for worker in workers)
-            found.append(EnvironmentView(each, name, versions, len(workers), slots, jobs[each]))
+            counts = len(workers), slots, jobs[each], wanted.get(each, 0)
+            if cluster.recovering:  # nothing is known yet, so none should be stopped
+                counts = *counts[:3], len(workers)
+            found.append(EnvironmentView(each, name, versions, *counts))
         return sorted(found, key=lambda each: -each.slots)
 
     def _present(self) -> list[str]:

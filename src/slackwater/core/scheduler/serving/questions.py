@@ -175,7 +175,8 @@ class Questions:
             case q.Status():
                 return self._survey(asker, question, reports.status)
             case q.Workers(names, awaited):
-                reports.demand.expect(awaited)
+                self._engine.environments.workers_for(asker)  # which may give it others
+                reports.demand.expect(awaited, asker.environment)
                 if names is None:
                     return self._workers(asker, question)
                 return [reports.describe(worker) for worker in self._named(names)]

@@ -74,11 +74,11 @@ class Reports:
             self.standbys,
             sorted(self.users(), key=lambda user: -user.kept),
             list(cluster.lost.values()),
-            self.demand.wanted_workers(),
+            self.demand.wanted_workers(wanted := self.demand.by_environment()),
             self._awaited(),
             plugins.views(self._durable.files, cluster),
             self._engine.storing.view(),
-            environments=self._engine.environments.views(),
+            environments=self._engine.environments.views(wanted),
         )
 
     def _awaited(self) -> list[views.AwaitedWorker]:
@@ -261,7 +261,6 @@ class Reports:
     def describe(self, worker: Worker) -> dict[str, Any]:
         return {**asdict(worker.health), **asdict(self._worker_view(worker))} | {
             "versions": worker.versions,
-            "environment": worker.environment,
             "resources": {k: n for k, n in worker.resources.items() if k != SCRIPT_PLACES},
         }
 
@@ -294,6 +293,7 @@ class Reports:
             silent,
             worker.slowness_text,
             worker.slow.tasks if worker.slow and worker.one_slow_task else 0.0,
+            environment=worker.environment,
         )
 
     @staticmethod
