@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.scripts import drivers, output
@@ -152,6 +153,16 @@ def test_its_clients_end_as_soon_as_its_process_has_and_no_sooner(desk, how):
     desk.handle(events.WorkerSpoke("w", [workers.Returned([key])]))
     desk.wait(1)
     assert state_of(desk.operator) == "cancelled" and held not in desk.cluster.tasks
+
+
+def test_scripts_that_have_or_await_a_place_call_for_workers(desk):
+    desk.worker("roomy", resources={"scripts": 2})
+    placed = replace(DRIVER, resources={"scripts": 1})
+    for _ in range(7):
+        desk.handle(events.WorkerSpoke("roomy", [workers.Seceded(desk.ann.submit(options=placed))]))
+        desk.wait(0.5)
+    assert len(desk.cluster.workers["roomy"].seceded) == 2
+    assert desk.ann.ask("status").value["wanted_workers"] == 4
 
 
 def read_all(client, job):

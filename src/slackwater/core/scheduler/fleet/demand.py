@@ -8,6 +8,7 @@ from itertools import islice
 from math import ceil, inf
 from typing import NamedTuple
 
+from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.placement.constraints import resources_of
 from slackwater.core.state.cluster import SAMPLED_HOT
@@ -110,7 +111,18 @@ class Demand:
         )
         slots = max(slots, self._engine.gangs.slots_wanted(environment))
         by_bytes = kept * sum(each.stored for each in workers) / (FULLNESS * size.room)
-        return max(ceil(slots / size.slots - ROUNDING), ceil(by_bytes), int(bool(jobs)))
+        by_work = max(slots / size.slots, self._for_scripts(environment, workers, size))
+        return max(ceil(by_work - ROUNDING), ceil(by_bytes), int(bool(jobs)))
+
+    def _for_scripts(self, environment: str, workers: list[Worker], size: _Size) -> float:
+        """A submitted script takes no slot, but may keep another from its place for hours."""
+        reservations = self._engine.reservations
+        tasks = [(t, 1) for t, at in reservations.booked.items() if at.environment == environment]
+        tasks += reservations.untied(environment)
+        taken = sum(count * resources_of(task).get(SCRIPT_PLACES, 0.0) for task, count in tasks)
+        offers = [size.resources, *(each.resources for each in workers)]
+        most = max(each.get(SCRIPT_PLACES, 0.0) for each in offers)
+        return taken / most if most else 0.0
 
     def _seconds(self, group: Group) -> float:
         runs, lasted = self._lasted.get(group, (-1, 0.0))
