@@ -69,19 +69,22 @@ class Opened:
         self._start = place.start if place else 0
         self.size = place.size if place else os.fstat(self._file.fileno()).st_size
         self._closed = closed
+        if place:  # or its neighbours would be read too, and stay in the page cache
+            os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
 
     def read(self, start: int, size: int) -> bytes:
         """Gives less past its end, or if its file was cut short."""
         size = max(min(size, self.size - start), 0)
-        return os.pread(self._file.fileno(), size, self._start + start)
+        file, start = self._file.fileno(), self._start + start
+        if data := os.pread(file, size, start):
+            os.posix_fadvise(file, start, size + -size % _PAGE, os.POSIX_FADV_DONTNEED)
+        return data
 
     def __enter__(self) -> Opened:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._file:
-            pages = self.size + -self.size % _PAGE
-            os.posix_fadvise(self._file.fileno(), self._start, pages, os.POSIX_FADV_DONTNEED)
+        self._file.close()
         self._closed()
 
 

@@ -10,7 +10,6 @@ from slackwater.protocol.transfers import Put
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.packs import MOST_VALUES
 
-WRITERS = 3
 FRESH_BYTES = 24 * MIB
 FRESH_SECONDS = 1.0
 
@@ -19,7 +18,7 @@ class Uploads:
     def __init__(self, journal: Journal) -> None:
         self._journal = journal
         self._queue: deque[tuple[Put, bytearray, asyncio.Future[str]]] = deque()
-        self._writers: set[asyncio.Task[None]] = set()
+        self._writer: asyncio.Task[None] | None = None  # one makes the largest packs
         # Workers ask for a literal just after it is written, so the latest stay in memory.
         self._fresh: OrderedDict[tuple[int, int], bytearray] = OrderedDict()
         self._fresh_bytes = 0
@@ -28,8 +27,7 @@ class Uploads:
         """The future gives "" once the literal is durable, or why it was not kept."""
         outcome: asyncio.Future[str] = asyncio.get_running_loop().create_future()
         self._queue.append((put, data, outcome))
-        if len(self._writers) < WRITERS:
-            self._writers.add(asyncio.create_task(self._write()))
+        self._writer = self._writer or asyncio.create_task(self._write())
         return outcome
 
     def fresh(self, key: int, checksum: int) -> bytearray | None:
@@ -46,7 +44,7 @@ class Uploads:
                     if not error:
                         self._keep((put.key, put.checksum), data)
         finally:
-            self._writers.discard(asyncio.current_task())
+            self._writer = None
 
     def _keep(self, name: tuple[int, int], data: bytearray) -> None:
         self._forget(name)

@@ -28,6 +28,7 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, CloseJob, ToClient
 from slackwater.protocol.parts import in_parts
 
+PURSUIT_SECONDS_A_COPY = 0.0001  # that is on its way, as orders look at each again
 PURSUIT_SECONDS_A_WORKER = 1e-4  # about ten times what one step of an order costs
 # Between two answers that describe every worker, for each past the first few: about 100 times
 # what it adds to the cost of one. See journal/link-processes.md.
@@ -104,6 +105,7 @@ class Questions:
         engine, cluster = self._engine, self._cluster
         if self._pending:
             gap = PURSUIT_SECONDS_A_WORKER * len(cluster.workers)
+            gap += PURSUIT_SECONDS_A_COPY * len(engine.arbiter.coming)
             if engine.copies_settled or cluster.now - self._pursued > gap:
                 self.pursue()
                 engine.arbiter.advance()
