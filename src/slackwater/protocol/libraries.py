@@ -24,6 +24,7 @@ LIBRARIES = {
     "scipy.sparse": 10 * MIB,
     "scipy.stats": 30 * MIB,
     "sklearn": 10 * MIB,
+    "slackwater.client": 25 * MIB,
     "torch": 130 * MIB,
     "xarray": 10 * MIB,
     "zarr": 10 * MIB,

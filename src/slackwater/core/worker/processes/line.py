@@ -26,6 +26,7 @@ from slackwater.protocol.plugins import plugin_name
 from slackwater.protocol.slots import Context, Identity, Prepare, Prepared
 
 WORTH_SHARING = 32  # copies of libraries that take less than this fraction of memory are left alone
+SLOW_IMPORTS = 32 * MIB  # of libraries, which take a third of a second
 MOST_KEPT = 1.25  # a process that holds more times the template's size may have cached something
 MOST_DEATHS = 2  # of the base while it sets one plugin up, or tears it down
 WITHDRAWN_SECONDS = 2.0  # for which the set-up of a plugin that is no longer wanted may go on
@@ -285,14 +286,17 @@ class Line:
         self.template = self.base = self._step = None
 
     def note_import(self, module: str) -> None:
-        """By a task. The libraries are shared once the slots' copies would be large."""
+        """By a task. The libraries are shared once the slots' copies would be large, or
+        slow to make in processes that have yet to run anything."""
         self._wanted[module] = None
         size, usable = (
             sum(map(LIBRARIES.__getitem__, self._wanted)),
             self._common.store.ledger.usable,
         )
         spared = self._common.identity.slots - 1  # copies; but for a moment there is one more
-        if size < usable * min(spared / 8, 1 / 3) and size * spared > usable // WORTH_SHARING:
+        unused = any(not (each.task or each.is_used) for each in self._tree.leaves)
+        pays = size * spared > usable // WORTH_SHARING or (unused and size >= SLOW_IMPORTS)
+        if size < usable * min(spared / 8, 1 / 3) and pays:
             self.share_libraries()
 
     def share_libraries(self) -> None:
