@@ -99,12 +99,52 @@ work elsewhere on the cost of a task. Differences of a third are noise.
 | `components` | 0.84 | 1.30 | 1.15 | 1.12 | 1.55 |
 | Times as fast as Dask, geometric mean | 1.64 | | 1.80 | 2.43 | |
 
+## Eight more jobs
+
+These (`ordinary/notebooks.py`) were each timed once before any profile of them, in the same way. We knew by
+then that large arguments were slow, and had made their uploads overlap.
+
+| Job | First run | Dask | Where the time went |
+|---|---|---|---|
+| `cohorts` | 1.00 | 3.19 | |
+| `outliers` | 1.33 | 3.06 | |
+| `means` | 3.29 | 8.30 | |
+| `cells` | 2.74 | 4.51 | A fifth of the tasks' time is storing blocks |
+| `duplicates` | 2.52 | 3.97 | Over half is Dask hashing the list in `from_sequence` |
+| `online` | 1.62 | 3.91 | |
+| `trends` | 3.40 | 4.17 | [A frame for each call](repeated-arguments.md). It now takes 0.94 |
+| `selection` | 3.39 | 4.75 | 88% of the tasks' time is the user's function |
+
+The first runs were 1.94 times as fast as Dask in the geometric mean. The aim was 2.5.
+
+## Instances that are watched
+
+Random reads of a hot list of dataclasses (`records`) lost on Python 3.11. Single runs of a script like it:
+
+| | Seconds |
+|---|---|
+| Before | 20.3, under a profiler |
+| An instance's bare table of attributes is watched, and it is given no dict | 14.5 and 18.0 |
+| And a task prefers a used fork to a new one | 11.1 |
+| Dask | 13.1 |
+
+Pickling an instance gives it a dict, which would pass for a change. So a page that differs first has
+such dicts taken away, and is compared again. We had blamed the checks for the loss, but they were a
+tenth of the tasks' time. More went on copying pages again: a new fork was chosen over an idle one
+that had its copies, which was then ended for lack of memory. 34 to 46 forks became 10.
+
+## Imports
+
+After `head()` on a worker of four slots, the next query took 1.4 to 1.6 s, as three processes that had run
+nothing each imported pandas. They are now replaced once a template has the libraries, and it takes 0.25 s.
+With that, sharing the client's import gains too, where it had gained nothing: a first nested job went
+from 1.1 to 1.4 s to 0.8.
+
 ## What still loses
 
 | Work | Why | Tried |
 |---|---|---|
-| `inverted-index`, by 2 times | Each search reads two of an index's sets, but loads all of them. Dask loads nothing | Native sets and records took it from 8 times |
-| Five questions of a persisted bag of dataclasses, on a new cluster, by 1.3 to 1.7 times | A quarter of the tasks' time is imports, and a third is loading, watching and storing. To make an instance takes 0.3 µs, however it is read | It was 14 times, and 4.3 before records |
-| Random reads of a hot list of nested dataclasses, by about 2 times | On Python 3.11 a read writes to the object's page. Checking those pages is 43% of the tasks' time. Storing and loading are 15% | See [hot values](hot-values.md) |
-| `scatter` of 1,000 values, by 2 times | The scheduler makes and syncs a file for each: 1.6 s of CPU in 1.4 s, over half in the kernel | Nothing. Many values in one file would need standbys, mending and backups to follow |
-| A first nested job, by 10 times | Four task processes import Dask and the client in turn, for 0.25 s each | Sharing that import like a library's gained nothing, as the processes exist already. Importing it ahead would cost every worker's memory |
+| `inverted-index`, by 1.5 to 2 times | Each search reads two of an index's sets, but loads all of them. Dask loads nothing | Native sets and records took it from 8 times |
+| Five questions of a persisted bag of dataclasses, on a new cluster, by 1.2 times | Our processes import Dask and NumPy in their first task, and Dask's as they start. Each partition is stored once and loaded twice | It was 14 times, 4.3 before records, and 1.7 before bare tables |
+| `scatter` of 1,000 values, by 1.5 times | Each is written to a disk and sent to two workers | [Packs](saving-in-rounds.md#packs) |
+| A first nested job, by 8 times | Each worker in turn imports Dask and the client, for 0.35 s | Importing ahead would cost every worker's memory, and come before set-up has set its variables |

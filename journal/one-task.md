@@ -67,3 +67,41 @@ A worker still spends about 140 µs of CPU on each such task, against 110 to 120
 Routing alike tasks together, and looking for an earlier step once a window, took the core from 87
 Python calls and 2,681 bytecodes a task to 73 and 2,444. Version 0.2 has 87 and 2,564. Gathering
 workers' reports for 15 ms in place of 3 gained nothing: 40 to 45 µs of the scheduler's CPU either way.
+
+## With a sync on the path
+
+A result now [waits for the disk](appended-commits.md). We timed each hop of 800 trips, on a machine so busy that
+0.4 took 3.8 ms and this code 4.8 to 5.2. Medians:
+
+| Hop | µs |
+|---|---|
+| `submit`, and the start of `result` | 470 |
+| Waking the link's thread, and sending | 240 |
+| The scheduler takes the task and sends it | 610 |
+| The worker deals it | 310 |
+| The task process wakes, runs it and reports | 560 |
+| The worker reports | 260 |
+| The scheduler takes the report, and wakes the journal's thread | 540 |
+| The commit; a bare write and sync took 410 | 930 |
+| Waking the loop, and answering | 530 |
+| The link's thread, and waking the user's | 320 |
+
+A trip makes 229 Python calls in the client and 534 in the scheduler, and no few stand out. So 1.2 ms
+on a quiet machine would need both the client's and the scheduler's paths in native code. That was not tried.
+
+We guessed that polling kept the GIL from the journal's thread. Stopping it during a write made the
+commit 100 to 150 µs shorter, but whole trips took 3.3 to 3.5 ms against 3.5 to 4.5, and 3.3 to 3.6 with no polling
+at all. That is within this machine's noise, so nothing was changed.
+
+A result of over 1 KiB is now fetched while its checksum is written, as only the second answer for it is
+final. That too gained less than the noise.
+
+Loops and uneven graphs lose nothing. Seconds, on two workers of two slots, one run each:
+
+| | Now | 0.4 | dask.distributed |
+|---|---|---|---|
+| A random graph of 600 tasks of 1 to 20 ms | 1.16 | 1.17 | 1.66 |
+| 60 rounds of a `map` of 12 | 1.48 | 1.92 | 3.27 |
+| 30 steps of descent on a persisted array | 1.00 | 1.20 | 3.74 |
+| A chain of 150, each fetched | 0.75 | 1.00 | 2.28 |
+| 400 tasks through `as_completed` | 0.95 | 1.01 | 2.92 |

@@ -60,3 +60,27 @@ even with `write_metadata_file`. Nor did it come out slower in these runs, which
 |---|---|---|
 | `from_pandas` | 6.33, 4.69, 5.77 | 6.03, 5.23, 4.85 |
 | `from_map` | 6.71, 6.40, 8.95 | 5.55, 5.02, 5.68 |
+
+## Packs
+
+Once tasks had become cheaper, the synced file for each result was all of a gap of 2.4 times to 0.4.
+
+| Where many values go | Outcome |
+|---|---|
+| Rows of the journal | Not built. Each byte would be written twice, ahead of acknowledgements |
+| One file, with a hard link for each key | Not built. It keeps a system call for each value, and a backup that does not keep links would be up to 128 times as large |
+| A header before each value | Not built. A start would read the whole folder |
+| **One file, whose first page is a table** | Built, for values of up to 512 KiB that are stored together |
+
+Nothing is appended to a pack, or compacted. Each value begins on a page, so a hole gives its space
+back. Each row has its own checksum, so a damaged byte costs one value, but a lost first page costs all 128.
+A deletion is not synced, so a crash can bring a row back beside a later value of that key. The order
+of files settles that. A value that is being read is punched only afterwards. Standbys store runs of values in the same way.
+
+Those 3,000 tasks then took 1.44 s, and 0.4 took 1.43. With one writer in place of three, packs are
+larger: 0.97 and 1.11 s against 1.18 and 1.21, in later runs. Without the log they take 0.5 s.
+
+We expected packs to mend `scatter` of 1,000 values of 200 KB too, but it went only from 1.4 s to 1.2, and
+some runs took 5 to 7 s. When copies fell behind, every batch's order looked at all its copies in each turn
+of the loop, which also dropped each value's pages itself. With both mended and one writer, ten runs
+took 0.66 to 1.22 s. Dask takes 0.52: it moves each byte once and not three times, and writes none.
