@@ -231,6 +231,7 @@ def test_the_table_is_clean_under_sanitizers(tmp_path):
     # Python's own allocator would hide each object's bounds and its end.
     settings = {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     tests = [__file__, "tests/core/test_transitions.py", "tests/core/test_placement.py"]
+    tests += ["tests/core/test_board.py", "tests/core/test_extents.py"]
     command = [sys.executable, "-c", SANITIZED, built, *tests]
     subprocess.run(command, cwd=CHECKOUT, env=os.environ | settings, check=True)
 

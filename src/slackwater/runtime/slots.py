@@ -101,7 +101,7 @@ class SlotDriver:
         self.has_news: Callable[[], object] = bool  # that has waited for the next step
         self._board = board
         self._gathering: asyncio.TimerHandle | None = None
-        self._steps_seen = 0
+        self._steps_seen, self._is_step_due = 0, False
         self._dealt: list[tuple[TaskProcess, Take]] = []  # and not yet woken
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
@@ -379,9 +379,23 @@ class SlotDriver:
         if isinstance(message, _AT_REST):
             self._report(events.SlotSaid(index, process.gate.lower()))
         self._report(events.SlotSaid(index, message))
+        if type(message) is Result and len(self._machine.slots.queue) > 1:
+            return self._step_soon()
         self._step()
         if isinstance(message, Raised) and message.failure.exception:
             self._measure()  # its process pays for what this took only until its next order
+
+    def _step_soon(self) -> None:
+        """Processes come to rest together, and one step serves all that have by then."""
+
+        def step() -> None:
+            self._is_step_due = False
+            if not self._closed:
+                self._step()
+
+        if not self._is_step_due:
+            self._is_step_due = True
+            self._loop.call_soon(step)
 
     def _slot_died(self, index: int, code: int) -> None:
         if not self._has_worked and code >= 0:

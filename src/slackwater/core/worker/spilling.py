@@ -21,6 +21,7 @@ LEAST_OFFERED = 256 * KIB  # a smaller replica is cheaper to spill than to ask a
 LEAST_WRITTEN = 4 * MOST_PACKED  # small copies leave together, or each would take a page on disk
 # A write can't be called back, so those that no task waits for stop at this fraction of the cap.
 IDLE_WRITE_SHARE = 64
+AHEAD_SHARE = 24  # for those that are forecast, which must keep up with a whole batch of tasks
 
 MOST_FORECASTS = 16
 SWELL = 1.25  # what a worker stores may rise and fall by this factor, and still not be growing
@@ -216,13 +217,13 @@ class Spilling(Tier):
             return self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
         return self._disk_has_time()
 
-    def _disk_has_time(self) -> bool:
-        return not self.reading and self.leaving < self.ledger.cap // IDLE_WRITE_SHARE
+    def _disk_has_time(self, share: int = IDLE_WRITE_SHARE) -> bool:
+        return not self.reading and self.leaving < self.ledger.cap // share
 
     def _keep_writing(self) -> None:
         if self._owed < LEAST_WRITTEN or self._only_consumes():
             return
-        while self._owed > 0 and self._disk_has_time() and not self.disk.error:
+        while self._owed > 0 and self._disk_has_time(AHEAD_SHARE) and not self.disk.error:
             if (copy := self.eviction.worth_writing()) is None:
                 self._owed = 0.0
             elif copy.size > self._owed:

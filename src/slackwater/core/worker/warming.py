@@ -15,8 +15,9 @@ SLOTS_A_THREAD = 4  # each further writer, reader and peer served from disk take
 MOST_WRITERS = 8
 SLACK_SHARE = 64  # of the cap, at most
 STRETCH_BYTES = max(16 * MIB, 2 * HUGE_PAGE)  # asking for huge pages stops every core for a moment
-MOST_AHEAD = 4 * STRETCH_BYTES
+MOST_AHEAD = 16 * STRETCH_BYTES  # which keeps every warming thread busy while a host supplies pages
 AHEAD_SHARE = 2  # of what modest results have taken so far
+AHEAD_OF_CAP = 16  # and of the cap
 SPARED_SHARE = 64  # of the cap, which is left untouched so that tasks can be lent it
 
 
@@ -34,6 +35,7 @@ def sharing_slack(cap: int, slots: int) -> int:
 class Warming:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
+        self._most_ahead = min(ledger.cap // AHEAD_OF_CAP, MOST_AHEAD)
         self._taken = 0
 
     def advance(self, exposed: int) -> None:
@@ -41,7 +43,7 @@ class Warming:
         if self._taken == ledger.modest_bytes or ledger.may_fragment:
             return
         self._taken = ledger.modest_bytes
-        lead = min(min(self._taken, arena.used) // AHEAD_SHARE, MOST_AHEAD)
+        lead = min(min(self._taken, arena.used) // AHEAD_SHARE, self._most_ahead)
         spared = exposed + ledger.cap // SPARED_SHARE
         while (size := min(lead, STRETCH_BYTES, ledger.untouched - spared)) >= 2 * HUGE_PAGE:
             if (stretch := arena.warm_up(lead, size, HUGE_PAGE)) is None:
