@@ -55,7 +55,7 @@ class Copy(Struct, gc=False, eq=False):
     displaced_from: int = 0  # its result's key, while `key` is a negative alias
     packed: int = -1  # in the arena, of the bytes that its place on disk is still waiting for
     packed_size: int = 0  # in whole pages, if this worker packed it
-    is_new: bool = False  # it is of a group that will overflow, and no task has taken it yet
+    is_new: bool = False  # its group will overflow, and none of its users has come yet
 
     @property
     def true_key(self) -> int:

@@ -218,8 +218,8 @@ class WorkerMachine:
         store, admission = self.store, self.admission
         waits = admission.blocked or admission.holding_back or self.health.paused
         renewal = self._leasing.due if self.assigned else inf
-        waits = waits or bool(store.offers or (store.leaving and not self.has_plenty))
-        return 0.0 if waits else min(self._reported_at + self._heartbeat, renewal)
+        frees = store.offers or (store.leaving and not self.has_plenty)
+        return 0.0 if waits or frees else min(self._reported_at + self._heartbeat, renewal)
 
     @property
     def recorders(self) -> Recorders:

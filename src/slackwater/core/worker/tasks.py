@@ -267,7 +267,7 @@ class Tasks:
         self._forget(task)
         self._store.add(copy)
         if run.overflow:
-            copy.is_new = True
+            copy.is_new = run.next_use > 0
             self._store.write_ahead(run.group, run.overflow, copy.size)
         if result.drew:
             self.drew.append((run.key, result.drew))
