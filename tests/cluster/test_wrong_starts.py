@@ -114,14 +114,23 @@ def test_an_empty_folder_closes_no_users_client_and_frees_no_lock(fleet):
     assert ann.submit(abs, -2).result(60) == 2
 
 
+REFUSES_WORKERS = """
+from slackwater.core.scheduler.links import Links, Rejected
+def refuse(self, link, newcomer):
+    if newcomer.hello:
+        self._reject(link, Rejected("another worker is named 'w0'"))
+Links._consider = refuse
+"""
+
+
 def test_a_worker_that_is_turned_away_for_good_first_writes_its_results_out(fleet):
     client = fleet.start(workers=1)
     client.publish_dataset(parts=make_parts(fleet, client))  # its session may not outlast this
     fleet.kill("scheduler")
-    site = with_site(fleet, "import platform\nplatform.python_version = lambda: '3.99.0'\n")
+    site = with_site(fleet, REFUSES_WORKERS)
     flags = f"--port={fleet.port}", "--state-dir=elsewhere"
     run(fleet, "wrong", *SLACKWATER, "scheduler", *flags, **site)
-    assert fleet.processes["w0"].wait(60) == 2
+    assert fleet.processes["w0"].wait(60) == 2 and "refused this worker" in fleet.log("w0")
     fleet.kill("wrong")
     fleet.restart("w0"), fleet.restart("scheduler")
     with fleet.client() as later:
