@@ -11,7 +11,9 @@ import ctypes
 import functools
 import struct
 import time
+from array import array
 from collections.abc import Callable, Iterator
+from typing import Generic, TypeVar
 
 import lz4.block
 
@@ -20,6 +22,7 @@ from slackwater.system.build import library
 from slackwater.system.pages import address_of
 
 PIECE_BYTES = 256 * KIB  # of plain bytes, in a packed result
+PACKED_AT_ONCE, UNPACKED_AT_ONCE = 4, 16  # pieces; the first need room on the heap
 SAMPLE_BYTES = 4 * KIB  # a frame of native/packing
 SAMPLES = 32  # of a whole result, at most
 WORTHWHILE = 0.8  # of the plain size
@@ -31,6 +34,7 @@ NARROWED = 1 << 31
 _HEAD = struct.Struct("<16sqq")
 _TAG = struct.Struct("<I")
 
+T = TypeVar("T")
 Read = Callable[[int, int], memoryview]  # some of the bytes, by their offset and number
 
 
@@ -41,29 +45,39 @@ class Garbled(ConnectionError):
 @functools.cache
 def _native() -> ctypes.CDLL:
     native = ctypes.CDLL(str(library("packing")))
-    native.narrow.argtypes, native.widen.argtypes = [ctypes.c_int64] * 3, [ctypes.c_int64] * 4
+    native.narrow.argtypes = native.widen.argtypes = [ctypes.c_int64] * 2
     return native
 
 
-def _narrow(plain: memoryview) -> memoryview:
-    room = memoryview(bytearray(len(plain) + len(plain) // SAMPLE_BYTES))
-    return room[: _native().narrow(address_of(plain), len(plain), address_of(room))]
+def _room_for(size: int) -> memoryview:
+    return memoryview(bytearray(size + size // SAMPLE_BYTES))
+
+
+def _narrow(plain: memoryview, room: memoryview | None = None) -> list[memoryview]:
+    """Each of its pieces."""
+    room = room or _room_for(len(plain))
+    source, target, table = address_of(plain), address_of(room), array("q")
+    for at in range(0, len(plain), PIECE_BYTES):
+        size = min(len(plain) - at, PIECE_BYTES)
+        table.extend((source + at, size, target + at + at // SAMPLE_BYTES, 0))
+    _native().narrow(table.buffer_info()[0], len(table) // 4)
+    return [room[at - target :][:size] for at, size in zip(table[2::4], table[3::4], strict=True)]
 
 
 def _compress(plain: memoryview) -> memoryview:
     return memoryview(lz4.block.compress(plain, store_size=False))
 
 
-class _Method:
+class _Method(Generic[T]):
     """Knows how long it takes."""
 
-    def __init__(self, shorten: Callable[[memoryview], memoryview]) -> None:
+    def __init__(self, shorten: Callable[..., T]) -> None:
         self.untimed = shorten
         self._bytes = self._seconds = 0.0
 
-    def __call__(self, plain: memoryview) -> memoryview:
+    def __call__(self, plain: memoryview, *room: memoryview) -> T:
         began = time.thread_time()
-        short, memory = self.untimed(plain), max(1 - len(plain) / TIMED_BYTES, 0)
+        short, memory = self.untimed(plain, *room), max(1 - len(plain) / TIMED_BYTES, 0)
         self._seconds = self._seconds * memory + time.thread_time() - began
         self._bytes = self._bytes * memory + len(plain)
         return short
@@ -91,14 +105,19 @@ class Packer:
         shares = []
         for start in range(step // 2, len(data) - SAMPLE_BYTES, step):
             sample = data[start & -SAMPLE_BYTES :][:SAMPLE_BYTES]
-            share = min(len(self._narrow.untimed(sample)) / SAMPLE_BYTES, 1)
+            share = min(len(self._narrow.untimed(sample)[0]) / SAMPLE_BYTES, 1)
             shares.append(self._with_lz4(sample, share, worth))
         share = sum(shares) / len(shares) if shares else 1
         return PAGE + int(share * len(data)) if self._narrow.pays(1 - share, worth) else 0
 
     def pack(self, plain: memoryview, worth: float) -> tuple[int, memoryview]:
         """One piece's tag and bytes."""
-        narrowed = self._narrow(plain)
+        (narrowed,) = self._narrow(plain)
+        return self._best(plain, narrowed, worth)
+
+    def _best(
+        self, plain: memoryview, narrowed: memoryview, worth: float
+    ) -> tuple[int, memoryview]:
         share = min(len(narrowed) / len(plain), 1)
         if self._with_lz4(plain[len(plain) // 2 :][:SAMPLE_BYTES], share, worth) < share:
             compressed = self._compress(plain)
@@ -107,11 +126,13 @@ class Packer:
         return (NARROWED + len(narrowed), narrowed) if share < 1 else (len(plain), plain)
 
     def parts(self, data: memoryview, worth: float) -> Iterator[memoryview]:
-        """What follows a packed result's first page."""
-        for start in range(0, len(data), PIECE_BYTES):
-            tag, piece = self.pack(data[start : start + PIECE_BYTES], worth)
-            yield memoryview(_TAG.pack(tag))
-            yield piece
+        """What follows a packed result's first page. Each is good until the next."""
+        room = _room_for(min(len(data), step := PACKED_AT_ONCE * PIECE_BYTES))
+        for start in range(0, len(data), step):
+            for at, narrowed in enumerate(self._narrow(some := data[start : start + step], room)):
+                tag, piece = self._best(some[at * PIECE_BYTES :][:PIECE_BYTES], narrowed, worth)
+                yield memoryview(_TAG.pack(tag))
+                yield piece
 
     def _with_lz4(self, sample: memoryview, share: float, worth: float) -> float:
         """The share that LZ4 leaves, if that is so much less than narrowing's that it pays."""
@@ -127,14 +148,22 @@ def length_of(tag: int) -> int:
 
 def unpack(tag: int, piece: memoryview, plain: memoryview) -> None:
     """Fills `plain`, which must not overlap the piece. Raises Garbled."""
-    if tag >= NARROWED:
-        if not _native().widen(address_of(piece), len(piece), address_of(plain), len(plain)):
-            raise Garbled("a narrowed piece is damaged")
-        return
-    try:
-        plain[:] = piece if len(piece) == len(plain) else lz4.block.decompress(piece, len(plain))
-    except (lz4.block.LZ4BlockError, ValueError) as error:
-        raise Garbled(f"a compressed piece is damaged: {error}") from None
+    _unpack([(tag, piece, plain)])
+
+
+def _unpack(pieces: list[tuple[int, memoryview, memoryview]]) -> None:
+    table = array("q")
+    for tag, piece, plain in pieces:
+        if tag >= NARROWED:
+            table.extend((address_of(plain), len(plain), address_of(piece), len(piece)))
+            continue
+        try:
+            size = len(plain)
+            plain[:] = piece if len(piece) == size else lz4.block.decompress(piece, size)
+        except (lz4.block.LZ4BlockError, ValueError) as error:
+            raise Garbled(f"a compressed piece is damaged: {error}") from None
+    if table and not _native().widen(table.buffer_info()[0], len(table) // 4):
+        raise Garbled("a narrowed piece is damaged")
 
 
 def first_page(checksum: int, length: int) -> bytes:
@@ -150,11 +179,16 @@ def packed_length(head: memoryview, checksum: int) -> int:
 def read_packed(
     size: int, length: int, read: Read, whole: memoryview | None = None
 ) -> Iterator[memoryview]:
-    """Yields the plain pieces: parts of `whole`, or else each good until the next.
+    """Yields the plain bytes: in parts of `whole`, or else in pieces, each good until the next.
 
     `length` is from `packed_length`. Raises Garbled.
     """
     unread, offset = memoryview(b""), 0
+    taken: list[tuple[int, memoryview, memoryview]] = []
+
+    def unpack_taken() -> None:
+        _unpack(taken)
+        taken.clear()
 
     def take(count: int) -> memoryview:
         nonlocal unread, offset
@@ -164,14 +198,17 @@ def read_packed(
         while len(unread) < count:
             joined += unread
             count -= len(unread)
+            unpack_taken()  # as the read may overwrite them
             unread = read(PAGE + offset, length - offset)[: length - offset]
             offset += len(unread)
         last, unread = unread[:count], unread[count:]
         return memoryview(joined + last) if joined else last
 
     reused = memoryview(bytearray(PIECE_BYTES if whole is None else 0))
-    for start in range(0, size, PIECE_BYTES):
-        plain = (reused if whole is None else whole[start:])[: min(PIECE_BYTES, size - start)]
-        (tag,) = _TAG.unpack(take(_TAG.size))
-        unpack(tag, take(length_of(tag)), plain)
+    for start in range(0, size, step := len(reused) or UNPACKED_AT_ONCE * PIECE_BYTES):
+        plain = (reused if whole is None else whole[start:])[: min(step, size - start)]
+        for at in range(0, len(plain), PIECE_BYTES):
+            (tag,) = _TAG.unpack(take(_TAG.size))
+            taken.append((tag, take(length_of(tag)), plain[at : at + PIECE_BYTES]))
+        unpack_taken()
         yield plain

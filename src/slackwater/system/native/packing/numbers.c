@@ -149,10 +149,21 @@ WIDEST static number widen_all(const char *from, number length, char *to, number
     return 1;
 }
 
-// Gives the length, which is at most one byte more for each frame.
-EXPORT number narrow(const char *from, number size, char *to) { return narrow_all(from, size, to); }
+// Each call takes several, since a thread may wait longer for the GIL than a piece takes.
+struct piece {
+    number plain, size, narrowed, length;  // each an address, and its bytes
+};
 
-// Gives 0 if `narrow` can't have made this of so many bytes. It never leaves either range.
-EXPORT number widen(const char *from, number length, char *to, number size) {
-    return widen_all(from, length, to, size);
+// Sets each one's length, which is at most one byte more for each frame.
+EXPORT void narrow(struct piece *each, number count) {
+    for (; count--; each++)
+        each->length = narrow_all((const char *)each->plain, each->size, (char *)each->narrowed);
+}
+
+// Gives 0 if `narrow` can't have made these of so many bytes. It never leaves a range.
+EXPORT int widen(const struct piece *each, number count) {
+    for (; count--; each++)
+        if (!widen_all((const char *)each->narrowed, each->length, (char *)each->plain, each->size))
+            return 0;
+    return 1;
 }
