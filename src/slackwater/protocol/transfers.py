@@ -31,8 +31,6 @@ class Follow(Message):
     checksum: int
     start: int  # the bytes that the asker has already
     worth: float = 0.0  # the seconds that a byte less is worth: pieces are packed if that pays
-    stripe: Natural = 0  # it wants only this one of every `stripes`, and the rest on other links
-    stripes: Annotated[int, Meta(ge=1, le=64)] = 1
 
 
 class Piece(Message):
@@ -61,4 +59,3 @@ class PutDone(Message):
 PIECE_BYTES = 256 * KIB  # between machines; every hop of a broadcast is late by one piece's time
 ABSENT = -1
 BUSY = -2  # sent each second while a slow disk is read; the real Blob follows
-UNSTRIPED = -3  # ask again on one link, and keep no more than this Piece's `arrived`

@@ -16,45 +16,16 @@ from slackwater.core.worker.following import ALIVE_SECONDS, Lag
 from slackwater.net.blobs import is_coming
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.transfers import ABSENT, PIECE_BYTES, UNSTRIPED, Follow, Get, Piece
+from slackwater.protocol.transfers import ABSENT, PIECE_BYTES, Follow, Get, Piece
 from slackwater.system.packing import WORTHWHILE, Packer, length_of, unpack
 
 NEAR_PIECE_BYTES = 2 * MIB  # within a machine, where a piece takes no time but costs a wake-up
 LEAST_PIECES = 512  # between machines, a larger copy has larger pieces, up to that size
 UNPACKED_BYTES = 4 * MIB  # that follow a piece which did not shrink
-MOST_AHEAD = 16 * MIB  # that one stripe is read beyond the others, which hold up all followers
 MOST_PACKING = 8  # pieces at once, which come out of the worker's slack
 _PACKER = Packer()
 _packing: set[_Sending] = set()
 _PIECE = Decoder(Piece)
-
-
-class Unstriped(Exception):
-    """The sender reads the copy from its disk, or has begun it afresh."""
-
-
-class Stripe:
-    """One link's share of a copy, which is dealt to `count` links in turn, and how far it is."""
-
-    def __init__(self, size: int, start: int, number: int = 0, count: int = 1) -> None:
-        self.next, self.count = start, count
-        self._size, self._number = size, number
-        self._width = size if count == 1 else max(_far_piece(size) // 2, PIECE_BYTES)
-        self.advance(0)
-
-    @property
-    def rest(self) -> int:
-        """The bytes from `next` on that are its own, without a break."""
-        return min(self._width - self.next % self._width, self._size - self.next)
-
-    def advance(self, size: int) -> None:
-        self.next += size
-        if others := (self._number - (turn := self.next // self._width)) % self.count:
-            self.next = min((turn + others) * self._width, self._size)
-
-
-def _far_piece(size: int) -> int:
-    return min(max(size // LEAST_PIECES & -PIECE_BYTES, PIECE_BYTES), NEAR_PIECE_BYTES)
 
 
 class Arrival:
@@ -75,61 +46,32 @@ class Arrival:
         self._digest = xxhash.xxh3_64()
         self._waiters: dict[asyncio.Future[None], int] = {}
 
-    async def follow(self, *channels: Channel, worth: float = 0.0) -> bool:
-        """Takes a stripe on each channel. Raises `Unstriped` if it must take all on one."""
-        copy, count = self.copy, len(channels)
-        for number, channel in enumerate(channels):
-            channel.send(Follow(copy.true_key, copy.checksum, self.arrived, worth, number, count))
-        return await self.receive(*channels)
+    async def follow(self, channel: Channel, worth: float = 0.0) -> bool:
+        channel.send(Follow(self.copy.true_key, self.copy.checksum, self.arrived, worth))
+        return await self.receive(channel)
 
-    async def receive(self, *channels: Channel) -> bool:
+    async def receive(self, channel: Channel) -> bool:
         """Takes the rest as Pieces. False if the peer gives up, or the checksum fails."""
-        count = len(channels)
-        stripes = [Stripe(self.copy.size, self.arrived, each, count) for each in range(count)]
-        if count == 1:
-            return await self._receive(channels[0], stripes[0], stripes)
-        pairs = zip(channels, stripes, strict=True)
-        tasks = [asyncio.create_task(self._receive_stripe(*each, stripes)) for each in pairs]
-        try:
-            await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.wait(tasks)  # after which no thread writes to the copy
-        return True
-
-    async def _receive_stripe(self, channel: Channel, own: Stripe, stripes: list[Stripe]) -> None:
-        if not await self._receive(channel, own, stripes):
-            raise OSError(f"{channel.peer_host} has no intact copy")
-
-    async def _receive(self, channel: Channel, own: Stripe, stripes: list[Stripe]) -> bool:
-        size = self.copy.size
-        while own.next < size:
-            while self.arrived < own.next - MOST_AHEAD:
-                await self.wait_for(own.next - MOST_AHEAD)
+        copy = self.copy
+        while True:
             async with asyncio.timeout(STALL_SECONDS):
                 piece = await channel.receive(_PIECE, KIB)
             if piece.start == ABSENT:
                 return False
-            if piece.start == UNSTRIPED and stripes[1:]:
-                if piece.arrived < self.arrived:
-                    self._begin_afresh()
-                raise Unstriped
-            if piece.start == 0 < self.arrived and not stripes[1:]:
+            if piece.start == 0 < self.arrived:
                 self._begin_afresh()
-                own.next = 0
-            fits = length_of(piece.tag) <= piece.size <= min(own.rest, NEAR_PIECE_BYTES)
-            if piece.start != own.next or not fits:
+            most = min(copy.size - piece.start, NEAR_PIECE_BYTES)
+            fits = length_of(piece.tag) <= piece.size <= most
+            if piece.start != self.arrived or not fits:
                 raise ConnectionError(f"{channel.peer_host} sent a piece that was not asked for")
-            self.theirs = max(piece.arrived, self.theirs or 0)
+            self.theirs = piece.arrived
             self.lag.heard(piece.arrived)
-            self.waited |= piece.waits or piece.arrived < size or piece.tag > 0
-            if piece.size:
-                await self._take(channel, own.next, piece.size, piece.tag)
-                own.advance(piece.size)
-                if not self._reach(min(each.next for each in stripes)):
-                    return False
-        return True
+            self.waited |= piece.waits or piece.arrived < copy.size or piece.tag > 0
+            if (
+                piece.size
+                and (intact := await self._take(channel, piece.size, piece.tag)) is not None
+            ):
+                return intact
 
     async def get(self, channel: Channel) -> bool:
         """Takes it from the scheduler, which sends only whole results."""
@@ -138,11 +80,10 @@ class Arrival:
         if not await is_coming(channel, copy.size):
             return False
         self._begin_afresh()
-        while size := min(PIECE_BYTES, copy.size - self.arrived):
-            await self._take(channel, self.arrived, size)
-            if not self._reach(self.arrived + size):
-                return False
-        return True
+        intact = None
+        while intact is None:
+            intact = await self._take(channel, min(PIECE_BYTES, copy.size - self.arrived))
+        return intact
 
     async def wait_for(self, end: int) -> None:
         """Returns once that much has arrived, or when a sign of life is due."""
@@ -157,29 +98,31 @@ class Arrival:
                 timer.cancel()
                 del self._waiters[waiter]
 
-    async def _take(self, channel: Channel, start: int, size: int, tag: int = 0) -> None:
-        piece, awaited = self._view[start : start + size], length_of(tag) or size
+    async def _take(self, channel: Channel, size: int, tag: int = 0) -> bool | None:
+        """After the last piece, returns whether the whole is intact."""
+        end, digest = self.arrived + size, self._digest.copy()  # the link may break meanwhile
+        piece, awaited = self._view[self.arrived : end], length_of(tag) or size
 
         def seen(count: int) -> None:
             nonlocal awaited
-            if tag and count == awaited:
-                unpack(tag, memoryview(bytes(piece[:count])), piece)
+            if count == awaited:
+                if tag:
+                    unpack(tag, memoryview(bytes(piece[:count])), piece)
+                digest.update(piece)
                 awaited = -1
 
         with piece:
             await channel.receive_into(piece[:awaited], seen)
-
-    def _reach(self, end: int) -> bool:
-        """All has come up to `end`. False if that is the whole, and it fails its checksum."""
-        self._digest.update(self._view[self.arrived : end])
-        if end == self.copy.size and as_checksum(self._digest.intdigest()) != self.copy.checksum:
+        self._digest = digest
+        is_last = end == self.copy.size
+        if is_last and as_checksum(self._digest.intdigest()) != self.copy.checksum:
             self._begin_afresh()
             return False
         self.arrived = end
         for waiter, wanted in self._waiters.items():
             if wanted <= end:
                 _wake(waiter)
-        return True
+        return is_last or None
 
     def _begin_afresh(self) -> None:
         self.round += self.arrived > 0
@@ -188,26 +131,25 @@ class Arrival:
 
 
 async def pass_on(
-    channel: Channel, arrival: Arrival, view: memoryview, stripe: Stripe, worth: float = 0.0
+    channel: Channel, arrival: Arrival, view: memoryview, start: int, worth: float = 0.0
 ) -> None:
     """Sends a copy that is in memory, or on its way there."""
     copy, known_round = arrival.copy, arrival.round
     sending = _Sending(channel, copy.size, worth)
-    while (start := stripe.next) < copy.size:
-        most = min(sending.size_at(start), stripe.rest)
+    while start < copy.size:
+        most = sending.size_at(start)
         if not copy.ready:
-            await arrival.wait_for(start + most)
+            await arrival.wait_for(min(start + most, copy.size))
         if not (copy.ready or copy.busy >= Busy.LOCATING):
-            return channel.send(Piece(ABSENT, 0, 0))
+            channel.send(Piece(ABSENT, 0, 0))
+            return
         if arrival.round != known_round:
-            if stripe.count > 1:
-                return channel.send(Piece(UNSTRIPED, 0, 0))
-            start, stripe.next, known_round = 0, 0, arrival.round
+            start, known_round = 0, arrival.round
         arrived = copy.size if copy.ready else arrival.arrived
         size = max(min(arrived - start, most), 0)
         await sending.send(start, view[start : start + size], arrived)
-        stripe.advance(size)
-        if stripe.next < arrived:
+        start += size
+        if start < arrived:
             await asyncio.sleep(0)  # a fast follower must not keep the loop to itself
 
 
@@ -232,7 +174,8 @@ class _Sending:
         self._channel = channel
         self._worth = worth
         self._plain_until = 0 if _PACKER.could_pay(worth) else size
-        self._most = _far_piece(size) if channel.encrypted else NEAR_PIECE_BYTES
+        far = min(max(size // LEAST_PIECES & -PIECE_BYTES, PIECE_BYTES), NEAR_PIECE_BYTES)
+        self._most = far if channel.encrypted else NEAR_PIECE_BYTES
 
     def size_at(self, start: int) -> int:
         """A packed piece is small, since it is on the heap for as long as the peer takes."""

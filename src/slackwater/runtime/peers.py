@@ -22,13 +22,11 @@ from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.store import IN_STORE
-from slackwater.protocol.transfers import ABSENT, UNSTRIPED, Blob, Follow, Get, Piece
+from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.following import (
     Arrival,
-    Stripe,
-    Unstriped,
     pass_on,
     pass_on_from_disk,
     watch,
@@ -38,8 +36,7 @@ from slackwater.runtime.sections import Sections
 from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
 
 PEERS_AT_ONCE = 8
-MOST_LINKS = 4  # to one peer, for a broadcast or for a long queue: see journal/data-threads.md
-BYTES_A_STRIPE = 64 * MIB  # which are worth another handshake
+MOST_LINKS = 4  # to one peer, as a busy one takes several turns of its loop for each result
 IDLE_LINKS = 24
 BATCH_RESULTS = 64
 BATCH_BYTES = 8 * MIB
@@ -115,11 +112,11 @@ class Peers:
             elif isinstance(request, Plea | Fence):
                 channel.send(self._answer(request))
             elif isinstance(request, Follow):
-                send = partial(self._pass_on, channel, request)
+                send = partial(self._pass_on, channel, request.start, request.worth)
                 if not await self.lend(request.key, request.checksum, send, True):
                     channel.send(Piece(ABSENT, 0, 0))
             else:
-                in_pieces = partial(self._pass_on, channel, Follow(0, 0, 0, request.worth))
+                in_pieces = partial(self._pass_on, channel, 0, request.worth)
                 send = in_pieces if request.worth else partial(self._send, channel)
                 for key, checksum in request.wanted:
                     if not await self.lend(key, checksum, send):
@@ -158,17 +155,13 @@ class Peers:
             self._step()
         return True
 
-    async def _pass_on(self, channel: Channel, asked: Follow, copy: Copy) -> None:
-        start, worth = asked.start, asked.worth
+    async def _pass_on(self, channel: Channel, start: int, worth: float, copy: Copy) -> None:
         if not 0 <= start < copy.size:
             raise ConnectionError(f"{channel.peer_host} asked for a piece that does not exist")
         if copy.ready or copy.disk < 0:
             view = memoryview(copy.data or self._arena.view(copy.offset, copy.size))
             arrival = Arrival(copy, view) if copy.ready else self._arrival_of(copy)
-            stripe = Stripe(copy.size, start, asked.stripe, asked.stripes)
-            await pass_on(channel, arrival, view, stripe, worth)
-        elif asked.stripes > 1:  # each would read all of it
-            channel.send(Piece(UNSTRIPED, 0, copy.size))
+            await pass_on(channel, arrival, view, start, worth)
         else:
             async with contextlib.aclosing(self._spill.stream(copy)) as pieces:
                 await pass_on_from_disk(channel, copy.size, pieces, start, worth)
@@ -199,33 +192,18 @@ class Peers:
         self._report(Received(copy, address or "", intact))
         self._step()
 
-    async def _receive(
-        self, arrival: Arrival, address: str, fresh: bool = False, links: int = MOST_LINKS
-    ) -> bool:
+    async def _receive(self, arrival: Arrival, address: str, fresh: bool = False) -> bool:
         if address.startswith(IN_STORE):  # its broadcast has ended, so the scheduler will relay
             return False
         reused, began, had = False, time.monotonic(), arrival.arrived
-        if had == arrival.copy.size:  # its sender was changed as the last stripe ended
-            return True
-        count = min(links, 1 + (arrival.copy.size - had) // BYTES_A_STRIPE) if address else 1
         try:
-            async with contextlib.AsyncExitStack() as stack:
-                channels: list[Channel] = []
-                while len(channels) < count:
-                    opening = self._pool.channel(address or self._schedulers.leader, fresh=fresh)
-                    channels.append(link := await stack.enter_async_context(opening))
-                    reused, link.threads = reused or link.reused, self._threads
-                    count = count if link.encrypted else 1
-                worth = self._worth(link)
-                intact = await (
-                    arrival.follow(*channels, worth=worth) if address else arrival.get(link)
-                )
-        except Unstriped:
-            return await self._receive(arrival, address, fresh, 1)
+            async with self._pool.channel(address or self._schedulers.leader, fresh=fresh) as link:
+                reused, link.threads, worth = link.reused, self._threads, self._worth(link)
+                intact = await (arrival.follow(link, worth) if address else arrival.get(link))
         except ConnectionError:
             if not reused:
                 raise
-            return await self._receive(arrival, address, True, links)
+            return await self._receive(arrival, address, fresh=True)
         if intact and not arrival.waited:
             self._rates[link.encrypted].add(arrival.arrived - had, time.monotonic() - began)
         return intact
