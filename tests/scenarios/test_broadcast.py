@@ -181,3 +181,19 @@ def test_a_worker_that_wants_many_shared_results_follows_only_a_few_at_once():
 
     stage.play(program)
     assert not stage.scheduler.machine.engine.transfers._followed
+
+
+def test_a_job_does_not_wait_for_machines_that_are_still_receiving():
+    stage = cluster_of(6)
+
+    def program(client):
+        table = yield from make(client, "w0", SIZE)
+        tasks, started = [client.task("read", [table]) for _ in range(200)], stage.clock.now
+        client.submit(tasks, tasks)
+        yield from client.sleep(0.5)
+        assert any(worker.incoming for worker in stage.cluster.workers.values())
+        yield from client.collect(tasks)
+        assert stage.clock.now - started < ONE_LINK / 2
+        assert all(task.runs == 1 for task in tasks)
+
+    stage.play(program)

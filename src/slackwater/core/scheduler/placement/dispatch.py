@@ -184,6 +184,7 @@ class Placement:
             self._backlogs.idle.pop(worker, None)
             self._backlogs.changed[worker] = None
         self._stealing.relieve_stuck()
+        self._stealing.relieve_receivers()
         self._new += self._stealing.relieve_teams()
         self._lanes.tick()
         self._teams.reset()

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from heapq import heappop, heapreplace
 from itertools import islice
@@ -18,6 +18,7 @@ from slackwater.core.scheduler.placement.tuning import (
     LINK_SHARE,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
+    SAMPLED_INPUTS,
     STOLEN_AT_ONCE,
     STUCK_TIMES,
     THIEVES_AT_ONCE,
@@ -25,7 +26,7 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import laid_out
-from slackwater.core.state.records import Job, Task, Worker
+from slackwater.core.state.records import Job, Result, Task, Worker
 
 _Victims = list[tuple[float, int, Worker]]  # a heap, with the most tasks for each slot first
 
@@ -42,6 +43,7 @@ class Stealing:
         self.stuck: set[Worker] = set()
         self.jobs_with_teams: dict[Job, None] = {}
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
+        self._awaited: dict[tuple[Worker, int], float] = {}  # hot inputs, and since when
         self._next_round = 0.0
 
     def balance(self) -> None:
@@ -83,6 +85,39 @@ class Stealing:
                 keys = [t.key for t in queued if not (t.reserves or _gathers(t))]
                 if keys and worker not in earlier:
                     cluster.recall(worker, keys)
+
+    def relieve_receivers(self) -> None:
+        """Recalls tasks whose hot input is slow to come, for idle workers that have it.
+
+        The copy goes on. One that has been awaited for a time is likely to take as long again.
+        """
+        cluster, idle = self._cluster, self._backlogs.idle
+        earlier, self._awaited = self._awaited, {}
+        taken = Counter(thief for _, thief in self.recalled.values())
+        thieves: dict[Result, list[Worker]] = {}
+        for victim in [each for each in self._backlogs.pool.workers if each.incoming]:
+            head = next(iter(victim.assigned.values()), None)
+            deps = head.deps[:SAMPLED_INPUTS] if head else ()
+            if not (dep := next((d for d in deps if d.hot and d.key in victim.incoming), None)):
+                continue
+            since = self._awaited[victim, dep.key] = earlier.get((victim, dep.key), cluster.now)
+            if (waited := cluster.now - since) < LEAST_STUCK_SECONDS:
+                continue
+            if dep not in thieves:
+                holders = filter(idle.__contains__, dep.holders or ())
+                thieves[dep] = list(islice(holders, THIEVES_AT_ONCE))
+            for task in victim.assigned.values() if thieves[dep] else ():
+                if task.key in self.recalled or task.reserves or dep not in task.deps:
+                    continue
+                thief = min(thieves[dep], key=lambda w: (len(w.assigned) + taken[w]) / w.slots)
+                there = ending(cluster, task, thief, len(thief.assigned) + taken[thief])
+                if there >= waited + task.group.seconds:
+                    thieves[dep] = []
+                    break
+                if may_move(cluster, task, victim, thief) and not _gathers(task):
+                    self.recalled[task.key] = victim, thief
+                    taken[thief] += 1
+                    cluster.recall(victim, [task.key])
 
     def relieve_teams(self) -> list[Task]:
         """Takes teams' tasks from members that other work holds up, even if no worker is idle.
