@@ -40,3 +40,4 @@ class Reports(Record):
     spoke: list[tuple[int, list[FromWorker]]] = []
     heard: list[int] | None = None  # once a beat: those that have sent bytes, but no news
     closed: list[int] = []
+    queued: float = 0.0  # seconds for which the oldest news that is left has waited

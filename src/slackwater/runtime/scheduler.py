@@ -113,6 +113,7 @@ class Scheduler:
         self._awake = False
         self._alarm: asyncio.TimerHandle | None = None
         self._backlog = self._tick_took = self._steps_took = 0.0
+        self._decided = self._read_for = 0.0  # when it last did, and for how long since
 
     async def run(self, ready: Callable[[int, int], None], porter_bytes: int = 0) -> None:
         settings, host, certificate = self._settings, self._settings.host, make_certificate()
@@ -278,10 +279,17 @@ class Scheduler:
             return
         began = time.monotonic()
         self._workers.read(began + READING_SECONDS)
-        behind = self._workers.has_news
+        has_news = self._workers.has_news
+        behind = has_news or self._workers.queued > 0
+        self._read_for += time.monotonic() - began
+        is_early = not has_news and self._read_for < READING_SECONDS
+        if behind and is_early and began < self._decided + TICK_SECONDS:
+            return  # more is on its way up a trunk, and a tick follows if it is not
+        began, self._read_for = time.monotonic() - self._read_for, 0.0
         self._perform(ready := self._machine.ready(self._now, behind))
-        self._steps_took += time.monotonic() - began
-        if behind or ready.again_in == 0:
+        self._decided = time.monotonic()
+        self._steps_took += self._decided - began
+        if has_news or ready.again_in == 0:
             self._wake()
         elif ready.again_in is not None and self._alarm is None:
             # The loop's timers count whole milliseconds, and may ring early.

@@ -136,6 +136,7 @@ class Switchboard:
         if self._beaten < inf:
             reports.heard = [*self._heard, *(line.number for line in self._unread)]
             self._beaten, self._heard = inf, set()
+        reports.queued = max(reports.sent - self.waiting_since, 0.0)
         return reports
 
     def _read(self, line: _Line) -> None:

@@ -39,6 +39,7 @@ NUMBER_BITS = 40  # of a link's number, below those that say who keeps it
 # reports are gathered, and a lone task's never is. See journal/link-processes.md.
 WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS = 50, 20
 STRAGGLING = 1 / 8  # of that time, for which the first link process's frame waits for the others'
+QUEUED_SECONDS = 0.05  # for which reports wait in a link process, past which reading comes first
 LATE_SECONDS = 2 * BEAT_SECONDS  # without a beat, after which no worker's silence means anything
 # After which a link process is ended, before its workers give up on their links. It is counted in
 # the scheduler's ticks, so that its own stall is not taken for the other's.
@@ -56,6 +57,7 @@ class _Trunk:
         self.number = setup.first_link >> NUMBER_BITS
         self.quiet_ticks = 0
         self.waiting_since = inf
+        self.queued = 0.0  # as its latest Reports had it
         self.has_spoken = self.ended = False
         self._wake = wake
         self._channel: Channel | None = None
@@ -87,7 +89,8 @@ class _Trunk:
         assert self._channel is not None
         reports = next(self._channel.frames(_REPORTS, TRUNK_FRAME_BYTES), None)
         self.waiting_since = inf if reports is None else reports.sent
-        self.has_spoken |= reports is not None
+        if reports is not None:
+            self.has_spoken, self.queued = True, reports.queued
         return reports
 
     def send(self, order: Beat | Mail) -> None:
@@ -139,7 +142,15 @@ class WorkerLinks:
     def waited(self) -> float:
         """For how long the oldest news has."""
         since = min(each.waiting_since for each in self._keepers.values())
-        return max(time.monotonic() - since, 0.0)
+        return max(time.monotonic() - since, 0.0) + self.queued
+
+    @property
+    def queued(self) -> float:
+        """The part of that in link processes. A turn reads only what a trunk's buffer holds."""
+        if len(self._keepers) == 1:
+            return 0.0
+        longest = max(each.queued for each in self._trunks)
+        return longest if longest > QUEUED_SECONDS else 0.0
 
     def _arrived(self) -> None:
         if self.has_news:
@@ -241,6 +252,8 @@ class WorkerLinks:
                 trunk.send(Beat(self.board.gather))
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
+            if trunk.quiet_ticks > 1:
+                trunk.queued = 0.0  # it is not the scheduler that they wait for
             if trunk.quiet_ticks >= HUNG_TICKS:
                 trunk.process.kill()
         oldest = min(self._beats.get(keeper, -inf) for keeper in self._keepers.values())

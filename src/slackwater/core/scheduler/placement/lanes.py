@@ -153,8 +153,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             return True
         if worker.spared and backlogs.sooner_than(worker, head, len(lane), backlogs.sample()):
             return False  # or it would pass the whole lane on to them, in one turn
-        if not missing_bytes(lane.hot, worker):
-            return True
+        if missing_bytes(lane.hot, worker) <= self._cluster.linger * self._cluster.network_rate / 8:
+            return True  # it knows too little of the holders to save so short a time
         cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
         here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
         rivals = (w for w in islice(holders, SAMPLE) if w.open and not avoids(cluster, head, w))
