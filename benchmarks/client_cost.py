@@ -151,7 +151,7 @@ def _ours(client: Any, start: Start) -> tuple[float, float]:
     """CPU seconds to the first batch, and to the last."""
     sent: list[float] = []
 
-    def send(change: Any, uploads: Any = (), reply: Any = None) -> None:
+    def send(change: Any, uploads: Any = (), reply: Any = None, copied: int = 0) -> None:
         msgspec.msgpack.encode(change)
         sent.append(time.process_time())
         if reply is not None:
