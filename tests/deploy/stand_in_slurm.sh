@@ -9,7 +9,7 @@ sbatch)
     id=$(wc -l < count)
     cat > "$id.sh"
     touch "$id.listed"
-    [ -e full ] || setsid -f bash -c \
+    [ -e full ] || setsid -f env --default-signal bash -c \
         "bash -c 'echo \$\$ > $id.pid; exec bash $id.sh'; rm $id.pid $id.listed" &> "$id.log"
     until [ -e full ] || [ -s "$id.pid" ] || ! [ -e "$id.listed" ]; do sleep 0.01; done
     echo "Submitted batch job $id" ;;

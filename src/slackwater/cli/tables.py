@@ -99,7 +99,7 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
 
 def _notable_users(users: list[UserView]) -> list[UserView]:
     """Those that keep the most bytes, which come first, or hold the most slots."""
-    active = [user for user in users if user.kept or user.running_jobs]
+    active = [user for user in users if user.kept or user.running_jobs or user.min_slots]
     rest = sorted(active[MOST_RESULTS:], key=lambda user: -user.slots)
     return active[:MOST_RESULTS] + [user for user in rest[:MOST_RESULTS] if user.slots]
 
