@@ -9,6 +9,7 @@ import pytest
 from benchmarks.placement import GPU
 from benchmarks.shares import SCENARIOS, Contest, User, running
 from simulator import workloads
+from slackwater.core.scheduler.placement import census
 from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.dues import Want, level_of
 from slackwater.core.scheduler.placement.tuning import KEPT_SECONDS
@@ -23,6 +24,12 @@ def test_each_user_has_the_slots_that_it_is_due(name):
         contest = replace(contest, settle=4, span=8)
     had, _ = contest.run()
     assert had == pytest.approx([user.due for user in contest.users], rel=0.15, abs=0.08)
+
+
+@pytest.mark.parametrize("name", ["night-comes", "least", "most"])
+def test_they_hold_where_a_census_sees_only_some_workers(name, monkeypatch):
+    monkeypatch.setattr(census, "CENSUS_SLOTS", 3)
+    test_each_user_has_the_slots_that_it_is_due(name)
 
 
 def test_the_night_waits_for_only_one_round_of_long_tasks():

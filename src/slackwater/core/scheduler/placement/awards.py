@@ -54,7 +54,7 @@ class Awards:
         stealing.has_room = self.has_room
 
     def tick(self) -> None:
-        self._census.tick()
+        self._census.take()
         for worker in self._left_free.keys() & self._backlogs.keys():
             self._backlogs[worker].awaited = None
         self._backlogs.changed.update(self._left_free)

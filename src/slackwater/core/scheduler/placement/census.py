@@ -6,7 +6,8 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable
 from heapq import heapify, heappop, heapreplace, nsmallest
-from math import inf
+from itertools import islice
+from math import ceil, inf
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
@@ -18,7 +19,7 @@ from slackwater.core.scheduler.placement.shares import Party, Shares, UserShare
 from slackwater.core.scheduler.placement.tenancy import Tenancy, in_order
 from slackwater.core.scheduler.placement.tuning import (
     BRIEF_TASK,
-    CENSUS_SECONDS_A_SLOT,
+    CENSUS_SLOTS,
     CROWDED_PRICE,
     KEPT_SECONDS,
     NEEDIEST,
@@ -50,10 +51,9 @@ class Census:
         self.neediest: list[Party] = []
         self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
         self._taken_at = -inf
-
-    def tick(self) -> None:
-        if self._cluster.now >= self._taken_at + CENSUS_SECONDS_A_SLOT * self._backlogs.pool.slots:
-            self.take()
+        self._round = 0
+        self._seen: dict[Worker, Backlog] = {}  # in this round: all, or a large cluster's next part
+        self._parts = 1
 
     def take(self) -> None:
         shares, dues, now = self._shares, self.dues, self._cluster.now
@@ -67,20 +67,26 @@ class Census:
         is_bounded = any(map(self.is_bounded, ready))
         if len(ready) < 2 and not is_bounded:
             return self._end_contest()
+        pool, self._round = self._backlogs.pool, self._round + 1
+        self._parts = parts = max(min(ceil(pool.slots / CENSUS_SLOTS), len(pool.workers)), 1)
+        some = islice(pool.workers, self._round % parts, None, parts)
+        self._seen = {worker: self._backlogs[worker] for worker in some}
         running = self._time_tasks(ready)
         parties = dict.fromkeys(user.party for user in ready)
-        any_waits = ready.total() > sum(map(len, running.values()))
+        any_waits = ready.total() > min(parts * sum(map(len, running.values())), pool.slots)
         if not (is_bounded or (any_waits and len(parties) > 1)):
             return self._end_contest()
 
-        self.tenancy.clear()
+        if not shares.contested:
+            self._begin_contest()
+        self.tenancy.forget(emptied := [each for each in self.tenancy.holders if not each.assigned])
+        for backlog in filter(None, map(self._backlogs.get, emptied)):
+            backlog.tenant = None
         for backlog, users in running.items():
-            if not shares.contested:
-                backlog.tenant = users[0].party
             self.tenancy.renew(backlog, [user.party for user in users])
-        shares.contested = True
         slow = {user for user in ready if user.seconds > SHORT_TASK}
-        self.held_up = {each.worker for each, users in running.items() if slow.issuperset(users)}
+        self.held_up = {each for each in self.held_up if each.alive and each not in self._seen}
+        self.held_up |= {each.worker for each, users in running.items() if slow.issuperset(users)}
         roaming = self._divide(ready, running)
         dues.charge(parties, elapsed)
         waiting = [each for each in parties if each in roaming or each.stocked]
@@ -99,19 +105,28 @@ class Census:
         """Whether it may be refused an idle slot."""
         return user.own.most < inf or any(each is not user.own for each in self.dues.keepers)
 
+    def _begin_contest(self) -> None:
+        self._shares.contested = True
+        for worker, backlog in self._backlogs.items():
+            running = self._shares.parties_of(in_order(backlog, worker.slots))
+            backlog.tenant = running[0] if running else None
+            self.tenancy.renew(backlog, running)
+
     def _end_contest(self) -> None:
         self._shares.contested, self.held_up, self.neediest = False, set(), []
-        self.tenancy.clear()
+        self.tenancy.forget(list(self.tenancy.holders))
+        self._seen = {}
 
     def _time_tasks(self, ready: Counter[UserShare]) -> dict[Backlog, list[UserShare]]:
         """Puts each user in the party that its running tasks call for. Returns whose those are."""
         shares, now, running = self._shares, self._cluster.now, {}
         times = defaultdict[UserShare, list[float]](list)
-        for backlog in self._backlogs.values():
-            if not (worker := backlog.worker).assigned:
+        heard = now - self._cluster.lag - self._cluster.linger
+        for worker, backlog in self._seen.items():
+            if not worker.assigned:
                 backlog.tenant = None
                 continue
-            users, group, age = [], None, now - worker.busy_since - self._cluster.lag
+            users, group, age = [], None, heard - worker.busy_since
             for task in in_order(backlog, worker.slots):
                 if task.group is not group:
                     group, user = task.group, shares.of(task).user
@@ -123,6 +138,7 @@ class Census:
             running[backlog] = users
         for user, seconds in times.items():
             user.seconds = sum(seconds) / len(seconds)
+        shares.is_pressed = self._cluster.linger > 0
         shares.regroup(ready)
         return running
 
@@ -134,11 +150,11 @@ class Census:
         held = Counter(user for users in running.values() for user in users)
         wants = {}
         for user, tasks in ready.items():
-            if user not in roaming:
+            if user not in roaming and (places[user] or self._parts == 1):
                 there = (
                     w.slots - running.get(self._backlogs[w], []).count(user) for w in places[user]
                 )
-                tasks = min(tasks, held[user] + sum(there))
+                tasks = min(tasks, self._parts * (held[user] + sum(there)))
             wants[user] = Want(user.weight, min(user.own.least, tasks), min(user.own.most, tasks))
             user.party.weight, user.party.wanted, user.party.stocked = 0.0, 0, {}
         dues.level = level_of(wants.values(), self._backlogs.pool.slots)
@@ -163,7 +179,7 @@ class Census:
                 if user not in roaming and not (task.reserves or tied_to(task)):
                     roaming.add(user)
 
-        for worker, backlog in self._backlogs.items():
+        for worker, backlog in self._seen.items():
             for share, queue in backlog.queues.items():
                 note(share.user, queue.first(), worker)
             if len(worker.assigned) > worker.slots and worker in self.held_up:
@@ -203,7 +219,7 @@ class Census:
     def _weakest_holds(self, claim: Rank) -> list[tuple[Rank, Backlog]]:
         """Workers that have tenants, in the order to give them up: of each, the longest busy."""
         rank, rented = self.dues.rank, defaultdict[Party, list[Backlog]](list)
-        for backlog in self._backlogs.values():
+        for backlog in self._seen.values():
             if backlog.tenant and backlog.worker.open:
                 rented[backlog.tenant].append(backlog)
         holds = [

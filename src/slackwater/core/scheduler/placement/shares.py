@@ -67,6 +67,7 @@ class Shares:
         self.users: dict[User, UserShare] = {}
         self._common: dict[tuple[float, int], Party] = {}  # by weight, and length of task
         self.contested = False  # parties vie for slots: see Census, which sets it
+        self.is_pressed = False  # the scheduler has no time to tell short tasks apart by length
         self.heaviest = 0.0  # weight, of the users that have ready tasks
         self.any_limited = False  # some user has a most
         self._weight = 0.0  # of the users that have tasks out
@@ -94,7 +95,9 @@ class Shares:
 
     def _party_for(self, user: UserShare) -> Party:
         length = bisect_left((BRIEF_TASK, SHORT_TASK, SOON_FREE), user.seconds)
-        longest = SOON_FREE if self.slots_due(user) >= MANY_SLOTS else SHORT_TASK
+        length *= not self.is_pressed
+        is_large = self.is_pressed or self.slots_due(user) >= MANY_SLOTS
+        longest = SOON_FREE if is_large else SHORT_TASK
         if user.seconds > longest or user.own.least or user.own.most < inf:
             return user.own
         if not user.seconds and (longer := self._common.get((user.weight, 1))):

@@ -32,10 +32,10 @@ class Tenancy:
         self._dues = dues
         self.holders: dict[Worker, list[Party]] = {}  # one for each slot that is held
 
-    def clear(self) -> None:
-        for worker in list(self.holders):
+    def forget(self, workers: list[Worker]) -> None:
+        for worker in workers:
             self._hold(worker, [])
-        self.holders.clear()
+            del self.holders[worker]
 
     def vacate(self, backlog: Backlog) -> list[Party]:
         """A slot is free there. Returns who held its slots before."""

@@ -92,7 +92,7 @@ GRACE_SECONDS = 1.0  # that a lighter party may owe, and still have urgent tasks
 KEPT_SECONDS = 10.0  # after a user's last task, for which its least number of slots is kept
 OPENED_A_SLOT = 4  # workers that lose their tenants in one cycle, for each slot due to another
 NEEDIEST = 4  # parties that are offered every free slot, wherever their tasks wait
-CENSUS_SECONDS_A_SLOT = 1e-4  # between looks at all slots, each of which takes about 2 µs
+CENSUS_SLOTS = 1_500  # that are looked at in one cycle, at 2 to 8 µs each
 
 # --- Stealing
 
