@@ -257,7 +257,7 @@ class Worker(Peer):
                 call(self, address, plea)
             case effects.Punch(offset, size, on_disk):
                 (self.spill_file if on_disk else self.arena).punch(offset, size)
-            case effects.Warm(offset, size):
+            case effects.Warm(offset, size, False):
                 self.arena.make_pages(offset, size)
             case effects.Fill(bytes(data), offset, _):
                 self.arena.write(offset, Content(key_of(data), checksum_of(data), len(data)))

@@ -3,6 +3,7 @@ from slackwater.core.worker.effects import Copy, Write
 from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
+from slackwater.core.worker.warming import Warming
 
 
 def part(key, **fields):
@@ -35,3 +36,15 @@ def test_writing_ahead_catches_up_with_a_forecast_that_rises():
         store.add(part(key, offset=store.ledger.reserve_pages(MIB), ready=True))
         store.write_ahead(1, 0.125 if key < 90 else 0.5, MIB)
     assert sum(isinstance(each, Write) for each in store.effects) == 50
+
+
+def test_the_spill_file_grows_ahead_of_writes_but_not_past_its_limit():
+    store = Store(Ledger(GIB, 0, []), 400 * MIB)
+    warming, ready = Warming(store.ledger, store.disk), 0
+    for count in range(400):
+        start = store.reserve_disk(MIB)
+        assert count not in range(130, 300) or start + MIB <= ready
+        warming.advance(0)
+        ready = max([each.offset + each.size for each in store.effects], default=0)
+    assert ready <= 400 * MIB
+    assert store.disk.used >= 399 * MIB  # a scrap may be left at the end of the last stretch

@@ -56,7 +56,7 @@ def behind_another_user(ana, ben):
 
 
 def tiny(ana, ben):
-    return ana.map(abs, range(5000))
+    return ana.map(abs, range(30_000))
 
 
 def after_another_job(ana, ben):

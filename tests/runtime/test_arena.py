@@ -5,6 +5,7 @@ import random
 import pytest
 
 from slackwater.config.limits import GIB, HUGE_PAGE, KIB, MIB, PAGE
+from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Punch
 from slackwater.core.worker.events import Unfreed
 from slackwater.core.worker.extents import Extents, whole_pages
@@ -88,7 +89,7 @@ class Warmed:
     def __init__(self, arena, shares):
         self.arena, arena.slack = arena, 4 * HUGE_PAGE * shares
         self.ledger = Ledger(GIB // 8, 0, [])
-        self.warming = Warming(self.ledger)
+        self.warming = Warming(self.ledger, Disk(0, []))
 
     def step(self):
         self.warming.punch_again(Unfreed(self.arena.take_unfreed()))

@@ -210,11 +210,13 @@ class SlotDriver:
             self._wake_dealt()
         if machine.is_behind:
             return
-        if machine.has_plenty and board.steps != self._steps_seen and self._gathering is None:
+        if machine.has_plenty and board.steps != self._steps_seen:
+            if self._gathering is not None:
+                self._gathering.cancel()
             self._gathering = self._loop.call_later(machine.linger, self._gather)
         self._steps_seen = board.steps
         if machine.has_plenty and self._gathering:
-            self._board.listen(self._settings.slots + len(board.offered) // 3)
+            self._board.listen(self._settings.slots + len(board.offered) // 4)
         elif board.offered and self._board.listen(MOST_OFFERS):
             self._loop.call_soon(self._step)
 

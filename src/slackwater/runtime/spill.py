@@ -42,7 +42,7 @@ from slackwater.runtime.rates import Rate
 from slackwater.runtime.thrift import Thrift
 from slackwater.system import packing
 from slackwater.system.folders import is_in_memory
-from slackwater.system.ranges import punch_hole, read_ranges
+from slackwater.system.ranges import give_blocks, punch_hole, read_ranges
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -269,6 +269,9 @@ class SpillFile:
         flags = os.O_TMPFILE | os.O_WRONLY | os.O_DIRECT
         with contextlib.suppress(OSError), open(os.open(self.path.parent, flags), "wb", 0) as file:
             os.pwrite(file.fileno(), self._buffer()[:PAGE], 0)
+
+    def make_ahead(self, offset: int, size: int) -> None:
+        self._puncher.submit(give_blocks, self.descriptor, offset, size)
 
     def punch(self, offset: int, size: int) -> None:
         self._punching = self._puncher.submit(punch_hole, self.descriptor, offset, size)

@@ -432,7 +432,7 @@ class Worker:
                 case effects.Punch():
                     (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
                 case effects.Warm():
-                    arena.make_ahead(effect.offset, effect.size)
+                    (spill if effect.on_disk else arena).make_ahead(effect.offset, effect.size)
                 case effects.Detach():
                     arena.separate(effect.start, effect.end)
                 case effects.Check():

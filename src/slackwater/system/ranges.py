@@ -18,6 +18,11 @@ def punch_hole(descriptor: int, offset: int, size: int) -> None:
     _fallocate(descriptor, _PUNCH_HOLE | _KEEP_SIZE, offset, size)
 
 
+def give_blocks(descriptor: int, offset: int, size: int) -> None:
+    """To a range, if the file system can. Its bytes stay as they are, but the file may grow."""
+    _fallocate(descriptor, 0, offset, size)
+
+
 def set_room_aside(descriptor: int, size: int) -> None:
     """For the file to grow to this size, if there is room. Its size stays as it is."""
     _fallocate(descriptor, _KEEP_SIZE, 0, size)

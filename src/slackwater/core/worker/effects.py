@@ -75,6 +75,7 @@ class Warm(Struct, gc=False):
 
     offset: int
     size: int
+    on_disk: bool = False
 
 
 class Detach(Struct, gc=False):

@@ -40,12 +40,12 @@ from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
-LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.05, 1 / 3  # seconds, and of the queue's work
+LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.1, 0.4  # seconds, and of the queue's work
 REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
 MANY_OFFERS, RARE_REGRANT_SECONDS = 4, 4.0  # a slot, which would all have to be offered again
 # These change nothing that a worker with plenty on offer must decide at once.
 _ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
-_ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent}
+_ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent, Lease, Stamps}
 
 
 class Ready(Struct, gc=False):
@@ -84,7 +84,7 @@ class WorkerMachine:
         self._vouching = vouching = Vouching(store)
         self._rereading = Rereading(store, vouching)
         self._assembling = Assembling(store)
-        self._warming = Warming(self.ledger)
+        self._warming = Warming(self.ledger, store.disk)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
         self._departure = Departure(store, settings.drain_timeout)

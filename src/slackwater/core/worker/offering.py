@@ -19,11 +19,12 @@ from slackwater.core.worker.store import Store
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.slots import Execute
 
-REACH_SECONDS = 0.1  # of work for each slot, which outlasts a busy turn of the worker's loop
+REACH_SECONDS = 0.15  # of work for each slot, which outlasts a busy turn of the worker's loop
 QUICK_SECONDS = 0.025  # of slower tasks, one a slot is enough
 LEAST_SECONDS = 1e-4  # that a task is taken to last
 COMING_A_SLOT = 8 * MIB  # of inputs, for tasks that can't be offered yet. More only evict others
 MEMORY_SHARE = 8  # offers pin and reserve at most this fraction of usable memory
+QUICK_A_SLOT, QUICK_SHARE = 48 * MIB, 4  # or up to these, so that small workers have batches too
 
 
 class Offering:
@@ -42,7 +43,7 @@ class Offering:
         is_quick = board.seconds < QUICK_SECONDS
         each_slot = 1 + is_quick * int(REACH_SECONDS / max(board.seconds, LEAST_SECONDS))
         reach = min(slots.count * each_slot, (len(slots.spare_cards) + len(board.offered)) // 2)
-        most, keep_free = usable // MEMORY_SHARE, int(usable * self._reserve_share)
+        most, keep_free = self._most_bytes(), int(usable * self._reserve_share)
         room = min(room, self._ledger.available - LEAST_GRANT)
         modest, largest_output = slots.small_grant, slots.largest_output
         leaders: dict[tuple[int, int, int, bool], Process | None] = {}
@@ -97,6 +98,11 @@ class Offering:
             for task in [each for number, each in board.offered.items() if number not in wanted]:
                 board.withdraw(task)
 
+    def _most_bytes(self) -> int:
+        usable, is_quick = self._ledger.usable, self._board.seconds < QUICK_SECONDS
+        for_batches = min(self._slots.count * QUICK_A_SLOT, usable // QUICK_SHARE)
+        return max(usable // MEMORY_SHARE, is_quick * for_batches)
+
     def _behind(self, task: Task) -> list[int]:
         queue = self._slots.queue
         return [each.card.number for each in queue[queue.index(task) :] if each.card]
@@ -104,7 +110,7 @@ class Offering:
     def _leeway(self) -> int:
         """What a task may be expected to need, if every slot might come to run one like it."""
         slots, ledger = self._slots, self._ledger
-        room = ledger.usable - ledger.usable // MEMORY_SHARE - ledger.heap
+        room = ledger.usable - self._most_bytes() - ledger.heap
         for each in slots.everyone:
             room -= max(each.held, each.expected) if each.task else each.held
             room -= sum([copy.size for copy in each.pinned])

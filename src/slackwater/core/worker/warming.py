@@ -6,7 +6,8 @@ another part. A worker keeps slack for that, if its cap is large. Otherwise it c
 
 from __future__ import annotations
 
-from slackwater.config.limits import HUGE_PAGE, MIB
+from slackwater.config.limits import HUGE_PAGE, MIB, PAGE
+from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Punch, Warm
 from slackwater.core.worker.events import Unfreed
 from slackwater.core.worker.ledger import Ledger
@@ -18,6 +19,8 @@ STRETCH_BYTES = max(16 * MIB, 2 * HUGE_PAGE)  # asking for huge pages stops ever
 MOST_AHEAD = 16 * STRETCH_BYTES  # which keeps every warming thread busy while a host supplies pages
 AHEAD_SHARE = 2  # of what modest results have taken so far
 AHEAD_OF_CAP = 16  # and of the cap
+LEAST_FILE_AHEAD, MOST_FILE_AHEAD = 16 * MIB, 64 * MIB
+FILE_SHARE, FREE_SHARE = 8, 64  # of what the spill file holds, and of the disk's free space
 SPARED_SHARE = 64  # of the cap, which is left untouched so that tasks can be lent it
 
 
@@ -33,13 +36,17 @@ def sharing_slack(cap: int, slots: int) -> int:
 
 
 class Warming:
-    def __init__(self, ledger: Ledger) -> None:
+    def __init__(self, ledger: Ledger, disk: Disk) -> None:
         self._ledger = ledger
+        self._disk, self._on_disk = disk, 0
         self._most_ahead = min(ledger.cap // AHEAD_OF_CAP, MOST_AHEAD)
         self._taken = 0
 
     def advance(self, exposed: int) -> None:
         ledger, arena = self._ledger, self._ledger.arena
+        if self._disk.used > self._on_disk:
+            self._grow_file()
+        self._on_disk = self._disk.used
         if self._taken == ledger.modest_bytes or ledger.may_fragment:
             return
         self._taken = ledger.modest_bytes
@@ -49,6 +56,14 @@ class Warming:
             if (stretch := arena.warm_up(lead, size, HUGE_PAGE)) is None:
                 return
             ledger.effects.append(Warm(*stretch))
+
+    def _grow_file(self) -> None:
+        """A write that needs new blocks keeps all others out of the file until it has ended."""
+        disk = self._disk
+        size = min(disk.used // FILE_SHARE, disk.free_space // FREE_SHARE, MOST_FILE_AHEAD)
+        is_due = size >= LEAST_FILE_AHEAD and disk.warm < size and not disk.error
+        if is_due and (stretch := disk.warm_up(size, size, PAGE)):
+            self._ledger.effects.append(Warm(*stretch, on_disk=True))
 
     def punch_again(self, unfreed: Unfreed) -> None:
         """Only what has not been given out since."""

@@ -44,7 +44,7 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 WINDOW_SECONDS = 0.06  # of work beyond a task a slot, to cover a round trip to a busy scheduler
 # A worker handles quick tasks in batches. So while no other client waits, their window grows to
 # these seconds, but to no more of the worker's share of their group: journal/night-by-cause.md.
-QUICK_SECONDS, LONG_WINDOW_SECONDS, LONG_WINDOW_SHARE = 0.02, 0.25, 1 / 4
+QUICK_SECONDS, LONG_WINDOW_SECONDS, LONG_WINDOW_SHARE = 0.02, 0.25, 1 / 2
 # A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
 # While tasks take more of the scheduler's time than this, reports may linger for longer and longer.
@@ -102,6 +102,7 @@ SOURCE_MOVE_SECONDS = 5.0  # a two-hop exchange's moved source needs a new link 
 # A shorter task of a team costs more in new links than its move saves, unless other work is ahead.
 LEAST_LEAVING_SECONDS = 2.0
 SAME_MACHINE_RATE = 500e6  # bytes a second, at least, between two workers of one machine
+SERVING_SECONDS = 0.004  # for a busy worker to send one input, whatever the link's speed
 LINK_SHARE = 0.5  # of a machine's link for stolen inputs, which leaves the rest for other copies
 # These bound the scheduler's time in one round, and between rounds.
 THIEVES_AT_ONCE = 256
