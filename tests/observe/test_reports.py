@@ -87,7 +87,7 @@ def tied(ana, ben):
         (too_large_together, ["memory", "restarts"], "hog"),
         (growing_together, ["restarts"], "grow"),
         (behind_another_user, ["turn"], "other jobs"),
-        (tiny, ["tiny"], "5,000 tasks"),
+        (tiny, ["tiny"], "30,000 tasks"),
         (after_another_job, ["blocked"], "another job"),
         (trickling, ["client"], "its client"),
         (importing, ["starting"], "importing"),
