@@ -425,3 +425,16 @@ def test_room_that_is_kept_clear_for_threads_counts_as_free():
     copy = node.acquire(100 * MIB)
     assert node.store.has(copy) and node.store.leaving
     assert node.machine._measure().room > 500 * MIB
+
+
+@pytest.mark.parametrize("shrinks", [True, False])
+def test_a_task_is_not_refused_for_what_the_worker_holds_for_a_moment(shrinks):
+    node = Busy(slots=1)
+    node.tell(events.Measured(50 * MIB), events.Measured(200 * MIB))
+    node.run(1)
+    assert not node.grows(0, 900)
+    node.wait(1)
+    assert node.running == [1]
+    node.tell(events.Measured((50 if shrinks else 200) * MIB))
+    node.wait(2)
+    assert node.grows(0, 900) == shrinks != bool(node.take(Erred))

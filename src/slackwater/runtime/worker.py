@@ -58,6 +58,7 @@ from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, sto
 from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile, batches
+from slackwater.system.heap import limit_arenas
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
 
@@ -94,6 +95,7 @@ def run_worker(address: str, settings: WorkerSettings, token: str, on_losses: On
 
     try:
         check_machine()
+        limit_arenas(settings.memory_limit // 64)
         return uvloop.run(main())
     except Unsupported as error:
         raise StartError(str(error)) from None

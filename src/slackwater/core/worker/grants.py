@@ -19,6 +19,7 @@ from slackwater.protocol.memory import LEAST_FREE_HEAP, Allow, NeedMemory, Stage
 DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read it back
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
+SHRINKING_SECONDS = 2.0  # in which the worker itself gives back what it has freed
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
 
@@ -158,6 +159,9 @@ class Grants:
                 self._slots.recount(slot, keep=0)
             if slot.recounting:  # it asks again afterwards, perhaps for less
                 return When.SOON
+            since = min(ledger.swelled_at, self.waiting_since + SHRINKING_SECONDS)
+            if need.wanted < ledger.cap and self._store.now < since + SHRINKING_SECONDS:
+                return When.SOON
             self._refuse(slot, need.wanted)
             return When.NOW
         short = need.wanted - slot.allowance - ledger.available
@@ -217,7 +221,7 @@ class Grants:
         return max(cheap, min(likely, (ledger.available - growth) // 2), 0)
 
     def _most_for(self, slot: Process) -> int:
-        """What a process could have with every result spilled and every other process fresh."""
+        """What a process could have with every result spilled and every other process ended."""
         others = self._slots.least_beside(slot)
         return self._ledger.usable - self._ledger.heap - pinned_bytes([slot]) - others
 

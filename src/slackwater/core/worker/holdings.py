@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+from sys import getsizeof
+from typing import Any
+
+from slackwater.config.limits import KIB
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
@@ -83,6 +87,15 @@ class Holdings:
     def has(self, copy: Copy) -> bool:
         """False once it has been deleted or replaced."""
         return self.copies.get(copy.key) is copy
+
+    def shrink_tables(self) -> None:
+        """A dict keeps the room of all that it once had."""
+        tables: list[dict[int, Any]] = [self.copies, self.uses]
+        for table in tables:
+            if getsizeof(table) > 64 * KIB + COPY_BOOKKEEPING * len(table):
+                entries = list(table.items())
+                table.clear()
+                table.update(entries)
 
     @native
     def insert(self, copy: Copy, /) -> None: ...

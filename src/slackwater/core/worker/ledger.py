@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
-from slackwater.config.limits import ARENA_SPAN, LEAST_HUGE
+from math import inf
+
+from slackwater.config.limits import ARENA_SPAN, LEAST_HUGE, MIB
 from slackwater.core.state.native import laid_out
 from slackwater.core.worker.effects import Effect, Punch
 from slackwater.core.worker.extents import MOST_PACKED, Extents, whole_pages
@@ -22,6 +24,7 @@ class Ledger:
         """`span` is the arena's address space, if that is limited, as by `ulimit -v`."""
         self.cap = cap
         self.overhead = overhead  # the worker process as measured, and slack
+        self.swelled_at = -inf  # when that last jumped
         self.heap = 0  # bookkeeping and tiny results, inside the worker process
         self.allowances = 0  # what task processes may hold
         self.may_fragment = 0 < span < cap * ARENA_SPAN
@@ -45,6 +48,12 @@ class Ledger:
     def untouched(self) -> int:
         """What is available without giving up warm pages: freed ones that the arena still has."""
         return self.available - self.arena.warm
+
+    def measured(self, overhead: int, now: float) -> None:
+        if 0 < self.overhead < overhead - MIB:
+            self.swelled_at = now
+        self.overhead = overhead
+        self.settle()
 
     def charge(self, heap: int = 0, allowances: int = 0) -> None:
         """Adds what is in use already, which it is too late to refuse, or takes off what is not."""

@@ -270,8 +270,7 @@ class WorkerMachine:
             case events.Signal.HEARTBEAT:
                 self._report_health()
             case events.Measured():
-                self.ledger.overhead = event.overhead
-                self.ledger.settle()
+                self.ledger.measured(event.overhead, store.now)
             case events.Rates():
                 self.health.disk_rate, self.health.network_rate = event.disk, event.network
                 self.health.sent, self.health.reading = event.sent, event.reading
@@ -373,6 +372,7 @@ class WorkerMachine:
             self._regranted_at = now
             self.board.clear()
         store.expire_offers()
+        store.shrink_tables()
         self.store.report_moves()
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()

@@ -90,10 +90,9 @@ class Slots(Pool):
 
     def least_beside(self, slot: Process) -> int:
         """What other processes would hold if this one alone had a task."""
-        fresh = sorted(each.fresh_size for each in self.all if each is not slot)
         lines = filter(None, map(self.setup.lines.get, (0, slot.line)))
         parents = {*slot.lineage(), *(p for e in lines for p in (e.template, e.base))} - {slot}
-        return sum(fresh[: max(self.least - 1, 0)]) + sum(each.held for each in parents if each)
+        return sum(each.held for each in parents if each)
 
     @native
     def begin(self, slot: Process, task: Task, expected: int, /) -> None: ...
@@ -198,6 +197,8 @@ class Slots(Pool):
         self.holders.tick(blocked or paused or self._store.leaving > 0)
         self._sweep()
         self._end_spares(blocked or paused)
+        if not (blocked or self.has_tasks):
+            self._bring_back()
         for slot in [each for each in self.everyone if each.is_idle]:
             keys, slot.kept = {c.key for c in slot.kept}, list(filter(self._store.has, slot.kept))
             if freed := keys - {copy.key for copy in slot.kept}:

@@ -43,15 +43,14 @@ class Pool:
         self.sharing = Sharing(tree, self.setup, self.files, store, count)
         self.holders, self.twins = self.sharing.holders, Twins(tree, store, count)
         self._store, self._ledger = store, store.ledger
+        self._kept = min(count, MOST_FRESH)  # fewer, once a task has needed their memory
         self._start_ahead()
 
     @property
     def least(self) -> int:
         """The processes that it keeps in any case, since a new Python is slow to start."""
         line = self.setup.everyones
-        return (
-            0 if line.template or line.is_importing or line.epoch else min(self.count, MOST_FRESH)
-        )
+        return 0 if line.template or line.is_importing or line.epoch else self._kept
 
     @property
     def free_slots(self) -> int:
@@ -212,8 +211,9 @@ class Pool:
     def evict(self, own: Process | None, is_last_resort: bool) -> bool:
         """Ends an idle process that has grown or is spare, or else an image. False if none is."""
         idle = [each for each in self._idle() if self._is_bloated(each)]
+        others = [each for each in self._idle() if each is not own]
         if len(self.all) > (self.least if is_last_resort else self.count):
-            idle += [each for each in self._idle() if each is not own]
+            idle += others
         if idle:
             self.end(max(idle, key=lambda each: each.allowance))
         elif (
@@ -222,6 +222,9 @@ class Pool:
             or (is_last_resort and self.setup.evict_line(own, self.queue, True))
         ):
             self._sweep()
+        elif is_last_resort and own and others and len(self.all) > 1:
+            self.end(others[0])
+            self._kept = len(self.all)
         else:
             return False
         return True
@@ -301,6 +304,12 @@ class Pool:
             self.short = short
         if short <= 0:
             self._start(holder, line).claim = task
+
+    def _bring_back(self) -> None:
+        """The processes that were ended for a task's sake, as far as they fit."""
+        fitting = max(self._ledger.available, 0) // (2 * size_at_start(None))
+        self._kept = min(max(self._kept, len(self.all) + fitting), self.count, MOST_FRESH)
+        self._start_ahead()
 
     def _start_ahead(self) -> None:
         while len(self.all) + len(self.tree.ending) < self.least:
