@@ -17,10 +17,15 @@ def test_a_whole_pool_waits_for_its_replacement(fleet):
     futures = client.map(os.urandom, [500_000] * 4, pure=False)
     values = client.gather(futures)
     client.submit(time.sleep, 2.5).result()  # a new scheduler waits in any case
-    holders = [each["name"] for each in client.ask("workers") if each["results"]]
     for name in "w0", "w1":
         fleet.processes[name].terminate()
-    eventually(lambda: all("for a worker to take" in fleet.log(name) for name in holders))
+
+    def waits(name):
+        return "for a worker to take" in fleet.log(name)
+
+    # One may hand over to the other, before the scheduler has heard that both are stopping.
+    eventually(lambda: all(waits(e) or fleet.processes[e].poll() == 0 for e in ("w0", "w1")))
+    assert any(waits(name) and fleet.processes[name].poll() is None for name in ("w0", "w1"))
     fleet.worker("new", machine=2)
     assert [fleet.processes[name].wait(60) for name in ("w0", "w1")] == [0, 0]
     assert client.gather([client.submit(bytes, each) for each in futures]) == values

@@ -32,7 +32,7 @@ def test_a_stopping_worker_waits_for_its_disk(fleet, fault):
     with contextlib.suppress(subprocess.TimeoutExpired):
         worker.wait(10)
     disk.write_text("")
-    worker.wait(120)
+    fleet.stop("w0")
     fleet.restart("w0")
     client.submit(abs, -1).result(60)
     assert client.submit(zlib.crc32, model).result(60) == checksum
