@@ -589,3 +589,22 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
     story.say(story.b, workers.Done(ANSWER + 1, 1, 10, 81, 0, 0.1, meaning=meaning))
     story.tell(story.client, clients.Collected(2, [clients.Value(ANSWER + 1, 10, 81, b"", "")]))
     assert story.broken() == expected
+
+
+@pytest.mark.parametrize(
+    ("places", "is_allowed"),
+    [
+        (["b at 9", "a at 1"], True),
+        (["b at 1", "a at 9"], False),
+        (["a at 1", "a at 9"], False),
+        (["a at 1", "b at 2"], False),
+        (["a at 1", "b at 8", "b at 9"], False),
+    ],
+)
+def test_with_no_wire_only_a_task_from_the_sick_machine_may_run_again(places, is_allowed):
+    nodes = [NodePlan(name, name, 256 * MIB, 1, 0) for name in "ab"]
+    record = Record(Plan(0, "sick", nodes, []))
+    record.injected.append(Injected(Fault(5, "slow-disk", "a", "from-halfway", 0, 1), 5))
+    record.executions["job/task"] = [("finished", place) for place in places]
+    check(record)
+    assert ("redone" not in [each.check for each in record.violations]) == is_allowed
