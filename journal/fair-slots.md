@@ -67,6 +67,9 @@ An award takes about 45 µs. I expected few, but parties that were all near thei
 had no tenant. Comparable weights still cost copies; my guess is that a user's results gather on its own workers, and must spread when another's job ends.
 In the second column a small job's p99 fell from 3.5 s to 1.7.
 
+At 16,000 slots a whole census took 100 to 160 ms, so a cycle now looks at 1,500 of them. While reports linger, users of one weight
+with tasks of up to 2 s are one party, as 600 alike users had kept crossing the bounds.
+
 ## What is left
 
 - A user is timed by the mean of its running tasks, so one with both long and brief tasks has one party for both.

@@ -14,6 +14,7 @@ from slackwater.core.scheduler.placement.constraints import avoids, may_move, pr
 from slackwater.core.scheduler.placement.estimate import ending, longest_unbroken
 from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
+from slackwater.core.scheduler.placement.levelling import Levelling
 from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.settling import Settling
@@ -64,6 +65,7 @@ class Placement:
         self.awards = Awards(
             cluster, self._shares, self._lanes, self._backlogs, self._stealing, self._serve_tenant
         )
+        self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs)
         self.pacing = Pacing(cluster)
         self.turns = Turns()
         size_windows(cluster)
@@ -192,6 +194,8 @@ class Placement:
         self._shares.tick(self._cluster.now)
         self._settling.tick()
         self.awards.tick()
+        self._levelling.tick()
+        self._stealing.levelled = self._levelling.sources()
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 

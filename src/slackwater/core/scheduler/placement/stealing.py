@@ -44,6 +44,7 @@ class Stealing:
         self.recalled: dict[int, tuple[Worker, Worker]] = {}  # victim and thief
         self.stuck: set[Worker] = set()
         self.jobs_with_teams: dict[Job, None] = {}
+        self.levelled: set[str] = set()  # machines whose links `Levelling` is filling
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._awaited: dict[tuple[Worker, int], float] = {}  # hot inputs, and since when
         self._served: dict[str, float] = {}  # when each victim will have sent what was stolen
@@ -197,6 +198,8 @@ class Stealing:
         size = missing_bytes((dep for dep in task.deps if not (stolen and dep.hot)), thief)
         copying = (stolen + 1) * size / max(cluster.network_rate, SAME_MACHINE_RATE)
         if is_far and size:  # a machine's workers share its link, so moves queue [one-link]
+            if victim.host in self.levelled:
+                return False
             queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
             copying = queueing + size / (cluster.network_rate * LINK_SHARE)
         asked = sum(_is_served(dep, victim, thief) for dep in task.deps) if size else 0
