@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from heapq import heappop, heapreplace
-from itertools import islice
+from itertools import chain, islice
 
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import may_move
@@ -19,11 +19,13 @@ from slackwater.core.scheduler.placement.tuning import (
     NEGLIGIBLE_INPUT,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
+    SAMPLE,
     SAMPLED_INPUTS,
     SERVING_SECONDS,
     STOLEN_AT_ONCE,
     STUCK_TIMES,
     THIEVES_AT_ONCE,
+    VAIN_SECONDS,
     VICTIMS_TRIED,
 )
 from slackwater.core.state.cluster import Cluster
@@ -165,7 +167,11 @@ class Stealing:
             return True
         sent = list(victim.assigned.values())
         queued = range(len(sent) - 1, victim.slots - 1, -1)
-        return any(self.recall(sent[ahead], ahead, victim, thief) for ahead in queued)
+        for ahead in chain(queued[:SAMPLE], queued[SAMPLE :: 1 + len(queued) // (2 * SAMPLE)]):
+            if self.recall(sent[ahead], ahead, victim, thief):
+                return True
+        self._next_round += VAIN_SECONDS * min(len(queued) // SAMPLE, 3)
+        return False
 
     def move(self, share: Share, victim: Worker, thief: Worker) -> bool:
         """From the far end of a client's queue, so that both workers keep a run of neighbours."""

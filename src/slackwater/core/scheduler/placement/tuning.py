@@ -109,6 +109,7 @@ THIEVES_AT_ONCE = 256
 STOLEN_AT_ONCE = 512  # by one thief
 VICTIMS_TRIED = 3  # by one thief, on its machine and then anywhere
 ROUND_SECONDS_A_WORKER = 1e-4
+VAIN_SECONDS = 0.002  # for each SAMPLE of a long window that no thief wanted: 20 times its cost
 
 # --- Slow workers
 
