@@ -43,3 +43,5 @@ We had expected the scheduler to. But it mostly used half a core.
 - What do a new machine's pages and disk allow a night that keeps 24 GiB under a cap of 16?
 - Do huge pages made ahead, a native worker loop, link processes for few workers and several streams for one copy,
   which one machine can't show, bring the rows above to their goals on 14 machines?
+- `blocks` filled the deciding core for 25 s there, and for 9 with stand-ins. What else does it do? And does
+  levelling remove the tail that one slow machine left?
