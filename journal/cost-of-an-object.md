@@ -131,14 +131,15 @@ Random reads of a hot list of dataclasses (`records`) lost on Python 3.11. Singl
 Pickling an instance gives it a dict, which would pass for a change. So a page that differs first has
 such dicts taken away, and is compared again. We had blamed the checks for the loss, but they were a
 tenth of the tasks' time. More went on copying pages again: a new fork was chosen over an idle one
-that had its copies, which was then ended for lack of memory. 34 to 46 forks became 10.
+that had its copies, which was then ended for lack of memory. 34 to 46 forks became 10. The benchmark
+itself went from 19.7 s beside Dask's 15.7 to 12.0 beside 11.9.
 
 ## Imports
 
 After `head()` on a worker of four slots, the next query took 1.4 to 1.6 s, as three processes that had run
 nothing each imported pandas. They are now replaced once a template has the libraries, and it takes 0.25 s.
 With that, sharing the client's import gains too, where it had gained nothing: a first nested job went
-from 1.1 to 1.4 s to 0.8.
+from 1.1 to 1.4 s to 0.8 to 1.0.
 
 ## What still loses
 
@@ -147,4 +148,4 @@ from 1.1 to 1.4 s to 0.8.
 | `inverted-index`, by 1.5 to 2 times | Each search reads two of an index's sets, but loads all of them. Dask loads nothing | Native sets and records took it from 8 times |
 | Five questions of a persisted bag of dataclasses, on a new cluster, by 1.2 times | Our processes import Dask and NumPy in their first task, and Dask's as they start. Each partition is stored once and loaded twice | It was 14 times, 4.3 before records, and 1.7 before bare tables |
 | `scatter` of 1,000 values, by 1.5 times | Each is written to a disk and sent to two workers | [Packs](saving-in-rounds.md#packs) |
-| A first nested job, by 8 times | Each worker in turn imports Dask and the client, for 0.35 s | Importing ahead would cost every worker's memory, and come before set-up has set its variables |
+| A first nested job, by 8 to 14 times | Each worker in turn imports Dask and the client, for 0.35 s | Importing ahead would cost every worker's memory, and come before set-up has set its variables |

@@ -105,3 +105,15 @@ def test_only_servers_of_one_etcd_are_used_and_its_alarm_is_named(etcd, tmp_path
         store._call("maintenance/alarm", action="ACTIVATE", alarm="NOSPACE", memberID=1)
         with pytest.raises(ConnectionError, match="NOSPACE"):
             store.mark(began, Head(1, 1, 1))
+
+
+def test_small_literals_outlast_the_leader_and_the_workers(etcd, tmp_path):
+    pair = Pair(etcd, tmp_path)
+    with Client(pair.address, token=TOKEN, set_as_default=False) as client:
+        client.wait_for_workers(2)
+        first, values = pair.protected(client), [os.urandom(70_000) for _ in range(90)]
+        futures = client.scatter(values)[::3]
+        assert any((tmp_path / str(1 - first) / "blobs").glob("*.pack"))
+        for name in "worker 0", "worker 1", first:
+            pair.signal(name, signal.SIGKILL)
+        assert client.gather(futures) == values[::3]

@@ -82,9 +82,10 @@ static int expand(struct walk *walk, Object *object) {
     if (kind & LIST) failed |= watch_mark(watch, TABLES, (uintptr_t)list->items, 8 * list->length);
     if (kind & SET) failed |= watch_mark(watch, TABLES, (uintptr_t)set->table, 16 * (set->mask + 1));
     if (kind & DICT) failed |= watch_dict(object);
-    /* Since 3.13 an instance sets these and tells no watcher. The first byte counts them. */
+    /* Since 3.13 an instance sets these and tells no watcher. The first byte counts them, and
+     * their order follows them. */
     uint8_t *values = kind & DICT && Py_Version >= 0x030D0000 ? ((Dict *)object)->values : NULL;
-    if (values) failed |= watch_mark(watch, TABLES, (uintptr_t)values, 8 + 8 * *values);
+    if (values) failed |= watch_mark(watch, TABLES, (uintptr_t)values, 8 + 9 * *values);
     Traverse *traverse = PyType_GetSlot(object->type, TP_TRAVERSE);
     walk->keeps_leaves = values || (kind != FIXED && (kind & 0xFF) != (BODY | DICT));
     if (UNDONE(kind) && UNDONE(kind) == SIZE_OF(kind)) walk->keeps_leaves = 0;
