@@ -50,7 +50,7 @@ The simulator's tasks can wait like this too, and it checks that no more run tha
 
 A process's first S3 client took 14 MiB and 0.26 s under a profiler, over half of it in finding and
 parsing botocore's JSON. The template now does that part. 400 reads in a user's own tasks, on 64 slots,
-took 12.0 s once before, and 7.3 and 9.9 s after. Dask took 9.9. Each process still loads the certificates.
+took 12.0 s once before, and 7.3, 9.9 and 10.9 s after. Dask took 9.9. Each process still loads the certificates.
 
 ## What gains nothing
 
