@@ -62,9 +62,10 @@ Runs of one version differed by a quarter in the first figure. The first two row
 | Stealing only small or stuck inputs, and recalling only long tasks | 20 / 19 / 17.3 | 92 / 20 / 23.6 |
 | And a party keeps what it is due | 18 / 16 / 17.8 | 79 / 17 / 23.9 |
 | And users due 16 slots share a party up to 2 s | | 68 / 17 / 24.4 |
+| And those share one whatever their weights | 17 / 6 / 16.4 | |
 
 An award takes about 45 µs. I expected few, but parties that were all near their dues kept taking slots from each other, and most workers
-had no tenant. Comparable weights still cost copies; my guess is that a user's results gather on its own workers, and must spread when another's job ends.
+had no tenant. A contest among comparable weights cost copies; my guess is that a user's results gather on its own workers, and must spread when another's job ends.
 In the second column a small job's p99 fell from 3.5 s to 1.7.
 
 At 16,000 slots a whole census took 100 to 160 ms, so a cycle now looks at 1,500 of them. While reports linger, users of one weight
@@ -72,6 +73,8 @@ with tasks of up to 2 s are one party, as 600 alike users had kept crossing the 
 
 ## What is left
 
+- The last row trades exactness for speed. In one party, a user due 20 of 80 slots had 19.9 with tasks as long as the other's, and 28.6 with tasks four times as long.
+  It also took 200 users of two weights, on 8,000 slots, from 22 / 94 / 31.5 to 19 / 59 / 28.8. With no census they took 18 / 59 / 26.8.
 - A user is timed by the mean of its running tasks, so one with both long and brief tasks has one party for both.
 - Nobody knows a new task's length, so a newcomer's first may go ahead and then last an hour. A least prevents that.
 - A worker that several parties share has no queue, unless one of them has brief tasks, so its inputs are not fetched early.

@@ -17,7 +17,7 @@ from slackwater.core.state.users import User
 
 @dataclass(slots=True, eq=False)
 class Party:
-    """One user, or all of one weight whose tasks are about equally short: see `dues`."""
+    """One user, or several whose tasks are about equally short: see `Shares._party_for`."""
 
     weight: float
     least: int = 0
@@ -96,14 +96,15 @@ class Shares:
     def _party_for(self, user: UserShare) -> Party:
         length = bisect_left((BRIEF_TASK, SHORT_TASK, SOON_FREE), user.seconds)
         length *= not self.is_pressed
-        is_large = self.is_pressed or self.slots_due(user) >= MANY_SLOTS
-        longest = SOON_FREE if is_large else SHORT_TASK
+        has_many = self.slots_due(user) >= MANY_SLOTS
+        longest = SOON_FREE if has_many or self.is_pressed else SHORT_TASK
         if user.seconds > longest or user.own.least or user.own.most < inf:
             return user.own
-        if not user.seconds and (longer := self._common.get((user.weight, 1))):
+        weight = 0.0 if has_many else user.weight  # counts that are large can be weighed
+        if not user.seconds and (longer := self._common.get((weight, 1))):
             length = int(longer.seconds > 0)  # no contest begins over tasks of unknown length
-        if (party := self._common.get((user.weight, length))) is None:
-            party = self._common[user.weight, length] = Party(user.weight)
+        if (party := self._common.get((weight, length))) is None:
+            party = self._common[weight, length] = Party(user.weight)
         return party
 
     def regroup(self, ready: Collection[UserShare]) -> None:
