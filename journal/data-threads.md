@@ -36,3 +36,27 @@ five copies and three hashes, for six and four. A worker's own sections go strai
 Sections in memory are still copied to a buffer, since their blocks aren't pinned. That uses `pread`:
 reading freed pages through the map would bring them back, outside the ledger. Cutting a block straight
 into the arena would save one more copy, and was not built.
+
+Large sections in memory have [since](copies-of-a-block.md) lost two of those copies.
+
+## A table of 1 GiB on real machines
+
+Each worker logged when each eighth arrived, and from whom. Two runs each, two workers a machine.
+The last columns are plain TCP, with every machine sending to the next.
+
+| Machines | Links a receiver | Job, s | One stream, MiB/s | Four streams |
+|---|---|---|---|---|
+| 6 | 1 | 11.4, 9.9 | 114 to 185 | 164 to 276 |
+| 14 | 4, in stripes of 1 MiB (`6af5f002`) | 23.2, 23.5 | 76 to 236 | 84 to 278 |
+
+On six machines the chain ran at about 130 MiB/s, which is one stream's speed. So we guessed that
+stripes would give half as much again. They did not: the first hop still ran at 125 to 140 MiB/s,
+and a relay used about twice the CPU time. They were removed. The two rows are of different
+hosts, so this shows no gain, and not that there can be none.
+
+The logs showed a larger loss. The hosts of five machines took 17 to 69 core-seconds from each, and
+the chain behind them ran at 55 MiB/s. Each slot there held one task, which waited for the table while
+the holders had nothing left to do: on six machines for the last 2.8 and 3.9 s. Stealing took only
+tasks beyond a worker's slots. Now a task that has waited a second for a hot input goes to an idle
+holder, and the copy goes on. A simulated job of 200 short tasks on six machines no longer takes the
+link's 7.9 s.
