@@ -9,8 +9,7 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.net import channel as channel_module
-from slackwater.net.bulk import THREADED_BYTES, InFile, Threads
-from slackwater.system.linux import memfd_create
+from slackwater.net.bulk import THREADED_BYTES, Threads
 
 NUMBER = msgspec.msgpack.Decoder(int)
 SIZES = [0, 1, 4_096, 16_385, THREADED_BYTES - 1, THREADED_BYTES, 300_000, MIB + 1, 5 * MIB]
@@ -46,19 +45,6 @@ async def test_either_end_may_have_threads_while_bytes_go_both_ways(net, tls, th
             assert got == told == whole
 
     await asyncio.gather(send(near), receive(far), send(far), receive(near))
-
-
-@pytest.mark.parametrize("threads", [None, Threads(1)], ids=["loop", "thread"])
-async def test_ranges_of_a_file_are_sent_among_other_bytes(net, tls, threads):
-    near, far = await net.pair(tls)
-    rng, near.threads = random.Random(0), threads
-    data, sizes = rng.randbytes(6 * MIB), rng.choices(SIZES, k=30)
-    cuts = [slice(at := rng.randrange(MIB), at + size) for size in sizes]
-    with open(memfd_create("data"), "wb", 0) as file:
-        wholes = memoryview(data), InFile(file.fileno(), range(file.write(data)))
-        parts, got = [rng.choice(wholes)[cut] for cut in cuts], bytearray(sum(sizes))
-        await asyncio.gather(near.send_bytes(*parts), far.receive_into(memoryview(got)))
-    assert got == b"".join(data[cut] for cut in cuts)
 
 
 async def test_a_peer_that_stops_reading_keeps_no_thread_from_the_others(net, tls):

@@ -72,33 +72,6 @@ class Holder:
             theirs.abort()
 
 
-def is_intact(got):
-    (arriving := sections.blocks.Arriving(memoryview(got))).seen(len(got))
-    return arriving.is_intact
-
-
-def pieces_of(got):
-    return sorted((bytes(data), check) for data, check in sections.blocks.contents(memoryview(got)))
-
-
-def test_a_block_that_takes_anothers_place_is_not_taken_for_it(tmp_path, monkeypatch):
-    holder, in_file = Holder(tmp_path, 0), sections.InFile
-
-    def replace_block(descriptor, places):
-        holder.unload(next(c for c in holder.copies if 0 < places[0] - c.disk < c.size))
-        other = sections.FRAME.pack(len(places), xxh3_64_intdigest(bytes(len(places))))
-        holder.arena.view(places[0] - len(other), len(other))[:] = other
-        return in_file(descriptor, places)
-
-    async def main():
-        assert not is_intact(await holder.served(1, checked=False))
-        assert await holder.served(1, checked=True) == steps.section(holder.blocks, 1)
-
-    monkeypatch.setattr(sections, "InFile", replace_block)
-    asyncio.run(main())
-    assert not any(isinstance(each, Doubted) for each in holder.events)
-
-
 @pytest.mark.parametrize("seed", range(3))
 def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monkeypatch, seed):
     holder, move, rng = Holder(tmp_path, seed), sections.move_ranges, random.Random(seed)
@@ -112,10 +85,7 @@ def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monk
     async def main():
         for section in range(4):
             expected = steps.section(holder.blocks, section)
-            if not is_intact(got := await holder.served(section, checked=section % 2 == 1)):
-                assert seed and section % 2 == 0
-                got = await holder.served(section, checked=True)
-            assert pieces_of(got) == pieces_of(expected)
+            assert await holder.served(section, checked=section % 2 == 1) == expected
             assert await holder.copied(section) == expected
 
     monkeypatch.setattr("slackwater.net.bulk.BUSY_SHARE", -1 if seed else 2)

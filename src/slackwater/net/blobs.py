@@ -10,7 +10,6 @@ import xxhash
 from msgspec.msgpack import Decoder
 
 from slackwater.config.limits import KIB, STALL_SECONDS
-from slackwater.net.bulk import Part
 from slackwater.net.channel import Channel
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.transfers import ABSENT, BUSY, Blob
@@ -69,7 +68,7 @@ async def receive_result(
 async def send_slowly(
     channel: Channel,
     size: int | Callable[[], int],
-    pieces: AsyncIterator[memoryview | list[Part]],
+    pieces: AsyncIterator[memoryview | list[memoryview]],
 ) -> None:
     """Sends a result from a source that may be slow, without ever looking dead.
 
@@ -98,7 +97,7 @@ async def send_slowly(
                     channel.write(bytes(held))
                 *others, last = parts = piece if isinstance(piece, list) else [piece]
                 left -= sum(map(len, parts))
-                held[:] = bytes(last[-_HELD_BACK:]) if left else b""
+                held[:] = last[-_HELD_BACK:] if left else b""
                 await channel.send_bytes(*others, last[: len(last) - len(held)])
             timer = loop.call_later(1, show_life)
     finally:

@@ -13,7 +13,6 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
 from itertools import islice
 from typing import Any, TypeVar
 
@@ -33,28 +32,6 @@ PATIENCE_MILLISECONDS = 2
 MOST_PARTS = 64  # in one call
 
 
-@dataclass(slots=True)
-class InFile:
-    """Bytes of a file in memory. A plain link lends its pages, so they may change on their way."""
-
-    descriptor: int
-    places: range
-
-    def __len__(self) -> int:
-        return len(self.places)
-
-    nbytes = property(__len__)
-
-    def __getitem__(self, part: slice) -> InFile:
-        return InFile(self.descriptor, self.places[part])
-
-    def __bytes__(self) -> bytes:
-        return os.pread(self.descriptor, len(self), self.places.start)
-
-
-Part = memoryview | InFile
-
-
 class Turn:
     """On the event loop it is one step, and waits for nothing."""
 
@@ -64,7 +41,7 @@ class Turn:
         self._crew = crew
         self._deadline = 0.0
 
-    def send(self, parts: deque[Part], count: Callable[[int], None]) -> bytes:
+    def send(self, parts: deque[memoryview], count: Callable[[int], None]) -> bytes:
         """Takes bytes off `parts`. Gives what the transport must still send for them."""
         taken, left = 0, b""
 
@@ -80,11 +57,12 @@ class Turn:
         while (parts and (taken < STEP_BYTES or self._goes_on())) or left:
             try:
                 if self._tls is None:
-                    take(self._write(parts))
+                    first = parts[0][:STEP_BYTES]
+                    others = islice(parts, 1, MOST_PARTS if len(first) < STEP_BYTES else 1)
+                    take(os.writev(self._descriptor, [first, *others]))
                     continue
                 if not left:
-                    first = parts[0][:SEALED_BYTES]
-                    left = self._tls.seal(bytes(first) if isinstance(first, InFile) else first)
+                    left = self._tls.seal(first := parts[0][:SEALED_BYTES])
                     take(len(first))
                 left = left[os.write(self._descriptor, left) :]
             except BlockingIOError:
@@ -94,16 +72,6 @@ class Turn:
                         take(len(left := bytes(parts[0][:SEALED_BYTES])))
                     break
         return left
-
-    def _write(self, parts: deque[Part]) -> int:
-        if isinstance(first := parts[0][:STEP_BYTES], InFile):
-            return os.sendfile(self._descriptor, first.descriptor, first.places.start, len(first))
-        views = [first]
-        for part in islice(parts, 1, MOST_PARTS if len(first) < STEP_BYTES else 1):
-            if isinstance(part, InFile):
-                break
-            views.append(part)
-        return os.writev(self._descriptor, views)
 
     def receive(self, target: memoryview, filled: int, seen: Seen) -> int:
         """Gives how far `target` is then filled. The loop is left to find a closed link."""

@@ -17,7 +17,7 @@ from typing import Any, Protocol, TypeVar, cast
 import msgspec
 
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, STALL_SECONDS
-from slackwater.net.bulk import STEP_BYTES, InFile, Part, Seen, Threads, Turn
+from slackwater.net.bulk import STEP_BYTES, Seen, Threads, Turn
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
@@ -152,9 +152,9 @@ class Channel(asyncio.BufferedProtocol):
         if self._failure is None and not self._transport.is_closing():
             (self._tls or self._transport).write(data)
 
-    async def send_bytes(self, *views: Part) -> None:
+    async def send_bytes(self, *views: memoryview) -> None:
         """Sends raw bytes. However this ends, nothing refers to the views afterwards."""
-        parts = deque(v if isinstance(v, InFile) else v.cast("B") for v in views if v.nbytes)
+        parts = deque(view.cast("B") for view in views if view.nbytes)
         try:
             while parts:
                 await self.drain()

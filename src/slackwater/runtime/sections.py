@@ -1,9 +1,8 @@
 """Reads sections of a worker's blocks, from memory or disk, without bringing a block back.
 
-Nothing is pinned, or the blocks that every output needs could never be evicted. Each section is
-sent with the checksum from its block's index, and whoever gathers it checks it. If that fails, as
-when a block has moved under its sender, they ask for checked bytes. Those are copied first, and
-copied again if the block has moved meanwhile.
+Nothing is pinned, or the blocks that every output needs could never be evicted. What has moved
+while it was read is read again. Each section is sent with the checksum from its block's index, and
+whoever gathers it checks it.
 """
 
 from __future__ import annotations
@@ -13,7 +12,7 @@ import contextlib
 import mmap
 import threading
 from collections import OrderedDict
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -28,7 +27,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
-from slackwater.net.bulk import InFile, Part, Threads
+from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
@@ -45,8 +44,6 @@ BUFFERS = range(4, 17)  # so many reads of the disk can be under way
 BUFFER_BYTES = range(256 * KIB, MIB + 1)
 USUAL_BUFFERS = 8  # there are more only once they are as large as can be
 LEAST_UNMOVED = 64 * KIB  # a span of this size is sent from where the disk put it
-LEAST_IN_PLACE = 64 * KIB  # and such a piece from the arena
-MOST_IN_PLACE = 4 * MIB  # that are sent without a new look at where their blocks are
 ADMITTED_ONE_IN = 16  # of the indexes that come to a full cache
 
 Section = tuple[Copy, int, int, int]  # a block, its start and end there, and its checksum
@@ -156,7 +153,7 @@ class Sections:
     async def serve(self, channel: Channel, request: GetSections) -> None:
         size = 0
 
-        async def parts() -> AsyncGenerator[list[Part], None]:
+        async def parts() -> AsyncGenerator[list[memoryview], None]:
             nonlocal size
             try:
                 pieces, size = await self.locate(request.section, request.blocks)
@@ -164,33 +161,14 @@ class Sections:
                 return
             if not pieces:
                 yield [memoryview(b"")]
-            if not request.checked:
-                for some in self._in_place(pieces, pieces := []):
-                    yield some
             async with contextlib.aclosing(
                 self._read(pieces, request.checked, channel.threads)
             ) as read:
                 async for part in read:
-                    yield [*part]
+                    yield part
 
         async with contextlib.aclosing(parts()) as source:
             await send_slowly(channel, lambda: size, source)
-
-    def _in_place(self, pieces: list[Section], others: list[Section]) -> Iterator[list[Part]]:
-        """The large pieces that are in memory as their turn comes. Adds the rest to `others`."""
-        parts, size = list[Part](), 0
-        for copy, start, end, checksum in pieces:
-            if not copy.ready or end - start < LEAST_IN_PLACE:
-                others.append((copy, start, end, checksum))
-                continue
-            places = range(copy.offset + start + FRAME.size, copy.offset + end)
-            parts.append(memoryview(FRAME.pack(len(places), checksum)))
-            parts.append(InFile(self._arena.descriptor, places))
-            if (size := size + end - start) >= MOST_IN_PLACE:
-                yield parts
-                parts, size = [], 0
-        if parts:
-            yield parts
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
         """The pieces that are not empty, and their length. Raises OSError."""
