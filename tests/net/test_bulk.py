@@ -16,8 +16,8 @@ SIZES = [0, 1, 4_096, 16_385, THREADED_BYTES - 1, THREADED_BYTES, 300_000, MIB +
 
 
 @pytest.fixture(autouse=True)
-def busy_loop(monkeypatch):
-    monkeypatch.setattr("slackwater.net.bulk.BUSY_SHARE", -1)
+def plain_bytes_on_threads(monkeypatch):
+    monkeypatch.setattr("slackwater.net.bulk.PLAIN_THREADED_BYTES", THREADED_BYTES)
 
 
 @pytest.mark.parametrize("threaded", ["sender", "receiver", "sender and receiver"])

@@ -51,7 +51,7 @@ class Holder:
 
     async def copied(self, section):
         pieces, size = await self.sections.locate(section, self.wanted)
-        await self.sections.copy(pieces, memoryview(got := bytearray(size)), Threads(1))
+        await self.sections.copy(pieces, memoryview(got := bytearray(size)))
         return got
 
     async def served(self, section, checked):
@@ -88,7 +88,7 @@ def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monk
             assert await holder.served(section, checked=section % 2 == 1) == expected
             assert await holder.copied(section) == expected
 
-    monkeypatch.setattr("slackwater.net.bulk.BUSY_SHARE", -1 if seed else 2)
+    monkeypatch.setattr("slackwater.net.bulk.PLAIN_THREADED_BYTES", MIB // 8 if seed else 99 * MIB)
     monkeypatch.setattr(sections, "move_ranges", evict_and_move)
     asyncio.run(main())
 

@@ -23,8 +23,7 @@ T = TypeVar("T")
 Seen = Callable[[int], None]  # told how many bytes have arrived so far, on any thread
 
 THREADED_BYTES = 192 * KIB  # for less, the hand-over costs the loop as much as the work
-ALWAYS_THREADED_BYTES = 32 * MIB
-BUSY_SHARE, BUSY_SECONDS = 0.6, 0.05  # of a core, lately, past which the loop hands more over
+PLAIN_THREADED_BYTES = 32 * MIB
 STEP_BYTES = MIB  # which are still in cache when they are checksummed
 SEALED_BYTES = 64 * KIB  # at once, and so the most that wait in the transport
 TURN_SECONDS = 0.02
@@ -142,13 +141,7 @@ class Threads:
     def __init__(self, each: int) -> None:
         self.each = each
         self.sending, self.receiving = Crew(each, "sender"), Crew(each, "receiver")
-        self._looked_at = self._used = self._load = 0.0
 
     def should_move(self, size: int, encrypted: bool = False) -> bool:
-        """A thread must wait for a core, so the loop copies plain bytes itself while it can."""
-        if size < THREADED_BYTES:
-            return False
-        if (passed := time.monotonic() - self._looked_at) > BUSY_SECONDS:
-            earlier, self._used = self._used, time.thread_time()
-            self._looked_at, self._load = self._looked_at + passed, (self._used - earlier) / passed
-        return encrypted or size >= ALWAYS_THREADED_BYTES or self._load > BUSY_SHARE
+        """A thread must wait for a core and for the GIL, so the loop copies plain bytes itself."""
+        return size >= (THREADED_BYTES if encrypted else PLAIN_THREADED_BYTES)

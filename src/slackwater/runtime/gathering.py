@@ -143,7 +143,7 @@ class Gathering:
         try:
             pieces, size = await self._sections.locate(section, wanted)
             start = progress.claim(size)
-            await self._sections.copy(pieces, self._view(progress, start, size), self._threads)
+            await self._sections.copy(pieces, self._view(progress, start, size))
         except OSError:
             return False
         progress.regions.append((start, size))

@@ -27,7 +27,6 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.exchange import blocks
 from slackwater.exchange.blocks import FRAME, Bytes
 from slackwater.net.blobs import send_slowly
-from slackwater.net.bulk import Threads
 from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
@@ -161,9 +160,7 @@ class Sections:
                 return
             if not pieces:
                 yield [memoryview(b"")]
-            async with contextlib.aclosing(
-                self._read(pieces, request.checked, channel.threads)
-            ) as read:
+            async with contextlib.aclosing(self._read(pieces, request.checked)) as read:
                 async for part in read:
                     yield part
 
@@ -182,18 +179,14 @@ class Sections:
         await self._visit_indexes(wanted, add)
         return pieces, sum([end - start for _, start, end, _ in pieces])
 
-    async def copy(self, pieces: list[Section], target: memoryview, threads: Threads) -> None:
+    async def copy(self, pieces: list[Section], target: memoryview) -> None:
         """Lays the pieces end to end, and checks them. Raises OSError."""
-        async with contextlib.aclosing(self._read(pieces, True, threads, target)) as batches:
+        async with contextlib.aclosing(self._read(pieces, True, target)) as batches:
             async for _ in batches:
                 pass
 
     async def _read(
-        self,
-        pieces: list[Section],
-        checked: bool,
-        threads: Threads | None,
-        target: memoryview | None = None,
+        self, pieces: list[Section], checked: bool, target: memoryview | None = None
     ) -> AsyncGenerator[list[memoryview], None]:
         """Yields the pieces' bytes, a buffer's worth at a time. Raises OSError."""
         digest, reached = xxh3_64(), (0, 0)
@@ -202,7 +195,7 @@ class Sections:
                 into, hashed = buffer if target is None else target, digest.copy()
                 batch, then = self._plan(buffer, into, pieces, *reached)
                 finish = partial(_finish, into, batch.spans, hashed if checked else None)
-                damaged = await self._carry_out(buffer, batch, finish, threads)
+                damaged = await self._carry_out(buffer, batch, finish)
                 if batch.has_moved():
                     continue
                 if damaged is not None:
@@ -254,11 +247,7 @@ class Sections:
         return batch, (count, done)
 
     async def _carry_out(
-        self,
-        buffer: memoryview,
-        batch: _Batch,
-        finish: Callable[[], Copy | None],
-        threads: Threads | None = None,
+        self, buffer: memoryview, batch: _Batch, finish: Callable[[], Copy | None]
     ) -> Copy | None:
         """A read of the disk may hang. Once this has ended, it only ever fills the buffer."""
         leave = threading.Lock()  # to write anywhere else
@@ -276,7 +265,7 @@ class Sections:
             finally:
                 leave.release()
 
-        if not (batch.from_disk or (threads and threads.should_move(sum(batch.from_arena[1::3])))):
+        if not batch.from_disk:
             return work()
         working = self._filling[id(buffer)] = self._readers.submit(work)
         try:
