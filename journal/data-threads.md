@@ -24,7 +24,9 @@ for each record of 16 KiB. It has not been measured on many machines.
 
 At first every transfer of 192 KiB went to a thread. With all 32 cores taken, each hand-over waits for
 one: half of `anomalies` waited 223 slot-seconds for sections against 112 with no threads, and took
-29.5 s against 27.1. Plain bytes now go to threads only from 32 MiB, or while the loop is 60% busy.
+29.5 s against 27.1. Plain bytes then went to threads only from 32 MiB, or while the loop was 60% busy.
+That second rule lost too, even with cores to spare: 8 workers gathered 8 GiB in 2.4 s with it, twice,
+and in 1.7 and 1.8 without. It is gone.
 
 ## Touches of an exchanged byte
 
@@ -36,8 +38,6 @@ five copies and three hashes, for six and four. A worker's own sections go strai
 Sections in memory are still copied to a buffer, since their blocks aren't pinned. That uses `pread`:
 reading freed pages through the map would bring them back, outside the ledger. Cutting a block straight
 into the arena would save one more copy, and was not built.
-
-Large sections in memory have [since](copies-of-a-block.md) lost two of those copies.
 
 ## A table of 1 GiB on real machines
 

@@ -69,7 +69,7 @@ another band's memory. It is not built. Reading, smoothing and forecasting alone
 
 The first pass needs four days of each series, and exchanges all. Pushing that slice through the rechunk
 is not built either: Dask gives a merged block the type of its first piece, or a mask if any has one,
-so leaving pieces out could change a result.
+so leaving pieces out could change a result. A later design [crops them](crops.md).
 
 ## Other jobs
 
