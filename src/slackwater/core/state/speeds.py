@@ -199,6 +199,7 @@ class Speeds:
         self._deliveries = _Deliveries(lambda health: health.spilled + health.read_back)
         self._poor_disks: set[str] = set()
         self._senders = _Senders()
+        self._suspects: dict[Worker, Group] = {}  # by one task of that group, and nothing else
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
@@ -207,9 +208,18 @@ class Speeds:
         """Learns from a finished task. Returns how long it would have taken on most workers."""
 
     def _name_slow_task(self, worker: Worker, group: Group, times: float) -> None:
+        self._suspects[worker] = group
         if len(named := group.job.slowed_by) < MOST_NAMED:
             took = f"took {times:.0f} times as long as those like it"
             named.setdefault(worker.host, f"one task on {worker.name}, which {took}")
+
+    def _acquit(self) -> None:
+        """One slow task may itself be to blame, so it keeps only its siblings from its worker."""
+        for worker in [each for each, group in self._suspects.items() if not group.active]:
+            del self._suspects[worker]
+            if worker.one_slow_task and worker.alive:
+                worker.pace = min(worker.pace, 2 * self._typical)
+                self._judge_pace(worker)
 
     def _judge_pace(self, worker: Worker) -> None:
         slow = worker.slow
@@ -239,6 +249,7 @@ class Speeds:
     def review(self) -> None:
         """Called once a policy cycle. It looks at no worker of an idle, healthy cluster."""
         cluster, now = self._cluster, self._cluster.now
+        self._acquit()
         when, finished = self._reviewed
         is_idle = finished == cluster.totals.tasks_finished and not self._senders.readers
         if now - when < REVIEW_SECONDS:
