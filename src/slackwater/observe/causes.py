@@ -11,13 +11,17 @@ from collections.abc import Callable
 from math import fsum
 
 from slackwater.observe.job_notes import (
+    WAITING,
     errors_text,
+    io_text,
     is_short_of_cores,
+    is_thrashing,
     obstacle_text,
     straggler_text,
+    thrashing_text,
 )
 from slackwater.observe.text import count_text, seconds_text, size_text
-from slackwater.protocol.views import GroupReport, Report, SlotTime, TaskTime
+from slackwater.protocol.views import GroupReport, JobView, Report, SlotTime, TaskTime
 
 WAITS = ("memory", "disk", "copies", "starting", "turn", "silent", "dispatch")
 RUNNING = ("running", "narrow")
@@ -129,8 +133,8 @@ def _main_cause(report: Report) -> tuple[str, str]:
         sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
     if running > shares[causes[0]]:
         sentence += f" Tasks ran for {running:.0%}."
-    if causes[0] != "running" and running >= NOTABLE and is_short_of_cores(job):
-        sentence += f" {FULL_CORES}"
+    if causes[0] not in RUNNING and running >= NOTABLE and (limit := _limit(report)):
+        sentence += f" {limit}"
     return causes[0], sentence
 
 
@@ -166,15 +170,30 @@ def _each(group: GroupReport) -> str:
 
 def _running(report: Report) -> str:
     group = _most(report, lambda group: max(group.seconds, group.slot_time.running))
-    if is_short_of_cores(job := report.job):
-        advice = FULL_CORES
-    elif job.straggler and job.straggler.task.running:
-        advice = "More slots would help the rest."
-    elif job.on_full_cores is None:
-        advice = "More slots would help, if there are cores for them."
-    else:
-        advice = "More slots would help."
-    return f", most of all {_each(group)}. {advice}"
+    return f", most of all {_each(group)}. {_limit(report) or _more_slots(report.job)}"
+
+
+def _limit(report: Report) -> str:
+    """Why more slots would not help, if that has been seen."""
+    job = report.job
+    is_straggling = job.straggler and job.straggler.task.running
+    if is_straggling and any(step.idle > step.running for step in report.timeline[-2:]):
+        return "Slots now stand idle, so more would not help."
+    if is_short_of_cores(job):
+        return FULL_CORES
+    if job.in_io >= WAITING:
+        return f"{io_text(job)}, so a faster disk or less I/O would help more than slots."
+    return ""
+
+
+def _more_slots(job: JobView) -> str:
+    if job.straggler and job.straggler.task.running:
+        return "More slots would help the rest."
+    if job.on_full_cores is None:
+        return "More slots would help, if there are cores for them."
+    if job.asleep + job.in_io >= WAITING:
+        return "They mostly wait, so more slots would help unless what they wait for is the limit."
+    return "More slots would help."
 
 
 def _narrow(report: Report) -> str:
@@ -202,7 +221,8 @@ def _disk(report: Report) -> str:
 
 
 def _copies(report: Report) -> str:
-    return f", most of all for {_most(report, lambda group: group.slot_time.copies).name}."
+    again = f" {thrashing_text(report.job)}" if is_thrashing(report.job) else ""
+    return f", most of all for {_most(report, lambda group: group.slot_time.copies).name}.{again}"
 
 
 def _tiny(report: Report) -> str:

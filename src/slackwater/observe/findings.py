@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 from collections import defaultdict
+from heapq import nlargest
 
-from slackwater.observe.job_notes import obstacle_text
+from slackwater.observe.job_notes import is_thrashing, obstacle_text, thrashing_text
 from slackwater.observe.text import count_text, seconds_text, size_text
-from slackwater.protocol.views import Status, WorkerView
+from slackwater.protocol.views import JobView, Status, WorkerView
 
 MOST_REASONS = 3
-NOTABLE_REFETCH_SHARE = 0.1
 
 
 def used_share(worker: WorkerView) -> float:
@@ -32,26 +32,27 @@ def problems(status: Status) -> list[str]:
     if store := status.store:
         found += [f"The store is failing: {store.error}."] if store.error else []
         found += [f"{w} can't write to the store: {e}." for w, e in store.worker_errors.items()]
-    if status.totals.policy_errors:
+    if failing := ", ".join(status.failing_policies):
         failures = count_text(status.totals.policy_errors, "time")
-        found.append(f"Policies have failed {failures}; see the scheduler's log.")
+        found.append(f"Policies have failed {failures}, lately {failing}; see the scheduler's log.")
     return found
 
 
 def remarks(status: Status) -> list[str]:
     """What a working cluster does when a machine is slow, or memory is short."""
-    totals, found = status.totals, _slow_machines(status.workers) + _pauses(status.workers)
+    found = _slow_machines(status.workers) + _pauses(status.workers)
     if spilling := [worker for worker in status.workers if worker.on_disk]:
         on_disk = size_text(sum(worker.on_disk for worker in spilling))
         found.append(f"{on_disk} is on the disks of {count_text(len(spilling), 'worker')}.")
         if status.users and (user := status.users[0]).kept:
             found[-1] += f" {user.name} keeps the most: {size_text(user.kept)}."
-    if totals.bytes_refetched > NOTABLE_REFETCH_SHARE * totals.bytes_copied:
-        found.append(
-            f"{size_text(totals.bytes_refetched)} of the {size_text(totals.bytes_copied)} copied "
-            "so far went to workers that had dropped it: hot results may not fit together."
-        )
-    return found
+    return found + _thrashing(status.jobs)
+
+
+def _thrashing(jobs: list[JobView]) -> list[str]:
+    running = [job for job in jobs if job.state == "running" and is_thrashing(job)]
+    worst = nlargest(MOST_REASONS, running, lambda job: job.bytes_refetched)
+    return [f"Job {job.id} of {job.user}: {thrashing_text(job)}" for job in worst]
 
 
 def _obstacles(status: Status) -> list[str]:

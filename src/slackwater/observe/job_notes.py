@@ -4,10 +4,12 @@ from __future__ import annotations
 
 from msgspec import Struct
 
-from slackwater.observe.text import count_text, seconds_text
+from slackwater.observe.text import count_text, seconds_text, size_text
 from slackwater.protocol.views import JobError, JobView, Obstacle, Straggler
 
 SHORT_OF_CORES = 0.6  # of its running tasks, computing where no core was spare
+WAITING = 0.5  # of its running tasks, in one kind of wait
+THRASHING = 0.1  # of the bytes copied for it, that were copied again
 MOST_LISTED_ERRORS = 3  # in a list of jobs, or a sentence
 
 
@@ -32,6 +34,8 @@ def notes_on(job: JobView) -> Notes:
         remarks.append(straggler_text(straggler))
     elif is_short_of_cores(job):
         remarks.append(f"The cores {'are' if job.state == 'running' else 'were'} the limit.")
+    elif job.in_io >= WAITING:
+        remarks.append(f"{io_text(job)}.")
     return Notes(state_text(job), progress_text(job), faults, remarks)
 
 
@@ -49,6 +53,22 @@ def progress_text(job: JobView) -> str:
 
 def is_short_of_cores(job: JobView) -> bool:
     return (job.on_full_cores or 0.0) >= SHORT_OF_CORES
+
+
+def is_thrashing(job: JobView) -> bool:
+    return job.bytes_refetched > THRASHING * job.bytes_copied
+
+
+def thrashing_text(job: JobView) -> str:
+    return (
+        f"{size_text(job.bytes_refetched)} of the {size_text(job.bytes_copied)} copied for it "
+        "went to workers that had dropped it: hot results may not fit together."
+    )
+
+
+def io_text(job: JobView) -> str:
+    wait = "wait" if job.state == "running" else "waited"
+    return f"Its tasks {wait} for disk I/O {job.in_io:.0%} of the time"
 
 
 def straggler_text(straggler: Straggler) -> str:

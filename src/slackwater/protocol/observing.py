@@ -67,6 +67,7 @@ class Sighting(Record):
     key: int = 0  # of the one that has been in one step for longest, if that is long
     step: str = ""  # its name, unless its process is too deep in C to say
     seconds: float = 0.0
+    in_io: int = 0  # those looked at that waited for a disk
 
 
 class Seen(Message):

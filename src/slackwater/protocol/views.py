@@ -57,6 +57,7 @@ class WorkerView(Struct):
         0.0  # times as long as its siblings that one took, if that alone sidelines it
     )
     environment: str = ""  # its id
+    packed: int = 0  # the plain size of the results that are packed in its memory
 
 
 class LostWorker(Struct):
@@ -135,6 +136,10 @@ class JobView(Struct):
     obstacle: Obstacle | None = None
     on_full_cores: float | None = None  # the share of its running tasks that computed on them
     running_on: int = 0  # runs that are no longer wanted, and have yet to end
+    in_io: float = 0.0  # the shares of its running tasks that waited for a disk,
+    asleep: float = 0.0  # or for anything else but a core
+    bytes_copied: int = 0
+    bytes_refetched: int = 0
 
 
 class ResultView(Struct):
@@ -244,6 +249,7 @@ class Status(Struct):
     plugins: list[PluginView] = []
     store: StoreView | None = None
     environments: list[EnvironmentView] = []
+    failing_policies: list[str] = []
 
 
 class Holder(Struct):
@@ -300,7 +306,10 @@ class GroupReport(Struct):
     starting: float = 0.0  # of `slot_time.running`, in imports or loading what tasks share
     slowest: list[TaskTime] = []  # first
     looks: int = 0  # at its running tasks,
-    on_full_cores: int = 0  # that found one computing, on a machine with no core to spare
+    on_full_cores: int = 0  # that found one computing, on a machine with no core to spare,
+    in_io: int = 0  # waiting for a disk,
+    asleep: int = 0  # or waiting for anything else but a core
+    bytes_refetched: int = 0  # of those copied, to a worker that had dropped the same result
 
 
 class Report(Struct):

@@ -1,4 +1,4 @@
-"""Looks at a worker's running tasks, and tells the scheduler which are slow or short of cores."""
+"""Looks at a worker's running tasks, and tells the scheduler which are slow, and why."""
 
 from __future__ import annotations
 
@@ -71,13 +71,13 @@ class Sightings:
                 seen.key, seen.step = each.key, step
                 seen.seconds = now - began
         sample = random.sample(running, min(len(running), MOST_SAMPLED))
-        computing = [e for e in sample if any(map(self._cores.is_computing, process_tree(e.pid)))]
-        is_full = bool(computing) and self._are_full(
-            now, len(computing) * len(running) / len(sample)
-        )
-        for each in sample if is_full is not None else ():
-            groups[each.group].looks += 1
-            groups[each.group].computing += each in computing
+        found = [(groups[e.group], self._cores.activity(process_tree(e.pid))) for e in sample]
+        computing = sum(activity == "computing" for _, activity in found)
+        is_full = bool(computing) and self._are_full(now, computing * len(running) / len(sample))
+        for seen, activity in found if is_full is not None else ():
+            seen.looks += 1
+            seen.computing += activity == "computing"
+            seen.in_io += activity == "in_io"
         if groups:
             self._send(Seen(list(groups.values()), bool(is_full)))
 

@@ -1,11 +1,12 @@
-"""Whether tasks are computing, and whether there are cores to spare, as the kernel tells it."""
+"""What tasks wait for, and whether there are cores to spare, as the kernel tells it."""
 
 from __future__ import annotations
 
 import contextlib
 import os
+from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from slackwater.system.cgroups import folders
 
@@ -37,13 +38,18 @@ class Cores:
         idle = sum(row[3] + row[4] for row in rows)
         return CoreTimes(idle, sum(map(sum, rows)), sum(map(int, stops)))
 
-    def is_computing(self, pid: int) -> bool:
-        """Whether one of its threads is on a core, or waits only for one."""
-        with contextlib.suppress(OSError):  # it has ended
-            for thread in (self._proc / str(pid) / "task").iterdir():
-                if (thread / "stat").read_bytes().rpartition(b") ")[2].startswith(b"R"):
-                    return True
-        return False
+    def activity(self, pids: Iterable[int]) -> Literal["computing", "in_io", "asleep"]:
+        """They compute if a thread is on a core, or waits only for one. A wait for a disk is one
+        that no signal would interrupt."""
+        is_in_io = False
+        for pid in pids:
+            with contextlib.suppress(OSError):  # it has ended
+                for thread in (self._proc / str(pid) / "task").iterdir():
+                    state = (thread / "stat").read_bytes().rpartition(b") ")[2][:1]
+                    if state == b"R":
+                        return "computing"
+                    is_in_io |= state == b"D"
+        return "in_io" if is_in_io else "asleep"
 
 
 def _rows(path: Path) -> list[list[str]]:

@@ -96,6 +96,12 @@ class Manager:
     def _ask(self, policy: Policy, view: View, decisions: list[_Decision]) -> None:
         decisions.extend(map(self._unwrap, islice(policy.suggest(view), MOST_SUGGESTIONS)))
 
+    def failing(self) -> list[str]:
+        """The policies that are suspended, or were too lately to have shown that they work."""
+        lately = self._cluster.now - SUSPENDED_SECONDS
+        failed = (each for each in self.policies if self._suspended.get(id(each), lately) > lately)
+        return [type(each).__name__ for each in failed]
+
     def _available(self) -> list[Policy]:
         now = self._cluster.now
         return [each for each in self.policies if self._suspended.get(id(each), now) <= now]

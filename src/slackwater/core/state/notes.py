@@ -37,6 +37,8 @@ def note_seen(cluster: Cluster, worker: Worker, seen: Seen) -> None:
             continue
         group.report.looks += each.looks
         group.report.on_full_cores += each.computing * seen.cores_are_full
+        group.report.in_io += each.in_io
+        group.report.asleep += each.looks - each.computing - each.in_io
         if each.looks:
             worker.computing += (each.computing / each.looks - worker.computing) / 4
         if each.key:

@@ -6,8 +6,9 @@ from collections.abc import Iterator
 from functools import cached_property
 from itertools import islice
 
-from slackwater.core.scheduler.accounts.account import AT_WORK, Account
+from slackwater.core.scheduler.accounts.account import Account
 from slackwater.core.scheduler.accounts.jobs import job_view
+from slackwater.core.scheduler.accounts.work import work_of
 from slackwater.core.scheduler.placement.constraints import has_resources, resources_of, tied_to
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import QUEUED, RESERVING, Group, Job, Task, Worker
@@ -17,6 +18,7 @@ STRAGGLING = 4  # times as long as the tasks like it
 STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
 MOST_DEMANDS = 32  # of one job, that are looked at for one that can't be met
 LEAST_LOOKS = 12  # the first few may find processes that are only starting
+MOST_GUESSED = 0.2  # of the work that is left, if a time is to be given for it
 
 
 class Outlook:
@@ -30,6 +32,10 @@ class Outlook:
         reports = [group.report for group in job.groups.values()]
         if (looks := sum(each.looks for each in reports)) >= LEAST_LOOKS:
             view.on_full_cores = sum(each.on_full_cores for each in reports) / looks
+            view.in_io = sum(each.in_io for each in reports) / looks
+            view.asleep = sum(each.asleep for each in reports) / looks
+        view.bytes_copied = sum(each.bytes_copied for each in reports)
+        view.bytes_refetched = sum(each.bytes_refetched for each in reports)
         found = filter(None, (self._straggler(group) for group in job.groups.values()))
         view.straggler = max(found, key=lambda s: (s.task.running, s.task.seconds), default=None)
         view.done = view.finished / max(view.tasks, 1)
@@ -74,14 +80,13 @@ class Outlook:
         is_served = now - account.served < STALE_SECONDS
         if obstacle := self._obstacle(job):
             view.obstacle, obstacle.stops_job = obstacle, not is_served
-        spent, to_do = _work(job, self._cluster)
-        if not to_do:
+        if (work := work_of(job, self._cluster)) is None:
             return
-        work = sum(tasks * each for tasks, each in to_do)
-        view.done = spent / (spent + work)
+        view.done = work.spent / (work.spent + work.left)
         is_unknown = obstacle or (view.straggler and view.straggler.task.running)
+        is_unknown = is_unknown or work.guessed > MOST_GUESSED * work.left
         if is_served and not is_unknown and (slots := account.recent_slots(now)):
-            view.left = max(work / slots, max(each for _, each in to_do) / 2)
+            view.left = max(work.left / slots, work.longest / 2)
 
     def _obstacle(self, job: Job) -> Obstacle | None:
         for demand, keys in list(islice(job.parked.items(), MOST_DEMANDS)):
@@ -108,30 +113,3 @@ class Outlook:
         """One worker for each different set of resources."""
         workers = self._cluster.workers.values()
         return list({tuple(each.resources.items()): each for each in workers}.values())
-
-
-def _work(job: Job, cluster: Cluster) -> tuple[float, list[tuple[float, float]]]:
-    """Slot-seconds in finished tasks; and for each group, its tasks left and the seconds of each.
-
-    None are given while a group that has work left has no finished task to go by.
-    """
-    costs: dict[Group, float] = {}
-    for group in job.groups.values():
-        if (report := group.report).runs:
-            slot_time = sum(getattr(report.slot_time, name) for name in AT_WORK)
-            # What running tasks have taken so far is in that too.
-            unfinished = min(group.active, job.runnable, cluster.slots) / 2
-            with_waits = (slot_time - report.starting) / (report.runs + unfinished)
-            costs[group] = max(report.seconds / report.runs, with_waits)
-    if not (spent := sum(group.report.runs * each for group, each in costs.items())):
-        return 0.0, []
-    to_do = [
-        (float(group.active), costs.get(group, 0.0))
-        for group in job.groups.values()
-        if group.active and not ((task := cluster.tasks.get(group.last_key)) and task.exchange)
-    ]
-    if not all(each for _, each in to_do):
-        return spent, []
-    if (unsent := job.declared - job.received) > 0:
-        to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
-    return spent, to_do

@@ -22,7 +22,8 @@ from slackwater.protocol.views import GroupReport, Report, SlotTime
 DRAWN_GROUPS = 40  # those with the most slot time have a timeline in the report
 SUMMED = (
     *("tasks", "seconds", "recomputed", "restarts", "runs", "starting"),
-    *("bytes_copied", "bytes_spilled", "bytes_exchanged", "looks", "on_full_cores"),
+    *("bytes_copied", "bytes_spilled", "bytes_exchanged", "bytes_refetched"),
+    *("looks", "on_full_cores", "in_io", "asleep"),
 )
 
 

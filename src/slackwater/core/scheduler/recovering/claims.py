@@ -136,6 +136,7 @@ class Claims:
                 worker.fetched_far |= sender.host != worker.host
             if key in worker.dropped:
                 cluster.totals.bytes_refetched += size
+                charged_for_copy(result).report.bytes_refetched += size
             if key not in worker.asked:
                 cluster.note("add", result, worker, "a task there takes it")
         self._failures.absences.was_read(worker, key)

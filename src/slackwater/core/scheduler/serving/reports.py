@@ -79,6 +79,7 @@ class Reports:
             plugins.views(self._durable.files, cluster),
             self._engine.storing.view(),
             environments=self._engine.environments.views(wanted),
+            failing_policies=self._engine.manager.failing(),
         )
 
     def _awaited(self) -> list[views.AwaitedWorker]:
@@ -294,6 +295,7 @@ class Reports:
             worker.slowness_text,
             worker.slow.tasks if worker.slow and worker.one_slow_task else 0.0,
             environment=worker.environment,
+            packed=health.packed,
         )
 
     @staticmethod

@@ -1,0 +1,61 @@
+"""How much of a job's work is done and how much is left, in slot-seconds."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+from slackwater.core.scheduler.accounts.account import AT_WORK
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Group, Job
+
+MOST_INPUTS = 8  # of a task, that are looked at for an exchange's
+MOST_LONGER = 8  # times the usual, for a guess: a lone task may read only an exchange's summaries
+
+
+class Work(NamedTuple):
+    spent: float  # in finished tasks
+    left: float
+    guessed: float  # the part of that in groups with no finished task to go by
+    longest: float  # of one task that is left
+
+
+def work_of(job: Job, cluster: Cluster) -> Work | None:
+    """None until a task has finished, and when none is left."""
+    costs = {group: _measured(group, cluster) for group in job.groups.values() if group.report.runs}
+    if not (spent := sum(group.report.runs * each for group, each in costs.items())):
+        return None
+    usual = spent / sum(group.report.runs for group in costs)
+    costliest = max((group.report.runs + group.active) * each for group, each in costs.items())
+    to_do = [(group.active, each) for group, each in costs.items() if group.active]
+    if (unsent := job.declared - job.received) > 0:
+        to_do.append((unsent, spent / sum(group.report.tasks for group in costs)))
+    guesses = [
+        (group.active, _guess(group, cluster, usual, costliest))
+        for group in job.groups.values()
+        if group.active and not costs.get(group)
+    ]
+    if not (left := sum(tasks * each for tasks, each in to_do + guesses)):
+        return None
+    guessed = sum(tasks * each for tasks, each in guesses)
+    return Work(spent, left, guessed, max(each for _, each in to_do + guesses))
+
+
+def _measured(group: Group, cluster: Cluster) -> float:
+    """The seconds of each task, with its waits. Running tasks are taken to be half done."""
+    report = group.report
+    slot_time: float = sum(getattr(report.slot_time, name) for name in AT_WORK) - report.starting
+    unfinished = min(group.active, group.job.runnable, cluster.slots) / 2
+    return max(report.seconds / (report.runs or 1), slot_time / (report.runs + unfinished or 1))
+
+
+def _guess(group: Group, cluster: Cluster, usual: float, costliest: float) -> float:
+    """As the job's usual task, unless its own have already run for longer.
+
+    A stage that reads an exchange handles every byte again, so it counts as the costliest does.
+    """
+    if (task := cluster.tasks.get(group.last_key)) is not None:
+        if task.exchange:
+            return 0.0  # it takes no slot
+        if any(dep.task.exchange for dep in task.deps[:MOST_INPUTS]):
+            usual = min(max(usual, costliest / group.active), MOST_LONGER * usual)
+    return max(usual, _measured(group, cluster))
