@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import queue
 import shutil
 import subprocess
 import sys
@@ -54,6 +55,22 @@ def test_variables_reach_only_their_own_jobs_tasks(client):
     assert {key: set(client.gather(each)) for key, each in futures.items()} == {
         key: {key} for key in futures
     }
+
+
+def test_what_callbacks_and_joblib_submit_is_of_the_block(client):
+    joblib, later = pytest.importorskip("joblib"), queue.SimpleQueue()
+    from slackwater.client.joblib_backend import Backend
+
+    def submit(_):
+        later.put(client.submit(os.getenv, "STAGE"))
+
+    with client.job_environment({"STAGE": "a"}), joblib.parallel_config(Backend(client)):
+        calls = (joblib.delayed(os.getenv)("STAGE") for _ in range(40))
+        assert joblib.Parallel(n_jobs=2)(calls) == ["a"] * 40
+        (first := client.submit(abs, 1)).add_done_callback(submit)
+    assert later.get(timeout=60).result(60) == "a"
+    first.add_done_callback(submit)
+    assert later.get(timeout=60).result(60) is None
 
 
 def test_what_a_module_read_as_it_was_imported_reaches_no_other_job(client, tmp_path):

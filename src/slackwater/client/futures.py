@@ -23,6 +23,7 @@ from slackwater.client.asynchronous import in_turn, outcome
 from slackwater.client.awaited import Awaited
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
+from slackwater.client.kits import in_open_blocks
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import UNNUMBERED, Session
 from slackwater.dask_compat.diverting import StandIn
@@ -120,6 +121,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def add_done_callback(self, fn: Callable[[Self], object]) -> None:
         """Calls `fn(future)` on the client's callback thread, once the future is done."""
+        fn = in_open_blocks(fn)
         self.watch(lambda: self.client.call_back(_logging_errors, fn, self))
 
     def watch(self, watcher: Callable[[], object], tells: bool = True) -> None:

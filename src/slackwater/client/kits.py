@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import lru_cache
 from pathlib import Path
+from typing import TypeVar
 
 from msgspec.msgpack import encode
 
 from slackwater.protocol.kits import KIT_VARIABLE, Kit, Package, read_kit
+
+T = TypeVar("T")
 
 _blocks: ContextVar[tuple[tuple[Kits, Kit], ...]] = ContextVar("kits", default=())
 
@@ -42,6 +45,21 @@ class Kits:
         packages = {package.name: package for each in layers for package in each.packages}
         kit = Kit(dict(sorted(variables.items())), list(packages.values()))
         return encode(kit) if variables or packages else b""
+
+
+def in_open_blocks(function: Callable[[T], object]) -> Callable[[T], object]:
+    """For a callback, whose thread has none. joblib submits all but its first calls from one."""
+    if not (blocks := _blocks.get()):
+        return function
+
+    def call(argument: T) -> object:
+        entered = _blocks.set(blocks)
+        try:
+            return function(argument)
+        finally:
+            _blocks.reset(entered)
+
+    return call
 
 
 @lru_cache(maxsize=4)
