@@ -2,6 +2,7 @@
 
 import os
 import socket
+import sqlite3
 import sys
 import threading
 
@@ -96,12 +97,18 @@ def test_an_operators_call_reaches_a_user_whose_plugin_is_in_use(fleet):
     busy.result(60)
 
 
-@pytest.mark.parametrize("way", ["file", "server", "table"])
+@pytest.mark.parametrize("way", ["file", "sqlite", "server", "datagram", "table"])
 def test_an_operators_call_with_an_effect_or_a_table_is_made_only_once(fleet, way):
     def call():
         os.environ["REGION"] = sys.REGION = "south"
         if way == "file":
             (fleet_folder / "row").write_text("row")
+        elif way == "sqlite":
+            with sqlite3.connect(fleet_folder / "rows.db") as sys.database:  # which stays open
+                sys.database.execute("create table if not exists rows (row)")
+        elif way == "datagram":
+            with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                sender.sendto(b"row", address)
         elif way == "server":
             socket.create_connection(address).close()
         else:
@@ -110,8 +117,11 @@ def test_an_operators_call_with_an_effect_or_a_table_is_made_only_once(fleet, wa
     operator, fleet_folder = fleet.start(1, cap="512MiB"), fleet.folder
     bob = add_user(fleet, operator, "bob")
     set_up(bob, "run", "BUCKET", "bobs")
-    with socket.create_server(("127.0.0.1", 0)) as server:
+    with socket.socket(type=socket.SOCK_STREAM if way == "server" else socket.SOCK_DGRAM) as server:
+        server.bind(("127.0.0.1", 0))
         address = server.getsockname()
+        if way == "server":
+            server.listen()
         with pytest.warns(UserWarning, match="not made again for users.*A WorkerPlugin"):
             operator.run(call)
         look = bob.submit(lambda: (os.getenv("REGION"), hasattr(sys, "REGION")))

@@ -22,6 +22,15 @@ def open_files() -> dict[int, tuple[int, int]]:
     return {at: (status.st_dev, status.st_ino) for at, (status, _) in survey().items()}
 
 
+def writable_files() -> dict[tuple[int, int], tuple[int, int]]:
+    """The time and size of each, by its device and inode."""
+    return {
+        (status.st_dev, status.st_ino): (status.st_mtime_ns, status.st_size)
+        for status, flags in survey(with_logs=True).values()
+        if stat.S_ISREG(status.st_mode) and status.st_nlink and flags & os.O_ACCMODE
+    }
+
+
 def connections() -> set[int]:
     """Streams to servers, and pipes to other programs. Processes would garble one if shared."""
     found: set[int] = set()

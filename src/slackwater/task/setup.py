@@ -81,6 +81,7 @@ class SetUp:
         self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
         self._connects_before = self._size_before = 0
+        self._own_files = self._files_before = descriptors.writable_files()  # such as its logs
         self._environment_before: dict[bytes, bytes] = {}
 
     def use(self, context: Context) -> bool:
@@ -167,6 +168,7 @@ class SetUp:
         _has_called = False
         self.seeds.before_set_up()
         self._connected_before = descriptors.connections()
+        self._files_before = descriptors.writable_files()
         self._connects_before, self._size_before = descriptors.connects(), scopes.resident()
         self._environment_before = dict(os.environb)
 
@@ -213,12 +215,15 @@ class SetUp:
         return report
 
     def _kept_to_itself(self) -> bool:
-        """Whether this set-up can have reached no server, and holds little."""
+        """Whether this set-up holds little, and can have changed no server and no open file.
+
+        The gate sees a file only as it is closed, and SQLite's `with` block leaves it open.
+        """
         has_connected = descriptors.connects() > self._connects_before
+        was_connected = self._connected_before - self.plugins.own_connections
+        changed = dict(descriptors.writable_files().items() - self._files_before.items())
         is_large = scopes.resident() - self._size_before > LARGE_SET_UP
-        return not (
-            has_connected or is_large or self._connected_before - self.plugins.own_connections
-        )
+        return not (has_connected or was_connected or changed.keys() - self._own_files or is_large)
 
     def after_fork(self, in_child: bool) -> None:
         self.seeds.after_fork(in_child)

@@ -131,6 +131,13 @@ EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     return NEXT(connect)(socket, address, size);
 }
 
+/* A datagram needs no connection. */
+EXPORT ssize_t sendto(int socket, const void *data, size_t length, int flags, __CONST_SOCKADDR_ARG address,
+                      socklen_t size) {
+    slackwater_connections += size > 0;
+    return NEXT(sendto)(socket, data, length, flags, address, size);
+}
+
 /* How much of that size is new since the task found the file, or was last charged for it. */
 static int64_t uncharged(struct file file, int64_t size) {
     struct sized_file *entry = entry_of(file, paid_for(page, file));
