@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import logging
 import os
 import pickle
 import socket
@@ -362,6 +363,29 @@ def test_rows_that_an_unknown_server_gets_under_the_workers_name_need_a_scope(fl
         gather(client, "a", "b")
         refused = pytest.raises(TeardownError, match="share that name")
         with contextlib.nullcontext() if declared else refused:
+            client.unregister_worker_plugin("plugin")
+
+
+@pytest.mark.parametrize("keeps_name", [False, True])
+def test_only_a_name_that_was_the_workers_and_not_just_logged_is_shared(fleet, keeps_name):
+    class Inserting(Saving):
+        def setup(self, worker):
+            super().setup(worker)
+            logging.getLogger("audit").info("set up on %s at %s", worker.name, worker.address)
+            self.id = f"rows-{worker.name}" if keeps_name else "rows"
+
+        def teardown(self, worker):
+            print(f"{worker.name} is leaving", worker)
+            with socket.create_connection(self.address) as server:
+                server.sendall(str({"id": self.id, "name": self.rows}).encode())
+
+    client, plugin = fleet.start(1), Inserting(None)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        plugin.address = listener.getsockname()
+        client.register_plugin(plugin)
+        gather(client, "a", "b")
+        refused = pytest.raises(TeardownError, match="share that name")
+        with refused if keeps_name else contextlib.nullcontext():
             client.unregister_worker_plugin("plugin")
 
 

@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from slackwater.task import descriptors, file_systems
+from slackwater.task.scopes import NameUse
 
 _gate = ctypes.PyDLL(None)
 
@@ -36,7 +37,7 @@ class SharedName(Exception):
 
 
 @contextlib.contextmanager
-def claiming(prefix: str, has_rows: bool, names_worker: bool, own: set[int]) -> Iterator[None]:
+def claiming(prefix: str, has_rows: bool, name_use: NameUse, own: set[int]) -> Iterator[None]:
     """For a teardown. Emptying a file that another has written its rows to raises FileExistsError.
 
     Claims are links whose paths begin with `prefix`. The `own` connections lead to no server.
@@ -44,14 +45,15 @@ def claiming(prefix: str, has_rows: bool, names_worker: bool, own: set[int]) -> 
     _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
     _running.append(teardown := _Teardown())
     connects = descriptors.connects()
-    is_connected = names_worker and bool(
+    is_connected = name_use.is_possible and bool(
         descriptors.connections() - file_systems.connections() - own
     )
     try:
-        yield
+        with name_use.noting():
+            yield
         has_server = is_connected or descriptors.connects() > connects
         is_unread = has_server and not (teardown.has_known_client or teardown.has_put)
-        if names_worker and is_unread and _gate.slackwater_is_claimed(b"worker://name"):
+        if is_unread and name_use.is_seen() and _gate.slackwater_is_claimed(b"worker://name"):
             raise SharedName
     finally:
         _running.clear()

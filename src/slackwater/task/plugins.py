@@ -57,7 +57,7 @@ class _Applied:
     teardown: Any = None  # that hook, once set-up has succeeded
     scope: str = ""  # as declared
     clears_folder: bool = False  # which its repeats would share
-    names_worker: bool = False  # and does not say that it knows of its repeats
+    name_use: scopes.NameUse = field(default_factory=scopes.NameUse)  # unless it has a scope
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
@@ -300,21 +300,24 @@ class Plugins:
             raise RuntimeError(
                 "it starts native threads that can't be forked, so it can't have scope = 'worker'"
             )
-        if set_up := getattr(plugin, prefix + "setup", None):
+        set_up = getattr(plugin, prefix + "setup", None)
+        if not applied.scope:
+            hooks = set_up, getattr(plugin, prefix + "teardown", None)
+            applied.name_use = scopes.NameUse(plugin, *hooks)
+        if set_up:
             is_searched = applied.may_patch and applied.scope != "worker"
             noting = patches.noting(plugin, set_up, applied.patched)
-            with noting if is_searched else contextlib.nullcontext():
+            with noting if is_searched else contextlib.nullcontext(), applied.name_use.noting():
                 applied.loop.set_up(set_up(self._worker))
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
         applied.clears_folder = scopes.clears_shared_folder(plugin, set_up, teardown)
-        applied.names_worker = not applied.scope and scopes.names_worker(plugin, set_up, teardown)
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
             claiming = claims.claiming(
-                prefix, applied.has_rows, applied.names_worker, self.own_connections
+                prefix, applied.has_rows, applied.name_use, self.own_connections
             )
             with _time_limit(TEARDOWN_SECONDS), claiming:
                 applied.loop.tear_down(applied.teardown(self._worker))

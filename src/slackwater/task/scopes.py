@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dis
 import importlib
 import os
 import sys
@@ -11,17 +12,19 @@ import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from types import CodeType
 from typing import Any
 
 from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task import descriptors, file_systems
 from slackwater.task.gathering import named
-from slackwater.task.worker import folder
+from slackwater.task.worker import folder, identity
 
 # Threads that only wait, or that their libraries start again in a fork.
 _IDLE = "threading", "concurrent.futures.thread", "tqdm._monitor"
-_OF_WORKER = "name", "id", "address", "worker_address", "ip", "gethostname"
+_LOGGING = "print", "debug", "info", "warning", "error"
+_ENDING = "POP_TOP", "POP_JUMP", "STORE_", "RETURN_"  # a statement, or its condition
 _OF_PROCESS = "uuid1", "uuid4", "getpid", "token_hex"
 
 
@@ -98,10 +101,38 @@ def clears_shared_folder(plugin: Any, set_up: Any, teardown: Any) -> bool:
     return removes and {"mkdtemp", "TemporaryDirectory"}.isdisjoint(named(plugin, set_up)[0])
 
 
-def names_worker(plugin: Any, *hooks: Any) -> bool:
-    """Whether they read what tells workers apart, and nothing that tells processes apart."""
-    names = {name for hook in hooks for name in named(plugin, hook)[0]}
-    return not names.isdisjoint(_OF_WORKER) and names.isdisjoint(_OF_PROCESS)
+class NameUse:
+    """Whether a plugin reads what tells workers apart, and nothing that tells processes apart."""
+
+    def __init__(self, plugin: Any = None, *hooks: Any) -> None:
+        self._names = {name for hook in hooks for name in named(plugin, hook)[0]}
+        self._readers: set[tuple[CodeType, int]] = set()
+        self.is_possible = bool(hooks) and self._names.isdisjoint(_OF_PROCESS)
+
+    @contextlib.contextmanager
+    def noting(self) -> Iterator[None]:
+        identity.readers = self._readers
+        try:
+            yield
+        finally:
+            identity.readers = None
+
+    def is_seen(self) -> bool:
+        is_read = not all(_is_logged(*each) for each in list(self._readers))
+        return self.is_possible and (is_read or "gethostname" in self._names)
+
+
+def _is_logged(code: CodeType, offset: int) -> bool:
+    """Whether the instruction there is part of a statement that only prints or logs."""
+    logs = False
+    for step in dis.get_instructions(code):
+        if step.opname.startswith(_ENDING):
+            if step.offset > offset:
+                return logs and step.opname == "POP_TOP"
+            logs = False
+        elif step.offset < offset and "CONST" not in step.opname:
+            logs |= step.argval in _LOGGING
+    return False
 
 
 def _does_work(thread: threading.Thread) -> bool:

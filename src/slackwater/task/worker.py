@@ -17,8 +17,30 @@ if TYPE_CHECKING:
     from slackwater.task.link import Link
 
 
+class _Identifying:
+    """An attribute that tells workers apart, but not a worker's processes: see `claims`."""
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, worker: object, owner: type | None = None) -> str:
+        if worker is None:
+            return ""
+        if identity.readers is not None:
+            reader = sys._getframe(1)
+            identity.readers.add((reader.f_code, reader.f_lasti))
+        value: str = vars(worker)[self._name]
+        return value
+
+    def __set__(self, worker: object, value: str) -> None:
+        vars(worker)[self._name] = value
+
+
 class Worker:
     """Has the descriptive attributes of Dask's worker. Set-up may add attributes of its own."""
+
+    name, id, ip = _Identifying(), _Identifying(), _Identifying()
+    address, worker_address = _Identifying(), _Identifying()
 
     def __init__(self) -> None:
         self.plugins: dict[str, Any] = {}
@@ -53,7 +75,7 @@ class Worker:
             return object.__getattribute__(self, name)
 
     def __repr__(self) -> str:
-        return f"<Worker {self.address!r}, name: {self.name}>"
+        return "<Worker {address!r}, name: {name}>".format_map(vars(self))
 
 
 class WorkerPlugin:
@@ -145,6 +167,7 @@ def blocked() -> Iterator[None]:
 
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
 folder = SimpleNamespace(path="", uses=0)  # the local directory
+identity = SimpleNamespace(readers=None)  # of the worker's name, while they are being noted
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
 

@@ -1,0 +1,13 @@
+# A plugin whose rows have an `id` gets `TeardownError`
+
+Status: fixed
+
+- **Found by:** nine ordinary plugins that insert into PostgreSQL. It was in no release.
+- **Showed as:** Four raised, though every row was stored: those with `row.id`, `row["id"]` or
+  `self.address`, and one that logged the worker's name.
+- **Cause:** Any `name`, `id` or `address` in a hook's code was taken for the worker's.
+- **Fix:** The worker's attributes note who reads them during a hook. A read within a call of `print` or
+  a logger does not count.
+- **Cost:** A task that reads the worker's name makes one more Python call.
+- **Test:**
+  `tests/cluster/test_plugin_losses.py::test_only_a_name_that_was_the_workers_and_not_just_logged_is_shared`
