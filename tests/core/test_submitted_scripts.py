@@ -161,8 +161,38 @@ def test_scripts_that_have_or_await_a_place_call_for_workers(desk):
     for _ in range(7):
         desk.handle(events.WorkerSpoke("roomy", [workers.Seceded(desk.ann.submit(options=placed))]))
         desk.wait(0.5)
-    assert len(desk.cluster.workers["roomy"].seceded) == 2
-    assert desk.ann.ask("status").value["wanted_workers"] == 4
+    assert len(desk.cluster.workers["roomy"].seceded) == 1
+    assert desk.ann.ask("status").value["wanted_workers"] == 5  # with the places kept for others
+
+
+def scripts_started(desk, client, count):
+    keys = [client.submit(options=replace(DRIVER, resources={"scripts": 1})) for _ in range(count)]
+    desk.wait(1)
+    return [key for key in keys if desk.cluster.tasks[key].state == RUNNING]
+
+
+def test_no_users_scripts_take_every_place(desk):
+    desk.worker("roomy", slots=16, resources={"scripts": 10})
+    desk.operator.ask("set_user", name="night", min_slots=1)
+    anns = scripts_started(desk, desk.ann, 20)
+    late = [desk.bob, desk.client(30, "cat"), desk.client(31, "night")]
+    assert [len(anns), *(len(scripts_started(desk, each, 2)) for each in late)] == [8, 1, 0, 1]
+    for key in anns[:2]:
+        desk.handle(events.WorkerSpoke("roomy", [workers.Erred(key, Failure(Cause.RAISED, ""))]))
+    desk.wait(1)
+    users = [each.group.session.user for each in desk.machine.engine.reservations.booked]
+    assert sorted(users) == ["ann"] * 6 + ["bob", "cat", "night"]
+
+
+def test_a_lone_user_has_every_place_and_a_lone_place_is_not_kept():
+    desk = FollowedDesk()
+    desk.worker("one", slots=8, resources={"scripts": 1})
+    desk.worker("four", slots=8, resources={"scripts": 4})
+    assert len(scripts_started(desk, desk.client(1), 6)) == 5
+    desk = FollowedDesk()
+    desk.worker("one", slots=8, resources={"scripts": 1})
+    (ann := desk.client(1)).ask("set_user", name="night", min_slots=1)
+    assert len(scripts_started(desk, ann, 2)) == 1
 
 
 def read_all(client, job):

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.placement.constraints import resources_of
+from slackwater.core.scheduler.placement.places import places_of
 from slackwater.core.state.cluster import SAMPLED_HOT
 from slackwater.core.state.records import Group, Job, Task, Worker
 from slackwater.core.state.users import User
@@ -118,8 +119,9 @@ class Demand:
         """A submitted script takes no slot, but may keep another from its place for hours."""
         reservations = self._engine.reservations
         tasks = [(t, 1) for t, at in reservations.booked.items() if at.environment == environment]
-        tasks += reservations.untied(environment)
-        taken = sum(count * resources_of(task).get(SCRIPT_PLACES, 0.0) for task, count in tasks)
+        waiting = [each for each in reservations.untied(environment) if places_of(each[0])]
+        taken = sum(count * places_of(task) for task, count in tasks + waiting)
+        taken = max([taken, *(reservations.script_places.needed(it, taken) for it, _ in waiting)])
         offers = [size.resources, *(each.resources for each in workers)]
         most = max(each.get(SCRIPT_PLACES, 0.0) for each in offers)
         return taken / most if most else 0.0

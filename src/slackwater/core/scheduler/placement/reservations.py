@@ -23,6 +23,7 @@ from slackwater.core.scheduler.placement.constraints import (
     tied_to,
 )
 from slackwater.core.scheduler.placement.estimate import ending
+from slackwater.core.scheduler.placement.places import Places
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
 from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
@@ -65,6 +66,7 @@ class Reservations:
         self._cluster = cluster
         self._placement = placement
         self.booked: dict[Task, Worker] = {}
+        self.script_places = Places(cluster)
         self._by_worker: dict[Worker, list[Task]] = {}
         self._by_user: Counter[User] = Counter()
         queue = partial(Queue, None, RESERVING)
@@ -137,11 +139,13 @@ class Reservations:
     def book(self, task: Task, worker: Worker) -> None:
         self._placement.adopt(task, worker)
         self.booked[task] = worker
+        self.script_places.book(task, worker)
         self._by_worker.setdefault(worker, []).append(task)
         self._by_user[task.group.session.principal] += 1
 
     def release(self, task: Task) -> None:
         if (worker := self.booked.pop(task, None)) is not None:
+            self.script_places.release(task)
             self._by_worker[worker].remove(task)
             if not self._by_worker[worker]:
                 del self._by_worker[worker]
@@ -190,7 +194,7 @@ class Reservations:
 
     def _places(self, demand: _Demand) -> list[Worker]:
         """Where its first task could run, if other users had nothing there."""
-        if (head := self._queues[demand].first()) is None:
+        if (head := self._queues[demand].first()) is None or not self.script_places.admits(head):
             return []
 
         def is_others(task: Task) -> bool:
@@ -205,6 +209,7 @@ class Reservations:
 
     def tick(self) -> list[Task]:
         """Workers may have come or gone. Returns the tasks that wait for one that has gone."""
+        self.script_places.recount()
         left, self._left = self._left, []
         for each in left:
             if each.state == RESERVING:
@@ -249,7 +254,8 @@ class Reservations:
     def _match(self, demand: _Demand, pool: dict[Worker, None]) -> tuple[Task, Worker] | None:
         """A task goes away from its inputs only if it would end sooner. [resources, dear-parts]"""
         queue, cluster = self._queues[demand], self._cluster
-        head = queue.first()
+        if (head := queue.first()) and not self.script_places.admits(head):
+            return None
         for worker in islice(pool, WORKERS_COMPARED) if self._near else ():
             own = near.first() if (near := self._near.get((demand, worker))) else None
             if own and self._takes(own, worker) and not (head and self._precedes(head, own)):

@@ -1,0 +1,71 @@
+"""Keeps some places for submitted scripts free, as one may run for hours and never gives way."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from math import ceil
+
+from slackwater.config.limits import SCRIPT_PLACES
+from slackwater.core.scheduler.placement.constraints import resources_of
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.records import Task, Worker
+from slackwater.core.state.users import User
+
+KEPT_ONE_IN = 5
+
+
+def places_of(task: Task) -> float:
+    """Without the sliver that a script's own script takes."""
+    return round(resources_of(task).get(SCRIPT_PLACES, 0.0), 6)
+
+
+class Places:
+    """An environment's last fifth is for users who have none, and its very last is for a user
+    with a least number of slots. Neither binds a lone user, or keeps every place empty."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._booked: dict[Task, Worker] = {}
+        self._counts: dict[str, tuple[float, dict[User, float]]] = {}  # by environment
+
+    def book(self, task: Task, worker: Worker) -> None:
+        if places_of(task):
+            self._booked[task] = worker
+            self.recount()
+
+    def release(self, task: Task) -> None:
+        if self._booked.pop(task, None) is not None:
+            self.recount()
+
+    def recount(self) -> None:
+        self._counts.clear()
+
+    def admits(self, task: Task) -> bool:
+        if not (wanted := places_of(task)):
+            return True
+        total, held = self._count(task.group.session.environment)
+        return not held or self.needed(task, sum(held.values()) + wanted) <= total
+
+    def needed(self, task: Task, taken: float) -> float:
+        """How many there must be for this task to start, if so many are then taken."""
+        session, users = task.group.session, self._cluster.users.values()
+        user, (_, held) = session.principal, self._count(session.environment)
+        if user in held:
+            is_alone = all(each is user or not each.name for each in users)
+            return taken if is_alone else taken + ceil(taken / (KEPT_ONE_IN - 1))
+        is_owed = any(each.min_slots and each not in held for each in users)
+        return taken + bool(held and is_owed and not user.min_slots)
+
+    def _count(self, environment: str) -> tuple[float, dict[User, float]]:
+        """All its places, and those that each user holds. A leaving worker has no free ones."""
+        if environment not in self._counts:
+            workers = (w for w in self._cluster.workers.values() if w.environment == environment)
+            staying = dict.fromkeys(w for w in workers if not (w.retiring or w.health.draining))
+            total = sum(each.resources.get(SCRIPT_PLACES, 0.0) for each in staying)
+            held = defaultdict[User, float](float)
+            for task, worker in self._booked.items():
+                if worker.environment == environment:
+                    held[task.group.session.principal] += places_of(task)
+                    total += places_of(task) * (worker not in staying)
+            self._counts[environment] = total, dict(held)
+        return self._counts[environment]
