@@ -148,6 +148,18 @@ print(client.submit(extra.two).result(), file=open("rates.txt", "w"))
         assert out.endswith(b"deleted, with 1 file that it wrote, such as 'rates.txt'\n")
 
 
+def test_a_killed_scripts_working_copy_is_deleted(small, user, tmp_path):
+    (project := tmp_path / "project").mkdir()
+    source = "import time; open('model.bin', 'w'); print('up'); time.sleep(600)"
+    user.await_output(job := user.submit(source, flags=["--working-dir", project]), b"up")
+
+    def is_there():
+        return any("model.bin" in files for _, _, files in os.walk(small.folder))
+
+    assert is_there() and user.run("cancel", job)[0] == 0
+    eventually(lambda: not is_there())
+
+
 def test_unlike_workers_refuse_a_script_unless_versions_are_ignored(user, monkeypatch):
     monkeypatch.setattr("slackwater.client.connection.versions", lambda: {"python": "3.99.0"})
     status, _, error = user.run("submit", __file__)

@@ -159,12 +159,9 @@ def _environment(access: Access, permit: steps.Permit) -> dict[str, str]:
 
 @contextlib.contextmanager
 def _own_folder() -> Iterator[Path]:
-    """Also clears away those of drivers that were killed."""
-    home = Path(worker.get_worker().local_directory, ".scripts")
-    for other in home.glob("*"):
-        if other.name == str(os.getpid()) or not Path("/proc", other.name).exists():
-            shutil.rmtree(other, ignore_errors=True)
-    folder = home / str(os.getpid())
+    """The worker deletes it if this process is killed."""
+    folder = Path(worker.get_worker().local_directory).with_name(steps.folder_of(os.getpid()))
+    shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     try:
         yield folder
@@ -191,7 +188,7 @@ def _working_copy(program: Program, home: Path, backlog: Backlog) -> Iterator[Pa
 
 
 def _files_in(folder: Path) -> set[tuple[str, int]]:
-    files = (each for each in folder.rglob("*") if each.suffix != ".pyc" and each.is_file())
+    files = (each for each in folder.rglob("*") if each.suffix != ".pyc" and os.path.isfile(each))
     return {(str(each.relative_to(folder)), each.stat().st_mtime_ns) for each in files}
 
 

@@ -117,3 +117,8 @@ class ScriptView(Struct):
 
 def exit_words(code: int) -> str:
     return f"was killed by signal {-code}" if code < 0 else f"exited with status {code}"
+
+
+def folder_of(driver: int) -> str:
+    """Where that process has its script and its working copy, among its worker's files."""
+    return f"{driver}.script"

@@ -27,6 +27,7 @@ from slackwater.protocol.live import Loaded
 from slackwater.protocol.memory import Allow, NeedMemory, Recount, ToGate
 from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied, plugin_name
+from slackwater.protocol.scripts import folder_of
 from slackwater.protocol.slots import (
     Access,
     Execute,
@@ -462,6 +463,7 @@ class SlotDriver:
             del self._processes[index]
             self._board.leave(index)
             shutil.rmtree(links, ignore_errors=True)
+            self._discard(script)
             _note_lost_teardowns(slot)
             if not self._closed:
                 self._report(events.Ended(index))
@@ -470,13 +472,19 @@ class SlotDriver:
         if not (process := self._processes.get(index)):
             return
         slots, links = self._machine.slots, self._files / str(process.pid)
-        slot = slots.at(index)
+        slot, script = slots.at(index), self._files / folder_of(process.pid)
         if slot.owes and process.is_between_tasks:
             process.silence()
             self._errands.start(process.close(slot.owes))
         else:
             process.kill()
         process.life.add_done_callback(gone)
+
+    def _discard(self, folder: Path) -> None:
+        """It may be large, and another process may come to want its name."""
+        with contextlib.suppress(OSError):
+            aside = folder.rename(folder.with_suffix(f".{time.monotonic_ns()}"))
+            self._errands.start(asyncio.to_thread(shutil.rmtree, aside, ignore_errors=True))
 
 
 def _note_lost_teardowns(slot: Process) -> None:
