@@ -17,7 +17,8 @@ from slackwater.core.worker.extents import MOST_PACKED, Extents
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import MARK, Catalogue
-from slackwater.runtime.spill import SpillFile, batches
+from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.spill_runs import batches
 from tests.core.node import Node
 
 
@@ -48,6 +49,24 @@ def test_packed_and_large_copies_come_back_whole(arena, tmp_path):
     some = random.Random(1).sample(list(contents), 600)
     assert all(all(spill.read(batch).result()) for batch in batches(some, writing=False))
     assert all(arena.view(copy.offset, copy.size) == contents[copy] for copy in some)
+
+
+@pytest.mark.parametrize("cap", [256 * MIB, 8192 * MIB])
+def test_copies_that_are_moved_together_are_judged_apart(arena, tmp_path, cap):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path), slots=2, memory_limit=cap), arena)
+    contents = write_some(arena, spill, 600)
+    large = [copy for copy in contents if copy.size > MOST_PACKED]
+    damaged = random.Random(1).sample(large, 10)
+    with spill.path.open("r+b") as file:
+        assert all(os.pread(file.fileno(), e.size, e.disk) == contents[e] for e in contents)
+        for copy in damaged:
+            os.pwrite(file.fileno(), bytes([contents[copy][-1] ^ 1]), copy.disk + copy.size - 1)
+        os.fsync(file.fileno())
+    arena.punch(0, arena.span)
+    for batch in batches(large, writing=False):
+        for copy, is_intact in zip(batch, spill.read(batch).result(), strict=True):
+            assert is_intact is (copy not in damaged)
+            assert is_intact is (arena.view(copy.offset, copy.size) == contents[copy])
 
 
 @pytest.mark.parametrize("for_a_peer", [False, True])

@@ -56,6 +56,10 @@ class Arena:
     def resident(self) -> int:
         return os.fstat(self.descriptor).st_blocks * 512
 
+    @property
+    def address(self) -> int:
+        return self._address
+
     def view(self, offset: int, size: int) -> memoryview:
         return self._view[offset : offset + size]
 

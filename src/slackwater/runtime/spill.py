@@ -25,11 +25,11 @@ from typing import TypeVar
 
 import xxhash
 
-from slackwater.config.limits import KIB, LEAST_TIMED_BYTES, MIB, PAGE
+from slackwater.config.limits import HUGE_PAGE, KIB, LEAST_TIMED_BYTES, MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy, Pack
 from slackwater.core.worker.events import Flushed, Found, Shrinks, Written
-from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, packed_size, whole_pages
+from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, whole_pages
 from slackwater.core.worker.warming import writer_count
 from slackwater.former import spill as former_spill
 from slackwater.protocol.base import as_checksum
@@ -39,10 +39,12 @@ from slackwater.runtime.catalogue import Catalogue, is_former, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
 from slackwater.runtime.owners import note_owner, note_successor, owner_of, take_successors_note
 from slackwater.runtime.rates import Rate
+from slackwater.runtime.spill_runs import runs
 from slackwater.runtime.thrift import Thrift
 from slackwater.system import packing
 from slackwater.system.folders import is_in_memory
-from slackwater.system.ranges import give_blocks, punch_hole, read_ranges
+from slackwater.system.pages import address_of
+from slackwater.system.ranges import give_blocks, move_ranges, punch_hole, read_ranges
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -51,11 +53,11 @@ COMPLAINT_SECONDS = 60.0  # between lines in the log about failed reads
 NAMESAKE_SECONDS = 20.0  # for one that is not leaving, and may be another cluster's
 LOOK_SECONDS = 0.05
 PIECE_BYTES = 8 * MIB  # in one call; a read is checksummed piece by piece, while that is in cache
-BATCH_BYTES = 5 * MIB  # for less, the hand-over to a thread takes more of a core than the disk does
 BUFFER_BYTES = 2 * RUN_BYTES  # for bytes that don't go straight between the arena and the disk
 TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this or fill a piece
 LEAST_TIMED_RANGE = 64 * KIB  # on average, of those that are read together
-LONGEST_GAP = 32 * KIB  # between small copies that one read fetches; a second read costs more
+BUFFERS_SHARE = 128  # of the cap, for the threads' buffers, if that makes them larger
+MOST_STREAMED = MIB + 64 * KIB  # in one piece, to a peer
 
 
 class Unreadable(OSError):
@@ -126,8 +128,11 @@ def upgrade(path: Path) -> None:
         catalogue.release()
 
 
-def new_buffer() -> memoryview:
-    return memoryview(mmap.mmap(-1, BUFFER_BYTES, mmap.MAP_PRIVATE))
+def new_buffer(size: int) -> memoryview:
+    buffer = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # a kernel may have none
+        buffer.madvise(mmap.MADV_HUGEPAGE if size >= HUGE_PAGE else mmap.MADV_NORMAL)
+    return memoryview(buffer)
 
 
 def _is_whole(data: memoryview, copy: Copy) -> bool:
@@ -136,35 +141,6 @@ def _is_whole(data: memoryview, copy: Copy) -> bool:
 
 def _verdict(error: OSError) -> bool | None:
     return False if isinstance(error, Damaged) else None
-
-
-def batches(copies: list[Copy], writing: bool) -> Iterator[list[Copy]]:
-    """Groups copies for one thread each: large ones, or small ones that lie together on disk.
-
-    Copies that share a page are never parted for writing.
-    """
-    batch: list[Copy] = []
-    size = 0
-    for copy in copies:
-        if copy.size > MOST_PACKED:
-            if batch and size + copy.size > BATCH_BYTES:
-                yield batch
-                batch, size = [], 0
-            batch.append(copy)
-            size += copy.size
-    if batch:
-        yield batch
-    batch, end = [], 0
-    for copy in sorted((c for c in copies if c.size <= MOST_PACKED), key=lambda each: each.disk):
-        far = copy.disk > (whole_pages(end) if writing else end + LONGEST_GAP)
-        may_part = not writing or not copy.disk % PAGE
-        if batch and (far or (may_part and copy.disk - batch[0].disk >= RUN_BYTES)):
-            yield batch
-            batch = []
-        batch.append(copy)
-        end = copy.disk + packed_size(copy.size)
-    if batch:
-        yield batch
 
 
 class SpillFile:
@@ -190,6 +166,9 @@ class SpillFile:
         self.thrift = Thrift(self.rate, min(threads + 1, settings.slots))
         self._writers = ThreadPoolExecutor(threads, "spill-writer")
         self._readers = ThreadPoolExecutor(threads + 1, "spill-reader")
+        self._streamers = ThreadPoolExecutor(threads + 1, "spill-streamer")  # peers pass the queue
+        share = settings.memory_limit // BUFFERS_SHARE // (2 * threads + 1)
+        self._buffer_size = min(max(share & -PAGE, BUFFER_BYTES), PIECE_BYTES)
         self._puncher = ThreadPoolExecutor(1, "spill-puncher")
         self._punching: Future[None] | None = None
         self._probe: Future[None] | None = None
@@ -201,7 +180,7 @@ class SpillFile:
         self._local = threading.local()
         self._stream_buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         for _ in range(threads + 2):
-            self._stream_buffers.put_nowait(new_buffer())
+            self._stream_buffers.put_nowait(new_buffer(min(self._buffer_size, MOST_STREAMED)))
 
     @property
     def free_space(self) -> int:
@@ -289,7 +268,8 @@ class SpillFile:
         try:
             while left:
                 async with self.hangs.waiting():
-                    piece = await asyncio.wrap_future(work := self._readers.submit(pieces.__next__))
+                    work = self._streamers.submit(pieces.__next__)
+                    piece = await asyncio.wrap_future(work)
                 left -= len(piece)
                 yield piece
         finally:
@@ -314,7 +294,7 @@ class SpillFile:
     def _buffer(self) -> memoryview:
         """This thread's own."""
         if not hasattr(self._local, "buffer"):
-            self._local.buffer = new_buffer()
+            self._local.buffer = new_buffer(self._buffer_size)
         buffer: memoryview = self._local.buffer
         return buffer
 
@@ -329,7 +309,7 @@ class SpillFile:
     def _write_all(self, copies: list[Copy]) -> list[Written | Shrinks]:
         view = self._arena.view
         if copies[0].size > MOST_PACKED:
-            return list(map(self._write_large, copies))
+            return self._write_large(copies)
         buffer, start = self._buffer(), copies[0].disk
         for copy in copies:
             buffer[copy.disk - start :][: copy.size] = view(copy.offset, copy.size)
@@ -337,12 +317,33 @@ class SpillFile:
         error = self._write(buffer[:size], start)
         return [Written(copy, error) for copy in copies]
 
-    def _write_large(self, copy: Copy) -> Written | Shrinks:
+    def _write_large(self, copies: list[Copy]) -> list[Written | Shrinks]:
         """A block is never packed, since its sections are read where they lie."""
-        data = self._arena.view(copy.offset, copy.size)
-        if not copy.index_digest and (estimate := self.thrift.estimate(data)):
-            return Shrinks(copy, estimate)
-        return self._write_plain(copy)
+        events: list[Written | Shrinks] = []
+        plain, buffer = [], self._buffer()
+        for copy in copies:
+            data = self._arena.view(copy.offset, copy.size)
+            if not copy.index_digest and (estimate := self.thrift.estimate(data)):
+                events.append(Shrinks(copy, estimate))
+            else:
+                plain.append(copy)
+        for run in runs(plain, len(buffer), lambda _: True):
+            if len(run) == 1:
+                events.append(self._write_plain(run[0]))
+                continue
+            self._move(run, buffer, to_buffer=True)
+            size = run[-1].disk + whole_pages(run[-1].size) - run[0].disk
+            error = self._write(buffer[:size], run[0].disk)
+            events += [Written(copy, error) for copy in run]
+        return events
+
+    def _move(self, run: list[Copy], buffer: memoryview, to_buffer: bool) -> None:
+        """Between the arena and a buffer in which they lie as on disk."""
+        start, ranges = address_of(buffer) - run[0].disk, []
+        for copy in run:
+            move = [start + copy.disk, copy.size, self._arena.address + copy.offset]
+            ranges += move if to_buffer else move[::-1]
+        move_ranges(ranges)
 
     def _write_plain(self, copy: Copy) -> Written:
         pages = self._arena.view(copy.offset, whole_pages(copy.size))
@@ -392,21 +393,27 @@ class SpillFile:
         return ""
 
     def _read_all(self, copies: list[Copy]) -> list[bool | None]:
-        if copies[0].size > MOST_PACKED:
-            return list(map(self._read, copies))
+        if copies[0].size <= MOST_PACKED:
+            return self._read_run(copies)
+        joined = runs(copies, self._buffer_size, lambda it: not self._may_be_packed(it, it.disk))
+        return [intact for run in joined for intact in self._read_run(run)]
+
+    def _may_be_packed(self, copy: Copy, position: int) -> bool:
+        is_inherited = position < self._inherited
+        return bool(copy.packed_size) or (is_inherited and copy.size >= packing.PIECE_BYTES)
+
+    def _read_run(self, copies: list[Copy]) -> list[bool | None]:
+        if len(copies) == 1 and copies[0].size > MOST_PACKED:
+            return [self._read(copies[0])]
         start, size = copies[0].disk, copies[-1].disk + copies[-1].size - copies[0].disk
         try:
             data = self._read_piece(self._buffer(), start, size)
         except OSError as error:
             if len(copies) > 1:
-                return [self._read_all([copy])[0] for copy in copies]
+                return [self._read_run([copy])[0] for copy in copies]
             return [_verdict(error)]
-        intact: list[bool | None] = []
-        for copy in copies:
-            target = self._arena.view(copy.offset, copy.size)
-            target[:] = data[copy.disk - start :][: copy.size]
-            intact.append(_is_whole(target, copy))
-        return intact
+        self._move(copies, data, to_buffer=False)
+        return [_is_whole(self._arena.view(copy.offset, copy.size), copy) for copy in copies]
 
     def _read(self, copy: Copy) -> bool | None:
         self._arena.make_pages(copy.offset, copy.size)
@@ -436,18 +443,16 @@ class SpillFile:
 
         def read(start: int, most: int) -> memoryview:
             if packed < 0:
-                return self._read_piece(buffer, position + start, min(most, BUFFER_BYTES))
+                return self._read_piece(buffer, position + start, min(most, len(buffer)))
             if start + most > copy.packed_size:
                 raise Damaged("a packed result is longer than its space")
             return self._arena.view(packed + start, most)
 
-        may_be_packed = copy.packed_size or (
-            position < self._inherited and copy.size >= packing.PIECE_BYTES
-        )
+        may_be_packed = self._may_be_packed(copy, position)
         if may_be_packed and (length := packing.packed_length(read(0, PAGE), copy.checksum)):
             pieces = packing.read_packed(copy.size, length, read, whole)
         elif whole is None:
-            pieces = (read(at, copy.size - at) for at in range(0, copy.size, BUFFER_BYTES))
+            pieces = (read(at, copy.size - at) for at in range(0, copy.size, len(buffer)))
         else:
             pieces = (
                 self._read_piece(whole[at:], position + at, min(PIECE_BYTES, copy.size - at))

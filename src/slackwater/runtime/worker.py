@@ -57,7 +57,8 @@ from slackwater.runtime.sections import Sections
 from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, stop_on_error
 from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
-from slackwater.runtime.spill import SpillFile, batches
+from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.spill_runs import batches
 from slackwater.system.heap import limit_arenas
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
