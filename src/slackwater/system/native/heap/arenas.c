@@ -7,10 +7,14 @@ struct allocator {
 };
 extern void PyObject_GetArenaAllocator(struct allocator *), PyObject_SetArenaAllocator(struct allocator *);
 
+/* Threads' stacks of frames come from the same allocator, and must never be refused. */
+#define ARENA_BYTES ((size_t)1 << 20)
+
 static struct allocator python;
 static size_t left; /* guarded by the GIL */
 
 static void *allocate(void *context, size_t size) {
+    if (size != ARENA_BYTES) return python.allocate(context, size);
     void *arena = size <= left ? python.allocate(context, size) : NULL;
     if (arena) left -= size;
     return arena;
@@ -18,7 +22,7 @@ static void *allocate(void *context, size_t size) {
 
 static void give_back(void *context, void *arena, size_t size) {
     python.free(context, arena, size);
-    left += size;
+    if (size == ARENA_BYTES) left += size;
 }
 
 __attribute__((visibility("default"))) void limit_arenas(size_t more) {
