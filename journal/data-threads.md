@@ -59,4 +59,5 @@ the chain behind them ran at 55 MiB/s. Each slot there held one task, which wait
 the holders had nothing left to do: on six machines for the last 2.8 and 3.9 s. Stealing took only
 tasks beyond a worker's slots. Now a task that has waited a second for a hot input goes to an idle
 holder, and the copy goes on. A simulated job of 200 short tasks on six machines no longer takes the
-link's 7.9 s.
+link's 7.9 s. On 14 real machines, whose hosts were quieter, the job then took 10.0 and 8.5 s. That
+is the job's end: the last machines may still be receiving.
