@@ -28,6 +28,9 @@ and an empty dict kept 10 MiB.
 We chose the last, since a worker whose results are large never reaches the bound. Pages that a live object shares
 still stay, so a worker that has had very many results has up to about 4% less of its cap for a task.
 
+Python takes its stacks of frames from the same allocator. The first version refused those too, so that a worker
+past the bound could start no thread, and hung.
+
 ## What it has just freed
 
 The worker gives free heap back at most once a second, and a task that came in between was judged by the figure of
