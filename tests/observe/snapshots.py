@@ -77,7 +77,7 @@ def make_status(workers, text="nightly"):
 
 
 @contextlib.contextmanager
-def serving(current_status=None, host="127.0.0.1", ask=None, port=0):
+def serving(current_status=None, host="127.0.0.1", ask=None, port=0, scripts=lambda step: []):
     """Yields the dashboard's port."""
     loop = uvloop.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)
@@ -86,13 +86,17 @@ def serving(current_status=None, host="127.0.0.1", ask=None, port=0):
     def run(coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, loop).result(30)
 
-    def ask_for_status(verb, arguments):
+    def answer(verb, arguments):
+        if verb == "script":
+            return scripts(**arguments)
+        if ask:
+            return ask(verb, arguments)
         assert (verb, arguments) == ("status", {})
         return current_status()
 
     try:
         settings = SchedulerSettings(host, state_dir=os.devnull, dashboard_port=port)
-        dashboard = run(serve_dashboard(settings, TOKEN, ask or ask_for_status, lambda _: True))
+        dashboard = run(serve_dashboard(settings, TOKEN, answer, lambda _: True))
         try:
             yield dashboard.port
         finally:

@@ -90,6 +90,14 @@ def test_more_machines_are_not_offered_for_a_straggler_among_idle_cores(alone, r
     assert "f-40" in sentence and "machines" not in sentence and "More slots" not in sentence
 
 
+@pytest.mark.parametrize(("most", "is_named"), [(2, True), (100, False), (0, False)])
+def test_a_job_that_waits_for_its_users_most_slots_is_told_so(most, is_named):
+    group = GroupReport("f", 20, 20.0, runs=20, slot_time=SlotTime(running=20))
+    steps = [SlotTime(running=2, dispatch=6)] * 10
+    _, sentence = main_cause(finished(group, steps, max_slots=most))
+    assert ("is limited to" in sentence, "too busy" in sentence) == (is_named, not is_named)
+
+
 def test_a_stragglers_worker_takes_its_share_of_the_next_job():
     stage = Stage(4)
     stage.run_for(1)

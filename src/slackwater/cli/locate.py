@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
-from slackwater.deploy import machine
 from slackwater.deploy.sources import load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import address_from_environment, first_port, normal_addresses
+from slackwater.net.interfaces import reachable_name
 from slackwater.net.links import (
     WrongToken,
     WrongVersion,
@@ -34,7 +34,7 @@ def scheduler_address(given: str | None, config: str | None = None) -> str:
     text = given or address_from_environment()
     if not text:
         settings = load(SchedulerSettings, {}, config)
-        text = format_address(machine.reachable_name(settings.host), settings.port)
+        text = format_address(reachable_name(settings.host), settings.port)
     try:
         return normal_addresses(text)
     except ValueError as error:

@@ -19,7 +19,7 @@ from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
 from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of
-from slackwater.net.interfaces import listening_host
+from slackwater.net.interfaces import listening_host, reachable_name
 from slackwater.net.schedulers import NoScheduler
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token
 from slackwater.protocol.plugins import PluginState
@@ -37,7 +37,7 @@ def scheduler(options: argparse.Namespace) -> None:
 
     machine.raise_file_limit()
     token = given_token() or kept_token(settings.state_dir)
-    name = machine.reachable_name(settings.host)
+    name = reachable_name(settings.host)
     flags = [f for f in (*as_flags(settings), f"--config={os.devnull}") if f not in sys.orig_argv]
     settings = replace(settings, host=listening_host(settings.host))
     with contextlib.ExitStack() as stack:

@@ -19,6 +19,7 @@ from slackwater.deploy import machine, nodes
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import format_address
+from slackwater.net.interfaces import reachable_name
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token, token_path
 from slackwater.observe.text import size_text
 
@@ -52,7 +53,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
             for folder in folders:  # any may have led last
                 supervisor.clear_store_afterwards(str(folder), environment)
         etcd = first.etcd or start_etcd(supervisor, state, _etcd_ports(state, first.port))
-        host, addresses = machine.reachable_name(first.host), []
+        host, addresses = reachable_name(first.host), []
         for index, port in enumerate(ports):
             settings = replace(
                 first,

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 
 from slackwater.observe.findings import problems, remarks, used_share
 from slackwater.observe.job_notes import notes_on
+from slackwater.observe.machines import Machine, machines
 from slackwater.observe.text import (
     count_text,
     printable,
@@ -25,6 +26,7 @@ from slackwater.protocol.views import (
     WorkerView,
 )
 
+MOST_MACHINES = 4
 MOST_WORKERS = 32
 MOST_RESULTS = 10
 SLOT_COLUMNS = ">SLOTS", ">MIN", ">MAX"
@@ -67,6 +69,7 @@ def show_status(status: Status, dashboard_link: str, every_worker: bool) -> None
             for e in status.environments
         ),
     )
+    _show_machines(machines(status), every_worker)
     _show_workers(status.workers, every_worker)
     _table(
         ["USER", ">HOLDS", ">RUNNING JOBS", ">WEIGHT", *SLOT_COLUMNS],
@@ -202,6 +205,19 @@ def show_explanations(explanations: list[Explanation]) -> None:
         waiters = ", ".join(each.waiters) + (", ..." * (each.waiter_count > len(each.waiters)))
         _say(f"Awaited by {each.waiter_count:,}: {waiters}" if waiters else "Awaited by no task")
         _table(["TIME", "ACTION", "WORKER", "REASON"], map(_decision_row, each.decisions))
+
+
+def _show_machines(found: list[Machine], every_one: bool) -> None:
+    shown = found if every_one else found[:MOST_MACHINES]
+    sizes = ">CAP", ">USED", ">PACKED", ">ON DISK", ">SPILLED", ">READ BACK"
+    title = "MACHINE" + f" ({len(shown)} OF {len(found):,})" * (len(shown) < len(found))
+    _table([title, ">WORKERS", *sizes, "IN TROUBLE"], map(_machine_row, shown))
+
+
+def _machine_row(each: Machine) -> list[str]:
+    sizes = each.memory_limit, each.used, each.packed, each.on_disk, each.spilled, each.read_back
+    troubles = ", ".join(f"{count:,} {state}" for state, count in each.troubles.items())
+    return [each.host, f"{each.workers:,}", *map(size_text, sizes), troubles]
 
 
 def _show_workers(workers: list[WorkerView], every_worker: bool) -> None:

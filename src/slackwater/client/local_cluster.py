@@ -25,6 +25,7 @@ from slackwater.deploy.outcome import Outcome
 from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
 from slackwater.net.addresses import contact_of, parse_address
+from slackwater.net.interfaces import reachable_name
 from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token, ticket_of, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.protocol.plugins import plugin_name
@@ -256,7 +257,7 @@ class LocalCluster:
         assert token, "a scheduler publishes its token before it reports its port"
         self.token = token
         self._supervisor.remove_afterwards(token_path(outcome.port), if_holds=token)
-        host = machine.reachable_name(settings.host)
+        host = reachable_name(settings.host)
         self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, outcome.port)}"
         self.dashboard_link = dashboard_link(host, outcome.dashboard_port, token)
 

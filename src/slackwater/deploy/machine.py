@@ -38,8 +38,3 @@ def cores() -> int:
 def raise_file_limit() -> None:
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, MOST_OPEN_FILES)), hard))
-
-
-def reachable_name(host: str) -> str:
-    """A name by which others can reach a server that listens on `host`."""
-    return os.uname().nodename if host in ("0.0.0.0", "::") else host

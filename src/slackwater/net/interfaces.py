@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import ipaddress
+import os
 import socket
 import sys
 from pathlib import Path
@@ -27,6 +28,11 @@ def listening_host(host: str) -> str:
         if ipaddress.ip_address(socket.gethostbyname(host)).is_loopback:
             return "0.0.0.0"
     return host
+
+
+def reachable_name(host: str) -> str:
+    """A name by which others can reach a server that listens on `host`."""
+    return os.uname().nodename if host in ("0.0.0.0", "::") else host
 
 
 def outward_host(local_host: str) -> str:

@@ -31,6 +31,7 @@ NARROW = 0.51  # of the cluster's slots; with fewer tasks than that, more slots 
 MOSTLY, NOTABLE, WORTH_A_WORD = 0.6, 0.25, 0.15
 TINY_SECONDS = 0.001  # in a task, below which handing it to a slot costs about as much
 FULL_CORES = "The cores are the limit, so more slots would not help; more machines would."
+UNREPORTED_SECONDS = 1.0  # at the end of a running job's timeline
 SHORT_SECONDS = 0.1  # a shorter job is too brief to be sampled
 
 
@@ -177,7 +178,8 @@ def _limit(report: Report) -> str:
     """Why more slots would not help, if that has been seen."""
     job = report.job
     is_straggling = job.straggler and job.straggler.task.running
-    if is_straggling and any(step.idle > step.running for step in report.timeline[-2:]):
+    settled = report.timeline[: int(max(job.seconds - UNREPORTED_SECONDS, 0) / report.step) + 1]
+    if is_straggling and settled[-1].idle > settled[-1].running:
         return "Slots now stand idle, so more would not help."
     if is_short_of_cores(job):
         return FULL_CORES
@@ -243,10 +245,21 @@ def _recomputing(report: Report) -> str:
     return f" ({count_text(_total(report, 'recomputed'), 'task')})."
 
 
+def _turn(report: Report) -> str:
+    return _at_most_slots(report) or "."
+
+
 def _dispatch(report: Report) -> str:
-    return (
+    return _at_most_slots(report) or (
         ": they were tied to busy workers or resources, or the scheduler was too busy to send them."
     )
+
+
+def _at_most_slots(report: Report) -> str:
+    most = report.job.max_slots
+    if most and any(step.running + step.turn + step.dispatch > most for step in report.timeline):
+        return f". Its user is limited to {count_text(most, 'slot')}."
+    return ""
 
 
 def _no_more(report: Report) -> str:
@@ -263,7 +276,7 @@ CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
     "disk": ("waiting for the disk", _disk),
     "copies": ("waiting for inputs to be copied between workers", _copies),
     "starting": ("starting task processes, importing, and loading shared objects", _no_more),
-    "turn": ("waiting for its turn while other jobs had the slots", _no_more),
+    "turn": ("waiting for its turn while other jobs had the slots", _turn),
     "silent": ("waiting for workers that had stopped answering", _no_more),
     "dispatch": ("ready tasks that had not reached a slot", _dispatch),
     "recomputing": ("making results again that had been lost or released", _recomputing),

@@ -5,6 +5,7 @@ It has no scripts and no inline styles, so the dashboard's content security poli
 
 from __future__ import annotations
 
+import shlex
 import time
 import zlib
 from collections.abc import Sequence
@@ -17,7 +18,8 @@ import jinja2
 from slackwater.observe import job_notes, job_report, text
 from slackwater.observe.causes import main_cause
 from slackwater.observe.profiles import Profile
-from slackwater.protocol.views import Report
+from slackwater.protocol.scripts import ScriptView
+from slackwater.protocol.views import Obstacle, Report
 
 NARROWEST_FLAME = 0.003  # of the whole
 
@@ -25,6 +27,17 @@ NARROWEST_FLAME = 0.003  # of the whole
 def part(report: Report | None = None, profile: Profile | None = None) -> str:
     """For a page that has the styles."""
     return _render("parts.html", reports=[report] if report else [], profile=profile)
+
+
+def job_part(report: Report, address: str) -> str:
+    """With the command that stops the job, at the scheduler that has this address."""
+    return _render("job.html", report=report, address=address)
+
+
+def script_part(
+    script: ScriptView, output: str | None, obstacle: Obstacle | None, address: str
+) -> str:
+    return _render("script.html", script=script, output=output, obstacle=obstacle, address=address)
 
 
 def fragment(report: Report | None = None, profile: Profile | None = None) -> str:
@@ -54,15 +67,23 @@ def _environment() -> jinja2.Environment:
         trim_blocks=True,
         lstrip_blocks=True,
     )
-    environment.filters.update(seconds=text.seconds_text, count=text.count_text, hue=_hue)
+    environment.filters.update(
+        seconds=text.seconds_text, size=text.size_text, count=text.count_text, hue=_hue
+    )
     environment.globals.update(
         job_notes=job_notes,
         job_report=job_report,
         main_cause=main_cause,
+        command=_command,
         stacked=_stacked,
         narrowest_flame=NARROWEST_FLAME,
     )
     return environment
+
+
+def _command(verb: str, job: str, address: str) -> str:
+    """It names the job by its number, so nothing that a user chose is in it."""
+    return shlex.join(["slackwater", verb, job, *(["--address", address] if address else [])])
 
 
 def _stacked(*layers: Sequence[float]) -> list[str]:

@@ -6,9 +6,9 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from importlib.resources import files
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -23,13 +23,16 @@ from slackwater.observe.endpoint import SavedEndpoint
 from slackwater.observe.findings import problems, remarks
 from slackwater.observe.history import COARSE_SECONDS, History
 from slackwater.observe.job_notes import notes_on
+from slackwater.observe.machines import machines
 from slackwater.observe.past_jobs import search_history
 from slackwater.observe.profiles import Profile
+from slackwater.observe.scripts import Scripts
 from slackwater.protocol.viewers import viewer_of
 from slackwater.protocol.views import Status
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
 Ask = Callable[[str, dict[str, Any]], Any]
 
 SNAPSHOT_SECONDS = 0.9  # a little under the page's interval
@@ -42,7 +45,10 @@ ASSETS = {
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     **{
         f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("page", "overview", "history", "results", "tables", "charts", "map", "text")
+        for name in (
+            *("page", "overview", "jobs", "fleet", "history", "results"),
+            *("tables", "charts", "map", "text"),
+        )
     },
 }
 HEADERS = {
@@ -69,8 +75,12 @@ class Snapshot:
 
     @cached_property
     def findings(self) -> dict[str, object]:
-        notes = {job.id: notes_on(job) for job in self.status.jobs}
-        return {"problems": problems(self.status), "remarks": remarks(self.status), "notes": notes}
+        return {
+            "problems": problems(self.status),
+            "remarks": remarks(self.status),
+            "notes": {job.id: notes_on(job) for job in self.status.jobs},
+            "machines": machines(self.status),
+        }
 
     @cached_property
     def metrics(self) -> bytes:
@@ -79,11 +89,13 @@ class Snapshot:
 
 class Pages:
     def __init__(self, token: str, ask: Ask, accepts: Callable[[int], bool]) -> None:
+        self.address = ""  # the scheduler's, once it listens
         self._key = dashboard_key(token)
         self._accepts = accepts
         self._ask = ask
         self._snapshot: Snapshot | None = None
         self._history = History()
+        self._scripts = Scripts(ask)
 
     def application(self) -> web.Application:
         application = web.Application(middlewares=[self._guard], client_max_size=1024)
@@ -147,15 +159,21 @@ class Pages:
         overview = {
             "status": msgspec.Raw(snapshot.json),
             **snapshot.findings,
+            "scripts": self._scripts.notable(self._viewer(request)),
             "history": self._history.since(since),
         }
         return web.Response(body=msgspec.json.encode(overview), content_type="application/json")
 
     async def _job(self, request: web.Request) -> web.Response:
-        job, pages = request.query.get("job", ""), self._current().job_pages
-        if job not in pages:
-            pages[job] = markup.part(await self._answer("report", job=job))
-        return web.Response(text=pages[job], content_type="text/html")
+        job, snapshot = request.query.get("job", ""), self._current()
+        if found := await _patiently(partial(self._scripts.find, job, self._viewer(request))):
+            # Not kept in the snapshot, which every viewer shares.
+            obstacle = next((e.obstacle for e in snapshot.status.jobs if e.id == job), None)
+            page = markup.script_part(*found, obstacle, self.address)
+        elif not (page := snapshot.job_pages.get(job, "")):
+            page = markup.job_part(await self._answer("report", job=job), self.address)
+            snapshot.job_pages[job] = page
+        return web.Response(text=page, content_type="text/html")
 
     async def _profile(self, request: web.Request) -> web.Response:
         found = await self._answer("probe", what="profile", job=request.query.get("job", ""))
@@ -172,15 +190,7 @@ class Pages:
         return await search_history(self._answer, request, self._viewer(request))
 
     async def _answer(self, verb: str, **arguments: Any) -> Any:
-        deadline = time.monotonic() + PATIENCE_SECONDS
-        while time.monotonic() < deadline:
-            try:
-                return self._ask(verb, arguments)
-            except TimeoutError:
-                await asyncio.sleep(ASK_AGAIN_SECONDS)
-            except ValueError as error:
-                raise web.HTTPNotFound(text=f"The scheduler says that {error}.\n") from None
-        raise web.HTTPServiceUnavailable(text="The scheduler is busy. Try again.\n")
+        return await _patiently(partial(self._ask, verb, arguments))
 
     async def _metrics(self, request: web.Request) -> web.Response:
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
@@ -197,7 +207,12 @@ class Dashboard:
         self.port = acceptor.port
         self._acceptor = acceptor
         self._runner = runner
+        self._pages = pages
         self._sampling = asyncio.create_task(pages.keep_history())
+
+    def name_scheduler(self, address: str) -> None:
+        """Says where it listens, for the commands that pages show."""
+        self._pages.address = f"tcp://{address}"
 
     async def close(self) -> None:
         self._sampling.cancel()
@@ -221,6 +236,18 @@ async def serve_dashboard(
         settings.host, settings.dashboard_port, SavedEndpoint(settings.state_dir), runner.server
     )
     return Dashboard(acceptor, runner, pages)
+
+
+async def _patiently(ask: Callable[[], T]) -> T:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            return ask()
+        except TimeoutError:
+            await asyncio.sleep(ASK_AGAIN_SECONDS)
+        except ValueError as error:
+            raise web.HTTPNotFound(text=f"The scheduler says that {error}.\n") from None
+    raise web.HTTPServiceUnavailable(text="The scheduler is busy. Try again.\n")
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:

@@ -140,6 +140,7 @@ class JobView(Struct):
     asleep: float = 0.0  # or for anything else but a core
     bytes_copied: int = 0
     bytes_refetched: int = 0
+    max_slots: int = 0  # that its user may now hold, or 0 for all
 
 
 class ResultView(Struct):

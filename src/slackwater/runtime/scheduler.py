@@ -23,8 +23,10 @@ from slackwater.config.versions import versions
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Ready
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
+from slackwater.net.addresses import contact_of
 from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import Channel
+from slackwater.net.interfaces import reachable_name
 from slackwater.net.links import Purpose
 from slackwater.observe.access import dashboard_key
 from slackwater.observe.server import serve_dashboard
@@ -152,6 +154,8 @@ class Scheduler:
             if self._leading:
                 stack.callback(self._leading.stop_marking)
             listener.use_certificate(certificate)
+            contact = contact_of(settings.contact_address, reachable_name(host), listener.port)
+            pages.name_scheduler(contact)
             self._workers.setup = Setup(self._token, certificate, listener.port, self._name, 0)
             listener.divert = self._workers.divert
             self._errands.start(

@@ -25,7 +25,7 @@ const CHARTS = [
   },
   {
     title: "Spilling", format: perSecond, least: 2 ** 20,
-    series: [["spilled", "written", "disk"], ["read_back", "read", "retiring"]],
+    series: [["spilled", "spilled", "disk"], ["read_back", "read back", "retiring"]],
   },
 ];
 

@@ -1,12 +1,11 @@
 // The history of jobs. Its search is in the address, so that it can be reloaded and shared.
 
 import { link, pill, tableParts } from "./tables.js";
-import { byId, count, duration, element, size } from "./text.js";
+import { byId, count, duration, element, moment, size } from "./text.js";
 
 const FIELDS = ["user", "name", "date", "since", "until", "state"];
 const form = byId("history-search");
 
-const moment = (time) => new Date(time * 1000).toLocaleString("sv-SE"); // which writes ISO dates
 const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 const isolated = (text) => element("bdi", {}, text);
 

@@ -10,7 +10,7 @@ const LABEL_HEIGHT = 15;
 
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 export const used = (worker) => worker.overhead + worker.task_memory + worker.in_memory;
-const load = (worker) => (used(worker) + worker.on_disk) / worker.memory_limit;
+const load = (worker) => (used(worker) + worker.packed + worker.on_disk) / worker.memory_limit;
 const CONCERN = { silent: 5, lost: 4, paused: 3, slow: 2, retiring: 1, running: 0 };
 export const byConcern = (a, b) => CONCERN[b.state] - CONCERN[a.state] || load(b) - load(a);
 const ORDERS = {
@@ -79,7 +79,7 @@ export class MemoryMap {
     const memory = () =>
       `${size(used(worker))} of ${size(worker.memory_limit)} (results ${size(worker.in_memory)}, ` +
       `tasks ${size(worker.task_memory)}, overhead ${size(worker.overhead)}), ` +
-      `${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, `;
+      `${size(worker.packed)} packed, ${size(worker.on_disk)} on disk, ${count(worker.tasks)} tasks, `;
     const text = worker
       ? `${worker.name} at ${worker.address}: ${worker.state === "lost" ? "" : memory()}` +
         `${worker.state}${worker.why && `: ${worker.why}`}`

@@ -74,7 +74,8 @@ async function explained(name) {
 
 async function refresh() {
   const since = samples.at(-1)?.time ?? 0;
-  const { status, problems, remarks, notes, history } = await (await ask("overview", { since })).json();
+  const overview = await (await ask("overview", { since })).json();
+  const { status, problems, remarks, history } = overview;
   const fresh = history.filter((sample) => sample.time > (samples.at(-1)?.time ?? 0));
   samples = samples.concat(fresh).filter((sample) => sample.time > status.time - KEPT_SECONDS);
   say(`${clock(status.time)} · up ${duration(status.time - status.started)}`, false);
@@ -83,7 +84,7 @@ async function refresh() {
   main.hidden = false;
   standbys = status.standbys?.dashboards ?? [];
   if (route().has("job")) await fill("report", () => markup("job", route().get("job")));
-  else if (!byId("overview").hidden) drawOverview(status, notes, samples);
+  else if (!byId("overview").hidden) drawOverview(overview, samples);
 }
 
 function reason(error) {

@@ -23,6 +23,7 @@ function describe(result) {
           `Held by ${holders.length ? `${count(holders.length)}: ` : "no worker"}`,
           holders.slice(0, MOST_HOLDERS).join(", ") + more(MOST_HOLDERS, holders.length),
         ],
+    result.stored_as && [`In the store as ${result.stored_as}`],
     [
       `Awaited by ${result.waiter_count ? `${count(result.waiter_count)}: ` : "no task"}`,
       ...result.waiters.flatMap((waiter, index) => [index ? ", " : "", keyLink(waiter)]),

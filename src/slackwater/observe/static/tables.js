@@ -1,6 +1,6 @@
 // Builds tables, and brings what is on the page up to date without replacing it.
 
-import { element } from "./text.js";
+import { byId, element } from "./text.js";
 
 // Changes only what differs, so that a selection and the keyboard's focus outlast the update.
 export function update(parent, fresh) {
@@ -65,6 +65,19 @@ export function tableParts(rows, columns, keyOf) {
   ];
 }
 
+export function drawTable(id, rows, keyOf, columns) {
+  update(byId(id), tableParts(rows, columns, keyOf));
+}
+
+// The rows that a table's button asks for. The button offers the others.
+export function fewOrAll(id, few, all) {
+  const button = document.querySelector(`button[aria-controls=${id}]`);
+  const wantsAll = button.getAttribute("aria-expanded") === "true";
+  button.hidden = few.length === all.length;
+  button.textContent = wantsAll ? "Show fewer" : `Show ${all.length - few.length} more`;
+  return wantsAll ? all : few;
+}
+
 export function link(view, name, text = name) {
   return element("a", { href: `#${new URLSearchParams({ [view]: name })}` }, text);
 }
@@ -72,4 +85,4 @@ export function link(view, name, text = name) {
 // A key's token is cut short, and its index never is.
 export const keyText = (key) => key.replace(/([0-9a-f]{6})[0-9a-f]{22,}/g, "$1…");
 export const keyLink = (key) => Object.assign(link("result", key, keyText(key)), { title: key });
-export const pill = (state) => element("span", { className: `state ${state}` }, state);
+export const pill = (state, text = state) => element("span", { className: `state ${state}` }, text);

@@ -15,6 +15,7 @@ export function duration(seconds) {
 
 export const count = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
 export const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
+export const moment = (time) => new Date(time * 1000).toLocaleString("sv-SE"); // which writes ISO dates
 export const byId = (id) => document.getElementById(id);
 export const sum = (items, measure) => items.reduce((total, item) => total + measure(item), 0);
 

@@ -34,6 +34,7 @@ class Outlook:
             view.on_full_cores = sum(each.on_full_cores for each in reports) / looks
             view.in_io = sum(each.in_io for each in reports) / looks
             view.asleep = sum(each.asleep for each in reports) / looks
+        view.max_slots = job.session.principal.max_slots
         view.bytes_copied = sum(each.bytes_copied for each in reports)
         view.bytes_refetched = sum(each.bytes_refetched for each in reports)
         found = filter(None, (self._straggler(group) for group in job.groups.values()))
