@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, takeovers, weathers, webs
+from simulator import chaos, takeovers, teams, weathers, webs
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -59,6 +59,7 @@ def main(arguments: list[str] | None = None) -> int:
         ("--standbys", takeovers, "run several schedulers on etcd"),
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
+        ("--teams", teams, "several environments, and submitted scripts"),
     ):
         kind.add_argument(flag, action="store_const", dest="build", const=scenario.build, help=text)
     options = parser.parse_args(arguments)

@@ -37,6 +37,8 @@ def _keys(tasks: Iterable[Task]) -> list[int]:
 
 class Client(Peer):
     decoder = msgspec.msgpack.Decoder(list[link.ToClient])
+    environment = ""
+    ticket = 0  # of its token, unless that is the cluster's own
 
     def __init__(self, world: World, session: int, program: Program) -> None:
         super().__init__(world, f"client-{session}", world.host("clients"))
@@ -226,7 +228,9 @@ class Client(Peer):
 
     def greet(self) -> None:
         assert self.socket is not None
-        self.socket.send([link.ClientHello(self.session, self.name, sent=self._seq)])
+        hello = link.ClientHello(self.session, self.name, sent=self._seq)
+        hello.environment = self.environment
+        self.socket.send([hello])
 
     def heartbeat(self) -> None:
         self._send([Ping()])

@@ -235,7 +235,7 @@ class Scheduler(Process):
         process = socket.peer.owner
         if isinstance(process, Client):
             process.heard()
-            self._handle(events.ClientSpoke(socket, messages))
+            self._handle(events.ClientSpoke(socket, messages, process.ticket))
             return
         assert isinstance(process, Worker)
         if record := self._peers[socket]:

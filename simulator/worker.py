@@ -29,6 +29,7 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.protocol import workers as link
+from slackwater.protocol.environments import NAME
 from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
@@ -98,7 +99,8 @@ class Worker(Peer):
             self.world.retired(self)
 
     def greet(self) -> None:
-        self.report(events.Connected(self.address, self._process, {}))
+        versions = {NAME: self.settings.environment} if self.settings.environment else {}
+        self.report(events.Connected(self.address, self._process, versions))
 
     def heartbeat(self) -> None:
         self.report(events.Measured(OVERHEAD + self.world.random.randrange(WOBBLE)))
