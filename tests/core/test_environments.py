@@ -11,6 +11,7 @@ from slackwater.protocol.base import TASK_TICKET, Cause, Output, basis_of, sessi
 from slackwater.protocol.clients import Options
 from slackwater.protocol.environments import environment_of
 from slackwater.protocol.plugins import plugin_file, plugin_name
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.tasks import File, Recall, Run
 from tests.core.desk import Desk
 
@@ -242,3 +243,17 @@ def test_no_rule_of_placement_crosses_between_environments(seed):
                 desk.handle(events.WorkerSpoke(name, [report]))
         desk.wait(0.2)
     assert done == set(keys)
+
+
+def test_a_teams_last_worker_stays_for_the_tasks_of_its_script():
+    desk = Desk()
+    desk.worker("new", versions=NEW)
+    desk.worker("old", versions=OLD)
+    client = connect(desk, 1, OLD)
+    driver = client.submit(options=Options(once=True, depth=DRIVER_DEPTH))
+    desk.handle(events.WorkerSpoke("old", [workers.Seceded(driver)]))
+    retiring = client.pose("retire", workers=["old"])
+    task = client.submit()
+    desk.wait(2)
+    assert task in sent(desk, "old")
+    assert "no other worker could run its tasks" in client.answer(retiring).error

@@ -354,8 +354,9 @@ class Orders:
         now = self._cluster.now
         left, since = self._progress.get(worker, (None, now))
         # A task that has seceded may wait for others, which must have somewhere else to run.
-        may_end = worker.seceded and self._cluster.staying
-        may_end = may_end and not self._membership.is_asked_for(worker)
+        alike = (w for w in self._cluster.workers.values() if w.environment is worker.environment)
+        is_last = bool(worker.seceded) and all(each.retiring for each in alike)
+        may_end = worker.seceded and not (is_last or self._membership.is_asked_for(worker))
         works = worker.assigned or worker.strays or may_end
         remaining = len(worker.held) - self._bequests.moved(worker)
         if left != remaining or works or worker.sending:
@@ -364,4 +365,4 @@ class Orders:
         if self._store.takes_from(worker):
             return False
         is_alone = not (self._cluster.staying or self._bequests.is_asked(worker))
-        return now - since > ORDER_SECONDS or is_alone
+        return now - since > ORDER_SECONDS or is_alone or is_last

@@ -129,6 +129,7 @@ class Engine:
             failures,
             claims,
             placement,
+            reservations,
             states.strays,
             [
                 arbiter.left,

@@ -10,7 +10,8 @@ from slackwater.config.limits import HEARTBEAT_SECONDS
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.placement import Placements
-from slackwater.core.scheduler.placement.constraints import tied_to
+from slackwater.core.scheduler.placement.constraints import eligible, tied_to
+from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
@@ -45,6 +46,7 @@ class Membership:
         failures: Failures,
         claims: Claims,
         placement: Placements,
+        reservations: Reservations,
         strays: Strays,
         on_leaving: list[Callable[[Worker], None]],
     ) -> None:
@@ -55,6 +57,7 @@ class Membership:
         self._failures = failures
         self._claims = claims
         self._placement = placement
+        self._reservations = reservations
         self._strays = strays
         strays.slots_changed = self.fit_slots
         self._fenced: list[str] = []  # the lost workers that the roster still has
@@ -261,7 +264,9 @@ class Membership:
     def is_asked_for(self, worker: Worker) -> bool:
         """Whether some task waits because it may run only on workers such as this one."""
         find = self._cluster.find_workers
-        return any(worker in find(tied_to(task)) for task in self._placement.parked())
+        is_named = any(worker in find(tied_to(task)) for task in self._placement.parked())
+        reserving = self._reservations.parked()
+        return is_named or any(eligible(self._cluster, task, worker) for task in reserving)
 
     def is_needed(self, worker: Worker) -> bool:
         """For other workers' leases, should the scheduler stop too."""

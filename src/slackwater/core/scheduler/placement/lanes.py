@@ -157,7 +157,8 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
             return True  # it knows too little of the holders to save so short a time
         cluster, holders = self._cluster, min((each.holders or {} for each in lane.hot), key=len)
         here, part = ending(cluster, head, worker, 0), len(lane) / max(len(holders), 1)
-        rivals = (w for w in islice(holders, SAMPLE) if w.open and not avoids(cluster, head, w))
+        alike = (w for w in islice(holders, SAMPLE) if w.environment is worker.environment)
+        rivals = (w for w in alike if w.open and not avoids(cluster, head, w))
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
     @native

@@ -1,0 +1,32 @@
+"""Teams keep to their own workers, and their scripts run no more often than they may."""
+
+import pytest
+
+from simulator import Violation, chaos, teams
+from slackwater.core.scheduler.scripts.drivers import Drivers
+
+
+def run(seed):
+    try:
+        chaos.run(world := teams.build(seed))
+    except Violation as error:
+        error.add_note(f"replay with: python -m simulator --teams --seed {seed} --trace")
+        raise
+    return world
+
+
+def test_every_script_ends_as_it_is_said_to():
+    scripts = [script for seed in range(8) for script in run(seed).scripts]
+    assert all(each.told for each in scripts) and any(len(each.runs) > 1 for each in scripts)
+
+
+@pytest.mark.parametrize("seed", [428, 436], ids=["table held by others", "last GPU retires"])
+def test_no_job_waits_for_a_worker_that_will_never_take_it(seed):
+    assert run(seed).work.finishes > 0
+
+
+def test_a_restart_that_nobody_asked_for_is_caught(monkeypatch):
+    monkeypatch.setattr(Drivers, "_may_restart", lambda *_: True)
+    with pytest.raises(Violation, match="restarts"):
+        for seed in range(40):
+            run(seed)
