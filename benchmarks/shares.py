@@ -111,6 +111,8 @@ SCENARIOS = {
     "least": Contest([User(5, 1, 1_000), User(3, 0.2, min_slots=3)], 8),
     "kept": Contest([User(5, 1), User(1, 0.2, min_slots=3, chains=1)], 8),
     "most": Contest([User(5, 1), _NIGHT(3, max_slots=3)], 2, 4),
+    "few-of-many": Contest([User(38, 1), User(2, 1, max_slots=2, delay=2)], 40, span=8),
+    "light-of-many": Contest([User(39.5, 1, 79), User(0.5, 1, delay=2)], 40),
     "most-alone": Contest([User(3, 0.02, max_slots=3, parts=16)], 8),
 }
 

@@ -68,11 +68,15 @@ An award takes about 45 µs. I expected few, but parties that were all near thei
 had no tenant. A contest among comparable weights cost copies; my guess is that a user's results gather on its own workers, and must spread when another's job ends.
 In the second column a small job's p99 fell from 3.5 s to 1.7.
 
+The last three rows also let a party keep a sixteenth beyond its due. That starved anyone who was due less than the sixteenth
+(`few-of-many`), so it is gone.
+
 At 16,000 slots a whole census took 100 to 160 ms, so a cycle now looks at 1,500 of them. While reports linger, users of one weight
 with tasks of up to 2 s are one party, as 600 alike users had kept crossing the bounds.
 
 ## What is left
 
+- In one party, a user with a single chain of 1 s tasks waits behind the others' at each step. At weight 60 beside 46, on 48 slots, it had 0.46 of its one slot.
 - The last row trades exactness for speed. In one party, a user due 20 of 80 slots had 19.9 with tasks as long as the other's, and 28.6 with tasks four times as long.
   It also took 200 users of two weights, on 8,000 slots, from 22 / 94 / 31.5 to 19 / 59 / 28.8. With no census they took 18 / 59 / 26.8.
 - A user is timed by the mean of its running tasks, so one with both long and brief tasks has one party for both.

@@ -164,8 +164,9 @@ class Census:
             party.wanted += int(want.most)
             party.stocked.update(places[user])
             party.weight += min(want.weight, want.most / dues.level) if dues.level else want.weight
-        for user in wants:  # one that wants little just now has no less claim to more
-            user.party.weight = max(user.party.weight, user.weight)
+        lightest = {user.party: user.weight for user in sorted(wants, key=lambda it: -it.weight)}
+        for party, weight in lightest.items():  # wanting little now is no less claim to more
+            party.weight = max(party.weight, weight)
         return {user.party for user in roaming}
 
     def _find_waiting(self) -> tuple[set[UserShare], defaultdict[UserShare, dict[Worker, None]]]:

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.shares import Party
-from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS, SLACK
+from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS
 
 ROUNDING = 1e-9
 
@@ -63,7 +63,7 @@ class Dues:
         if (held := max(held, 0)) < party.least:
             return BELOW_LEAST, held / party.least, -party.owed
         due = self.due(party)
-        if held + 1 <= due + (int(due * SLACK) if is_seated and due < inf else 0) + ROUNDING:
+        if held + 1 <= due + ROUNDING:
             kind = BELOW_HALF if 2 * held < due else KEEPING if is_seated else BELOW_DUE
             return kind, held / party.weight, -party.owed
         if held + ROUNDING < due:

@@ -84,7 +84,6 @@ BRIEF_TASK, SHORT_TASK = 0.06, 0.5  # seconds. A user whose tasks are longer is 
 MANY_SLOTS = 16  # unless it is due so many, and they are soon free
 SOON_FREE = 2.0  # a slot whose task is no longer already counts as its worker's tenant's
 NEARLY_DUE = 7 / 8  # that a party is left with, at least, so that another may have a whole worker
-SLACK = 1 / 16  # beyond its due, that a party may keep, so that workers seldom change tenants
 MOST_LEAD_SECONDS = 1.0  # that a party must be owed for its turn; a longer task is paid for later
 CROWDED_PRICE = 2.0  # and so many more, while hot inputs don't fit on a worker together
 MOST_OWED_SECONDS = 60.0  # to a party, or by it
