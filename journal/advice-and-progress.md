@@ -13,7 +13,11 @@ The reads were 512 of 719 tasks, and a fifth of the time.
 |---|---|
 | Count tasks, for the whole job | The count: 27% after 1 s, 90% after 2 s, and 68% after 5 s. The write never had a time left |
 | Guess, and let a reader of an exchange cost as much as the costliest stage | The write, of 9 s: 29% with 6.3 s left after 3 s, and 65% with 3.0 s left after 6 s. But the count showed 3% after 1 s, where the reads alone were a third done |
-| The same, with no task guessed at over 8 times the usual | Chosen, since a lone survey also reads an exchange, and had counted as a whole stage |
+| The same, with no task guessed at over 8 times the usual | Still 3%. The wrong guess was that a lone survey, which also reads an exchange, was to blame. The bound stays, since one did count as a whole stage |
+| The same, but a running task's time counts only for itself | Chosen. One side's first task was importing pandas for over a second, and its 63 siblings had been expected to take as long |
+
+The count, of 7 s, now reads 5, 46, 28, 46, 68 and 87%, a second apart. So a job's first second in
+fresh processes is still low, and the guess for the merge is high until one has finished.
 
 Any other such group is guessed at the job's usual task. A time left is given only while at most a
 fifth of what is left is guessed. Progress is not kept from falling: a bar that held a wrong 50%

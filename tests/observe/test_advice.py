@@ -10,6 +10,7 @@ from slackwater.observe.findings import problems, remarks
 from slackwater.observe.job_notes import notes_on
 from slackwater.policy import Policy
 from slackwater.protocol import clients
+from slackwater.protocol.observing import GroupTime, Spent
 from slackwater.protocol.views import GroupReport, SlotTime, Straggler, TaskTime
 from slackwater.runtime import sightings
 from slackwater.system.cores import Cores
@@ -34,6 +35,18 @@ def test_progress_follows_the_work_though_the_last_task_has_none_like_it():
         job = report(desk).job
         assert job.done == pytest.approx(spent / 12, abs=0.05)
         assert job.left == pytest.approx(12 - spent, abs=1)
+
+
+def test_a_groups_first_task_that_is_still_importing_is_not_taken_for_all_of_them():
+    desk, ann = started("a")
+    specs = [replace(ann.spec(), group=at // 20) for at in range(40)]
+    ann.change(clients.Submit, 1, "job", 40, ["left", "right"], specs, [e.key for e in specs])
+    for spec in specs[:20]:
+        finish(desk, spec.key, 0.1)
+    desk.wait(1)
+    group = desk.cluster.tasks[specs[20].key].group.number
+    say(desk, "a", Spent([GroupTime(group, 1.0, 0.0, running=1.0)]))
+    assert report(desk).job.done == pytest.approx(0.5, abs=0.05)
 
 
 def test_a_shuffle_is_half_done_when_its_many_sources_are():

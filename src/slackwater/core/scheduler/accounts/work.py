@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from math import fsum
 from typing import NamedTuple
 
 from slackwater.core.scheduler.accounts.account import AT_WORK
@@ -40,22 +41,24 @@ def work_of(job: Job, cluster: Cluster) -> Work | None:
     return Work(spent, left, guessed, max(each for _, each in to_do + guesses))
 
 
+def _slot_seconds(group: Group) -> float:
+    return fsum(getattr(group.report.slot_time, name) for name in AT_WORK) - group.report.starting
+
+
 def _measured(group: Group, cluster: Cluster) -> float:
     """The seconds of each task, with its waits. Running tasks are taken to be half done."""
-    report = group.report
-    slot_time: float = sum(getattr(report.slot_time, name) for name in AT_WORK) - report.starting
-    unfinished = min(group.active, group.job.runnable, cluster.slots) / 2
-    return max(report.seconds / (report.runs or 1), slot_time / (report.runs + unfinished or 1))
+    report, unfinished = group.report, min(group.active, group.job.runnable, cluster.slots) / 2
+    return max(report.seconds / report.runs, _slot_seconds(group) / (report.runs + unfinished))
 
 
 def _guess(group: Group, cluster: Cluster, usual: float, costliest: float) -> float:
-    """As the job's usual task, unless its own have already run for longer.
+    """As the job's usual task. Its running ones may be importing, so count only for themselves.
 
-    A stage that reads an exchange handles every byte again, so it counts as the costliest does.
+    A stage handles all the bytes of each exchange that it reads, and so costs as a stage does.
     """
-    if (task := cluster.tasks.get(group.last_key)) is not None:
-        if task.exchange:
-            return 0.0  # it takes no slot
-        if any(dep.task.exchange for dep in task.deps[:MOST_INPUTS]):
-            usual = min(max(usual, costliest / group.active), MOST_LONGER * usual)
-    return max(usual, _measured(group, cluster))
+    task = cluster.tasks.get(group.last_key)
+    if task and task.exchange:
+        return 0.0  # it takes no slot
+    read = {dep.task.key for dep in task.deps[:MOST_INPUTS] if dep.task.exchange} if task else ()
+    as_stage = min(len(read) * costliest / group.active, MOST_LONGER * usual)
+    return max(usual, as_stage, 2 * _slot_seconds(group) / group.active)
