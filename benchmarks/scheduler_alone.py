@@ -28,6 +28,7 @@ from slackwater.graph import fusion
 
 TASKS_A_PART = 10.286
 SETTLING_SECONDS = 2.0
+PROGRESS_SECONDS = 20.0
 SMALL_JOB = 10  # tasks
 
 
@@ -139,10 +140,14 @@ def run_crowd(client: slackwater.Client, pid: int, fleet: Fleet, crowd: Crowd) -
     while crowd.all_first and not all(crowd.submitted):
         time.sleep(0.1)
     fleet.released[0], began, waits = 1, time.monotonic(), []
+    shown = 0.0
     while not waits or not all(crowd.finished):
         asked = time.monotonic()
         client.gather(client.map(small_total, range(SMALL_JOB), pure=False))
         waits.append(time.monotonic() - asked)
+        if (seconds := time.monotonic() - began) >= shown + PROGRESS_SECONDS:
+            shown, finished = seconds, client.ask("status")["totals"]["tasks_finished"]
+            print(f"{seconds:.0f} s: {finished} tasks, {len(waits)} small jobs", flush=True)
     spent, running = meter.read(), time.monotonic() - began
     memory = read_counters(f"/proc/{pid}/status", "VmHWM")["VmHWM"] - memory
     crowd.end()

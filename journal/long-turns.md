@@ -52,3 +52,19 @@ as it would have if the worker had been that much later.
 Its steps leave the records in disagreement until the last. Making each one safe to interleave would
 be a second recovery to get right. So events wait, as they did behind the one long turn, and only
 leases are renewed between slices. The metric of stalls still counts the whole wait.
+
+## Retry, restart and the rest
+
+The longest turn in `benchmarks/scheduler_stalls.py --tasks 500000`, on a loaded machine:
+
+| Case | ms | How |
+|---|---|---|
+| `retry` | 16 | A chore, which its client's next change waits for. Nothing is wanted until every heir is cleared, or it would inherit the old failure again |
+| `restart` | 10 | Likewise. Either is acknowledged at its end, so one that a crash cuts short is sent again |
+| `rebalance` | 65 | Planned in slices, with a heap in place of a search of all workers for each result |
+| `has_what`, after a rejoin | 52 | Encoded in slices. A queue drops its departed tasks in one pass |
+| A task of 500,000 inputs | 83, from 217 | Its holder is chosen from a sample |
+| Undoing | 3,600 | **Not divided** |
+
+Undoing must void every checksum that came from the old bytes before any is shown to a user. Going
+from the leaves would keep each step consistent, but they would be made again meanwhile from what is left.
