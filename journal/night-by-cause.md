@@ -20,7 +20,7 @@ machines of 32 cores whose hosts took up to a tenth of the time, unless they say
 
 The yardstick's `sleep(0)` after each step really sleeps, for the timer's slack. At the 107 µs that we
 measured on four cores, that is 21 slot-seconds more. `PR_SET_TIMERSLACK` would end it, but would serve
-only that benchmark, and three runs with it were no faster than their spread. It is not set.
+only that benchmark, and three runs with it gained no more than the spread. It is not set.
 
 ## Huge pages for modest results
 
@@ -61,6 +61,28 @@ job wants it would hide that. We did not, as every idle worker would pay.
 | Neighbours go to disk in one call, and peers have their own readers | Not measured alone | | |
 
 Eight seeds of the simulator gave the same trace, to the byte, before and after the move to C.
+
+**Long windows cost others.** Behind one, another client's job of 21 tasks took 221 ms, against 90 in 0.4.
+So they are used only while there is one client. That job then took 71 ms; a newcomer's first may still wait.
+
+## Against 0.4
+
+In turns on one quiet machine, with every answer right and no node over its cap. There was time for
+only these runs. They include all other changes since 0.4, and no goal was met.
+
+| Seconds | 0.4 | Now | Gain | Goal |
+|---|---|---|---|---|
+| 4 nodes of 8 slots | 17.4, 17.1 | 10.9, 10.1; and 12.8 as the machine's first | 1.6x | 2.2x |
+| 64 nodes | 19.2 | 19.6, 14.3 | Not shown | 1.6x |
+| `blocks` | 11.4 | 4.5, 4.4 | 2.6x | 3.5x |
+
+- **4 nodes:** idle core-seconds fell from 222 to 66 or 77, and workers' from 60 to 28. Task processes take 220
+  to 230, of which numpy has about 120 and the interpreter 45, with no peak. Their user time has hardly
+  fallen. Longer batches may leave inputs colder; we did not test that. A tail of half a second is left.
+- **64 nodes:** in two of the four runs that we followed, writing fell to 0.5 GiB/s for 6 s or more, and
+  nearly all workers paused. We take that to be the host. The two slow runs above have the same long disk queue.
+  The run of 14.3 s lacks cores: 298 core-seconds in task processes, and 78 in workers, where 0.4 has 121.
+- **`blocks`** waits over 1 s for its graph, and a quarter of its task processes' samples are in imports.
 
 ## Wrong guesses
 
