@@ -45,3 +45,27 @@ We had expected the scheduler to. But it mostly used half a core.
   which one machine can't show, bring the rows above to their goals on 14 machines?
 - `blocks` filled the deciding core for 25 s there, and for 9 with stand-ins. What else does it do? And does
   levelling remove the tail that one slow machine left?
+
+### Answers
+
+Each column is another set of machines, and each figure one run. On 14 machines every answer matched one
+machine's; on six the answers were not checked. No node passed its cap.
+
+| Seconds | 6 machines, 54ffa546 | 14, 0db9f836 | 14, 8672e1f4 | Goal for 14 |
+|---|---|---|---|---|
+| The most that a host took of a machine's time | | 18% | 4% | |
+| The night, with 250,000 tasks a machine | 57.7 | 69.3 | 45.5 | 28 |
+| 1 GiB sent to two workers a machine | 11.4, 9.9 | 23.2, 23.5 | 10.0, 8.5 | 10 |
+| The night as an array of small blocks | | 38.0 | 26.4 | 10 |
+
+The last column has [levelling](levelling.md), and no longer waits for a table's slowest receivers. Its hosts were
+also quieter, so these runs don't show how much either gained.
+
+- **The hardware.** Eight processes get new pages from the host at 3.0 to 3.3 GiB/s, or 3.3 to 4.5 as huge pages, and
+  that takes all of their cores. So filling 15 GiB costs 5 s of the whole machine, which the floor of 9 s left out.
+  The disk gives 2 to 4 GiB/s each way. One TCP stream gave 76 to 334 MiB/s, and four streams little more.
+- **The night** now spends about 4 s before its first task, 12 filling memory, 7 making and spilling, and 20 reading
+  back. Of the 45 s, about 21 are user time on every core.
+- **A broadcast** goes at one stream's speed. Several streams only doubled the relays' CPU, and were removed.
+- **Small blocks** are 800,000 scheduled tasks. The client works for 6 to 9 s before the first, and then the
+  deciding core is full. Our profile of it failed, so we still don't know all that it does there.

@@ -8,13 +8,11 @@ Worst first.
 
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
-- [A small user with its own table waits behind large ones](small-user-with-a-table-waits.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
-- [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 
 ## Stated limits
 
@@ -53,6 +51,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An output with over 2 GiB of Arrow text could not be joined](arrow-text-overflows-its-offsets.md)
 - [`client.datasets[name] = value` publishes nothing with an asynchronous client](async-datasets-store-nothing.md)
 - [An `async` plugin's tasks and connections end with its set-up](async-plugin-loses-its-loop.md)
+- [The audit counted a process twice while it started a program](audit-counts-a-starting-program-twice.md)
 - [A child that outlived its task read other users' results](background-child-sees-other-results.md)
 - [The documented commands can make a backup without the work, or restore nothing](backup-commands-copy-the-wrong-thing.md)
 - [A restored backup ran `once` tasks a second time](backup-repeats-a-once-task.md)
@@ -110,6 +109,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A cut-off worker's stale task truncated a finished file](cut-off-writer-truncates-csv.md)
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
+- [A damaged row of the history stopped a crashed scheduler's start](damaged-history-stops-a-start.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
@@ -169,6 +169,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
+- [A worker whose spill disk had filled went silent, and was given up](full-disk-silences-a-worker.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
@@ -201,6 +202,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
+- [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
@@ -274,8 +276,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
+- [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
+- [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
@@ -360,6 +364,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
+- [`retire` deadlocks with a script whose tasks need that worker](retiring-a-scripts-worker-deadlocks.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
@@ -391,6 +396,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
 - [Rows that a task adds after seeking to a file's end by its offset are overwritten](rows-after-a-seek-are-overwritten.md)
 - [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
+- [A plugin whose rows have an `id` gets `TeardownError`](rows-with-an-id-get-a-teardown-error.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
@@ -447,9 +453,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
+- [A small user with its own table waited behind large ones](small-user-with-a-table-waits.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
+- [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
@@ -480,6 +488,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
+- [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
 - [A standby that could not print died as it took over](takeover-dies-on-full-log.md)
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
@@ -493,6 +502,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
+- [A task that needed 154 MiB was now and then refused under a cap of 256](thread-stacks-are-charged-as-a-block.md)
 - [Threads that submitted one key at once each ran it](threads-run-one-key-twice.md)
 - [Threads that share one `Semaphore` object can leave a lease held](threads-sharing-a-semaphore-leak-leases.md)
 - [Ties come in another order than one machine's after a second `persist`](ties-differ-after-second-persist.md)
