@@ -63,7 +63,8 @@ job wants it would hide that. We did not, as every idle worker would pay.
 Eight seeds of the simulator gave the same trace, to the byte, before and after the move to C.
 
 **Long windows cost others.** Behind one, another client's job of 21 tasks took 221 ms, against 90 in 0.4.
-So they are used only while there is one client. That job then took 71 ms; a newcomer's first may still wait.
+So they are used only once no other client has begun a job for a minute. That job then took 71 ms, though the
+first may still wait. We did not time the night on 32 cores without them, and all runs below had them.
 
 ## Against 0.4
 

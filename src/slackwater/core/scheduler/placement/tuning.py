@@ -42,9 +42,10 @@ LEAST_WAITING = 3  # results that may always wait there, as when their size is n
 # --- Windows
 
 WINDOW_SECONDS = 0.06  # of work beyond a task a slot, to cover a round trip to a busy scheduler
-# A worker handles quick tasks in batches. So while there is only one client, their window grows to
+# A worker handles quick tasks in batches. So while a client is alone, their window grows to
 # these seconds, but to no more of the worker's share of their group: journal/night-by-cause.md.
 QUICK_SECONDS, LONG_WINDOW_SECONDS, LONG_WINDOW_SHARE = 0.02, 0.25, 1 / 2
+ALONE_SECONDS = 60.0  # since another began a job
 # A late scheduler adds this many times its lag. Each frame then carries more, so it catches up.
 LAGS_COVERED, MOST_LAG_SECONDS = 6, 1.0
 # While tasks take more of the scheduler's time than this, reports may linger for longer and longer.

@@ -117,6 +117,8 @@ class Batches:
             started = now - submit.age
             job = Job(name, submit.job, submit.job_name, session, started, submit.job_steps)
             job.ended = now
+            others = [e for e in self._cluster.submitters.items() if e[0] != session.number]
+            self._cluster.submitters = dict([*others[-1:], (session.number, now)])
             session.jobs[submit.job] = self._cluster.jobs[name] = job
         return job
 

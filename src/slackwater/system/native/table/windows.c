@@ -10,7 +10,9 @@ static i64 window_of(Task *task, Any worker, Any cluster, bool is_alone) {
     double each = REAL(task->group, seconds) + seconds / NUMBER(PLACING, MOST_QUEUED);
     i64 queued = slots * (1 + (i64)(seconds / each));
     i64 left = INT(task->group, active);
-    is_alone = is_alone && length(GET(cluster, sessions)) == 1; /* another's job would wait behind it */
+    EACH_ENTRY(session, when, GET(cluster, submitters)) /* another's next job would wait behind it */
+        if (as_int(session) != INT(GET(task->group, session), number))
+            is_alone &= REAL(cluster, now) - as_real(when) > NUMBER(PLACING, ALONE_SECONDS);
     if (is_alone && each < NUMBER(PLACING, QUICK_SECONDS) && left >= WHOLE(PLACING, LINGERING_JOB)) {
         double share = left * NUMBER(PLACING, LONG_WINDOW_SHARE) / MAX(INT(cluster, slots), 1);
         double longest = MIN(NUMBER(PLACING, LONG_WINDOW_SECONDS) / each, NUMBER(PLACING, MOST_QUEUED));
