@@ -69,3 +69,8 @@ also quieter, so these runs don't show how much either gained.
 - **A broadcast** goes at one stream's speed. Several streams only doubled the relays' CPU, and were removed.
 - **Small blocks** are 800,000 scheduled tasks. The client works for 6 to 9 s before the first, and then the
   deciding core is full. Our profile of it failed, so we still don't know all that it does there.
+
+## 2,000 real workers
+
+**The question.** Stand-ins neither spill nor copy real bytes. Does the scheduler hold 2,000 real workers
+through the paced night, near its floor of 154 s? That takes 28 machines.
