@@ -264,3 +264,29 @@ def test_a_link_process_that_dies_costs_only_a_reconnection():
         successors = uvloop.run(story(cluster, client))
     assert successors
     eventually(lambda: not any(map(is_running, successors)))
+
+
+def test_all_encrypted_links_but_a_few_are_handed_over(play, monkeypatch):
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", 32)
+
+    async def story(desk):
+        joined = [await desk.join() for _ in range(worker_links.FEW_ENCRYPTED + 2)]
+        keepers = [link >> worker_links.NUMBER_BITS for _, link in joined]
+        assert keepers == [0] * worker_links.FEW_ENCRYPTED + [1, 1]
+
+    play(story)
+
+
+def test_reports_that_queue_in_a_link_process_count_as_waiting(play):
+    async def story(desk):
+        channels = [(await desk.join())[0] for _ in range(5)]
+        frame = [workers.Done(1, 1, 1, 1, 0, 0.1, bytes(1000))] * 50
+        async with asyncio.timeout(30):
+            while not desk.links.queued:
+                for channel in channels:
+                    channel.send(frame)
+                await asyncio.sleep(TICK_SECONDS)
+                desk.links._trunks[0].take()  # one frame for each five
+        assert desk.links.waited > worker_links.QUEUED_SECONDS
+
+    play(story)
