@@ -15,7 +15,8 @@ Seconds, on four cores of a busy machine:
 | Up to 4 MiB is copied, and the call returns | 2.0 to 2.6 | 3.4 |
 | And equal bytes share a literal | 1.5 | 0.94 |
 
-A refused upload of up to 4 MiB now fails its future, and not the call of `submit`.
+A refused upload of up to 4 MiB now fails its future, and not the call of `submit`. It also fails
+[whatever hands that future on](bugs/refused-call-is-handed-on.md).
 
 | To share a literal | Outcome |
 |---|---|

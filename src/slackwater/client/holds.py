@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import threading
 import weakref
-from collections.abc import Callable, Collection, Hashable, Iterable
+from collections.abc import Callable, Collection, Container, Hashable, Iterable
 from concurrent.futures import CancelledError
 
 from slackwater.client.errors import as_exception
@@ -72,8 +72,8 @@ def _meet(some: Collection[Hashable], others: Collection[Hashable]) -> bool:
 class Holds:
     """Safe to use from any thread. `dropped` is called by the collector, so it may not lock."""
 
-    def __init__(self, dropped: Callable[[Hold], None]) -> None:
-        self._dropped = dropped
+    def __init__(self, dropped: Callable[[Hold], None], refused: Container[int] = ()) -> None:
+        self._dropped, self._refused = dropped, refused
         self._lock = threading.RLock()
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
@@ -127,11 +127,12 @@ class Holds:
         return None if hold is None else hold()
 
     def with_key(self, key: Hashable) -> Lease | None:
-        """The newest live computation of a user's key, unless it was cancelled."""
+        """The newest live computation of a user's key, unless it was cancelled or refused."""
         if key in self._by_key:
             with self._lock:
                 for hold in reversed(self._by_key.get(key, ())):
-                    if hold.status != "cancelled" and (lease := hold()) is not None:
+                    is_void = hold.status == "cancelled" or hold.id in self._refused
+                    if not is_void and (lease := hold()) is not None:
                         return lease
         return None
 

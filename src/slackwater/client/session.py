@@ -117,7 +117,8 @@ class Session:
     def __init__(self, wake: Callable[[], None]) -> None:
         self._all.append(weakref.ref(self, self._all.remove))
         self.number = 1 + secrets.randbelow((1 << SESSION_BITS) - 1)
-        self.holds = Holds(self._post_dropped)
+        self._refusals = Refusals()  # only the link's thread changes it
+        self.holds = Holds(self._post_dropped, self._refusals)
         self.error: Exception | None = None  # why it ended
         self.latest_job = 0
         self.logs: dict[str, int] = {}  # see Options; replaced, never changed
@@ -145,7 +146,6 @@ class Session:
         self._unacknowledged: deque[Outgoing] = deque()
         self._requests: dict[int, Outgoing] = {}
         self._unsent: deque[Outgoing] = deque()
-        self._refusals = Refusals()
         self._collected: set[int] = set()  # a graph's outputs, until they are released
 
     # For any thread.
@@ -353,14 +353,12 @@ class Session:
         """Gives up on a change. Its number goes to a harmless one, in case it is sent again."""
         change = item.message
         assert isinstance(change, Change)
-        had_uploads = bool(item.uploads)
         item.message, item.uploads = Release(change.seq, getattr(change, "release", [])), ()
         if isinstance(change, Submit):
+            self._refusals.add(change, failure, (each.message for each in self._unacknowledged))
             self._fail_batch(change, change.want, failure)
-            if had_uploads:
-                self._fail_collects(set(change.want), failure)
-            if isinstance(failure, Failure):
-                self._refusals.add(change, failure, (each.message for each in self._unacknowledged))
+            for each in [*self._unacknowledged, *self._requests.values()]:
+                self._refuse_if_doomed(each)
         if item.reply is not None:
             item.reply.set_exception(as_exception(failure))
             item.reply = None
@@ -450,6 +448,8 @@ class Session:
             case Collect(request) | Ask(request) | Coordinate(request):
                 self._requests[request] = item
         self._unsent.append(item)
+        if item.reply is not None:
+            self._refuse_if_doomed(item)
 
     def _give_up(self, request: int) -> None:
         """It may be waiting for a connection, and must not take effect now that it has raised."""
@@ -484,13 +484,16 @@ class Session:
         if isinstance(change, Submit) and isinstance(failure, Failure):
             self._fail_job(change.job, failure)
 
-    def _fail_collects(self, refused: set[int], failure: Failure | Exception) -> None:
-        """The scheduler could not say why it lacks these."""
-        for number, item in list(self._requests.items()):
-            if isinstance(item.message, Collect) and not refused.isdisjoint(item.message.keys):
-                assert item.reply is not None
-                self._give_up(number)
-                item.reply.set_exception(as_exception(failure))
+    def _refuse_if_doomed(self, item: Outgoing) -> None:
+        """The scheduler would take a refused task for a released one, and pass over it."""
+        if (reason := self._refusals.against(item.message)) is None:
+            return
+        if isinstance(item.message, Collect | Coordinate):
+            assert item.reply is not None
+            self._give_up(item.message.request)
+            item.reply.set_exception(as_exception(reason))
+        else:
+            self.refuse(item, reason)
 
     def _fail_job(self, job: int, failure: Failure) -> None:
         if (failed := self._jobs.get(job)) and not failed.done():
@@ -519,8 +522,6 @@ class Session:
         if message.failure is not None or not message.more:
             del self._requests[message.request]
             message.values = item.values
-            if message.failure is not None and isinstance(item.message, Collect):
-                message.failure = self._refusals.explain(item.message.keys, message.failure)
             if message.failure is None and message.final:
                 self._collected.update(self.holds.deliver(item.values))
             assert item.reply is not None
