@@ -22,11 +22,16 @@ and only libraries' frames, the worker is told. The scheduler learns only how ma
 Waiting to have the slot back brings three dangers, each found on paper:
 
 - The borrower may run for an hour. So a loan is made only while every queued task is of a group whose
-  latest task here kept its slot for under 2 s. A task far longer than its group's others still delays a reader.
+  latest task here kept its slot for under 2 s.
 - The borrower may need the reader's memory. Loans stop at half of memory. If every running task waits for
   memory all the same, the youngest reader starts again.
-- The borrower may wait for the reader's lock or event. A task that has used a client lends nothing,
-  and one that is blocked does not count as running.
+- The borrower may wait for the reader's lock or event. A task that has used a client lends nothing.
+
+Tests then showed two flaws. A file's lock [hung the job](bugs/lent-slot-never-comes-back.md), and not
+counting blocked tasks [let too many run](bugs/blocked-borrowers-pass-the-slots.md). One rule now covers
+those and a borrower that is far longer than its group's others: after 5 s in which no reader has got a
+slot, the waiting ones start again, and their groups lend no more on that worker. All is then as if the
+borrowers had started first. Letting a reader go on would waste nothing, but would pass the slots.
 
 A new process costs about 0.2 s, so one more loan is allowed for each 0.2 s of waiting so far.
 

@@ -16,12 +16,12 @@ def went_on(node):
     return any(each.slot == 0 and each.message == Granted() for each in node.orders)
 
 
-def with_a_reader(first_took=0.1, size=20, **next_task):
+def with_a_reader(first_took=0.1, size=20, once=False, **next_task):
     """Task 1 has ended, 2 waits for storage, and 3 has come."""
     node = Busy(slots=1)
     node.run(1)
     node.says(0, Away()), node.says(0, Back()), node.says(0, Result(1, CHECKSUM, first_took, b"x"))
-    node.run(2)
+    node.run(2, once=once)
     assert node.grows(0, size)
     node.says(0, Away())
     node.wait(0.5)
@@ -51,13 +51,6 @@ def test_no_loan_is_made_to_a_long_or_unknown_task_or_without_ample_memory(reaso
     assert node.running == [2] and went_on(node)
 
 
-def test_it_goes_on_while_the_borrower_waits_for_a_lock():
-    node = with_a_reader()
-    node.says(0, Back())
-    node.says(index_of(node, 3), Secede(False, [], blocked=True))
-    assert went_on(node)
-
-
 def test_it_starts_again_if_the_borrower_needs_its_memory():
     node = with_a_reader(size=200)
     node.says(0, Back())
@@ -67,3 +60,30 @@ def test_it_starts_again_if_the_borrower_needs_its_memory():
     node.take(Tell)
     node.settle()
     assert node.running == [3] and node.grows(borrower, 850)
+
+
+@pytest.mark.parametrize("lock", ["a file's", "the cluster's"])
+def test_it_starts_again_if_the_borrower_waits_for_a_lock_and_its_group_lends_no_more(lock):
+    def running_after(ticks):
+        for _ in range(ticks):
+            node.wait(0.5)
+        node.take(Tell)
+        node.settle()
+        return node.running
+
+    node = with_a_reader()
+    borrower = index_of(node, 3)
+    node.says(0, Back())
+    node.says(borrower, Secede(False, [], blocked=lock == "the cluster's"))
+    assert not went_on(node) and running_after(8) == [2, 3]
+    assert running_after(4) == [3]
+    node.says(borrower, Secede(False, []), Away())
+    assert running_after(1) == [3]
+    node.says(borrower, Back())
+    node.finishes(borrower)
+    assert running_after(0) == [2]
+
+
+def test_a_task_that_may_run_only_once_lends_nothing():
+    node = with_a_reader(once=True)
+    assert node.running == [2]

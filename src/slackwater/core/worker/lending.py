@@ -6,8 +6,11 @@ tasks run than there are slots. See journal/waiting-for-storage.md.
 
 from __future__ import annotations
 
+from collections import deque
+
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
+from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol.slots import Granted
@@ -18,6 +21,9 @@ BRIEF_SECONDS = 2.0  # in a slot; a reader would wait too long for a task that t
 MOST_IN_PROCESSES = 0.5  # of memory, for another loan
 IDLE_SECONDS = 2.0  # with no wait, after which it starts afresh
 STUCK_SECONDS = 1.0
+UNRETURNED_SECONDS = 5.0  # with no slot for any reader, which may hold a file's lock
+LONGEST_TICK_SECONDS = 0.5  # in a longer one, the worker was frozen
+MOST_BARRED = 64
 
 
 class Lending:
@@ -30,10 +36,15 @@ class Lending:
         self._back: dict[Process, Task] = {}  # these wait for a slot
         self._waited: dict[Task, float] = {}
         self._is_brief: dict[int, bool] = {}  # by group
-        self._in_all = self._latest = self._moved_at = 0.0
+        self._barred = deque[int](maxlen=MOST_BARRED)  # groups that did not get a slot back
+        self._in_all = self._latest = self._moved_at = self._ticked_at = 0.0
+        self._unserved = 0.0  # seconds for which readers have waited, and none has had a slot
 
     def away(self, slot: Process) -> None:
-        if (task := slot.task) and not (task.run.once or task.run.sets_up or task.reasons):
+        """Only one that could start again at no other cost lends."""
+        if (task := slot.task) is None or task.run.group in self._barred:
+            return
+        if not (task.run.once or task.run.sets_up or task.reasons or slot.kept):
             self.is_on, self._away[slot] = True, (task, self._store.now)
 
     def back(self, slot: Process) -> None:
@@ -56,14 +67,15 @@ class Lending:
         free = slots.count - len(self._running()) if self._back else 0
         for slot in sorted(self._back, key=lambda each: each.started)[: max(free, 0)]:
             del self._back[slot]
+            self._unserved = 0.0
             slots.tell(slot, Granted())
         loans = 0 if is_short or not self._away else self._most_loans()
         for number, slot in enumerate(self._away):
             slot.has_lent = number < loans
         self.most = max(self.most, min(loans, len(self._away)))
 
-    def tick(self) -> Process | None:
-        """Returns a reader that must start again: those who have the slots wait for its memory."""
+    def tick(self) -> tuple[Process, Reason] | None:
+        """Returns a reader that must start again, as those in the slots may be waiting for it."""
         now = self._store.now
         if not (self._away or self._back) and now > self._latest + IDLE_SECONDS:
             self.is_on, self.most, self._in_all = False, 0, 0.0
@@ -73,12 +85,21 @@ class Lending:
         back = [slot for slot, task in self._back.items() if slot.task is task and task in tasks]
         if not back or self._store.leaving or not all(e.waiting_since for e in self._running()):
             self._moved_at = now
-        is_stuck = now > self._moved_at + STUCK_SECONDS
-        return max(back, key=lambda each: each.started) if is_stuck else None
+        step, self._ticked_at = min(now - self._ticked_at, LONGEST_TICK_SECONDS), now
+        self._unserved = self._unserved + step if back else 0.0
+        if (reader := max(back, key=lambda each: each.started, default=None)) is None:
+            return None
+        if now > self._moved_at + STUCK_SECONDS:
+            return reader, Reason.OUSTED
+        if self._unserved <= UNRETURNED_SECONDS:
+            return None
+        if (group := self._back[reader].run.group) not in self._barred:
+            self._barred.append(group)
+        return reader, Reason.UNRETURNED
 
     def _running(self) -> list[Process]:
-        """Not those that wait for a lock or the like, as they may be waiting for a reader."""
-        busy = [e for e in self._slots.all if e.task and not (e.has_seceded or e.is_blocked)]
+        """With those that wait for a lock or the like, as they may go on at any moment."""
+        busy = [e for e in self._slots.all if e.task and not e.has_seceded]
         return [each for each in busy if each not in self._away and each not in self._back]
 
     def _most_loans(self) -> int:

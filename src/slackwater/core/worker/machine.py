@@ -377,8 +377,8 @@ class WorkerMachine:
         stuck = self.health.stalled or bool(self.health.paused and not store.leaving)
         self._tasks.tick()
         self._seceding.tick(stuck)
-        if reader := self._tasks.lending.tick():
-            self._tasks.oust(reader)
+        if ousted := self._tasks.lending.tick():
+            self._tasks.oust(*ousted)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)

@@ -24,6 +24,7 @@ class Reason(Enum):
     TWIN = 1, Cause.CRASHED, "it changed a copy of a result that can't be pickled"
     OVERHELD = 10, Cause.CRASHED, "its worker was frozen or cut off for longer than its lease"
     HUNG_DISK = 10, Cause.CRASHED, "its worker's spill disk had stopped answering"
+    UNRETURNED = 1, Cause.CRASHED, "it had lent its slot while it read, and did not get one back"
     CRASHED = MOST_CRASHES, Cause.CRASHED, "its process ended"
     OUSTED = 10, Cause.NO_ROOM, "it did not fit beside the tasks that were running with it"
     OUTGREW = 1, Cause.MEMORY, "it filled memory inside one system call, which can't wait"

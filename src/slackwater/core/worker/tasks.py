@@ -368,14 +368,14 @@ class Tasks:
         if may_run_again(slot):
             self._stop(slot, Reason.HUNG_DISK)
 
-    def oust(self, slot: Process) -> None:
+    def oust(self, slot: Process, reason: Reason = Reason.OUSTED) -> None:
         """Its task must give way to others, and start again later."""
         task = slot.task
         assert task is not None
         wanted = slot.request.wanted if slot.request else slot.held
         task.least = max(task.least, wanted - slot.base)
         task.scratch = max(task.scratch, 2 * task.least)  # it had not finished growing
-        self._stop(slot, Reason.OUSTED)
+        self._stop(slot, reason)
 
     def cannot_fit(self, slot: Process, size: int) -> None:
         """Its task needs this much in all, and there would be less even with no other running.
