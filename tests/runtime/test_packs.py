@@ -96,3 +96,64 @@ def test_damage_is_found_and_costs_one_value(tmp_path, at):
         assert list(each.faulty(checksums(values))) == [1]
     store(literals, {1: values[1]})
     assert held(opened(tmp_path)) == values
+
+
+class Platter:
+    """What a power cut may leave: each name and sector as it is now, or as it was last synced."""
+
+    def __init__(self, folder):
+        self._folder, self._names, self._synced = folder, {}, {}
+        self._links = folder.with_name("links")  # so that no inode's number is used again
+        self._links.mkdir()
+
+    def _listed(self):
+        names = {path.name: path.stat().st_ino for path in self._folder.iterdir()}
+        for name, inode in names.items():
+            if not (link := self._links / str(inode)).exists():
+                link.hardlink_to(self._folder / name)
+        return names
+
+    def sync(self, descriptor):
+        names, inode = self._listed(), os.fstat(descriptor).st_ino
+        if inode in names.values():
+            self._synced[inode] = (self._links / str(inode)).read_bytes()
+        else:
+            self._names = names
+
+    def cut(self, chance, target):
+        shutil.rmtree(target, ignore_errors=True)
+        target.mkdir(parents=True)
+        names = self._listed()
+        for name in sorted(each for each in names | self._names if not each.endswith(".part")):
+            if inode := chance.choice([names, self._names]).get(name):
+                new = (self._links / str(inode)).read_bytes()
+                both = new, self._synced.get(inode, bytes(len(new)))
+                sectors = (chance.choice(both)[at : at + 512] for at in range(0, len(new), 512))
+                (target / name).write_bytes(b"".join(sectors))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_power_cut_at_any_step_loses_nothing_that_was_stored(tmp_path, monkeypatch, seed):
+    chance, literals, platter = random.Random(seed), opened(tmp_path), Platter(tmp_path / "blobs")
+    model, coming = {}, {}
+
+    def cut():
+        platter.cut(chance, tmp_path / "after" / "blobs")
+        found = held(opened(tmp_path / "after"))
+        assert all(found[key] in (data, coming.get(key)) for key, data in model.items())
+
+    def sync(file):
+        cut()
+        platter.sync(file if isinstance(file, int) else file.fileno())
+
+    monkeypatch.setattr(os, "fsync", sync)
+    for _ in range(40):
+        keys = chance.sample(range(24), chance.choice([1, 1, 3, 20]))
+        if chance.random() < 0.7:
+            coming = {key: chance.randbytes(chance.choice([9, 5_000])) for key in keys}
+            store(literals, coming)
+            model |= coming
+        else:
+            model = {key: data for key, data in model.items() if key not in keys}
+            literals.hide(keys)()
+        cut()
