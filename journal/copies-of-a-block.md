@@ -35,6 +35,17 @@ where we take cores to be waiting for memory. So the goal of 37 s leaves 10 s fo
 
 ## What limits each
 
+| Job | Before, s | After, s | GiB written |
+|---|---|---|---|
+| `anomalies` | 60.9; 0.4 took 65.7 | 45.0 | 5.2 |
+| `join` | 18.6 | 16.4; 22.8 on a noisier machine | 13.0, 13.4 |
+| `sessions` | 24.1 | 21.9 to 24.4 | 10.4 to 11.0 |
+
+Each is one run, but for `sessions`' five, and they are of several machines. Only `anomalies`' gain is
+larger than the spread. The 45.0 and 16.4 are from before the changes to packing and threads, with
+`sendfile`, and their answers were not checked. The last runs of `join` and `sessions` were right, as
+was a smaller `anomalies` that lost a node.
+
 - **`anomalies`** has no peak left. Its tasks take about 850 core-seconds, of which storing is a tenth,
   workers 160, and 250 are idle. Dask makes the series twice, as it gives a delayed call's array keys
   of its own. Making them once would mean keeping 25 GiB, which is the user's choice, by `persist`.
