@@ -5,6 +5,7 @@ import os
 import random
 import signal
 import sys
+import venv
 from pathlib import Path
 
 import pytest
@@ -146,6 +147,14 @@ print(client.submit(extra.two).result(), file=open("rates.txt", "w"))
         status, out, _ = user.outcome(job)
         assert out.startswith(b"b=c b=c secret 5%\n") and status == 0
         assert out.endswith(b"deleted, with 1 file that it wrote, such as 'rates.txt'\n")
+
+
+def test_another_python_that_a_script_starts_keeps_its_own_packages(user, tmp_path):
+    venv.create(tmp_path / "bare", symlinks=True)
+    look = "import importlib.util; print(importlib.util.find_spec('dask'))"
+    source = "import dask, subprocess, sys; subprocess.run(sys.argv[1:])"
+    job = user.submit(source, tmp_path / "bare/bin/python", "-c", look)
+    assert user.outcome(job)[:2] == (0, b"None\n")
 
 
 def test_a_killed_scripts_working_copy_is_deleted(small, user, tmp_path):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
 import secrets
 import select
@@ -148,13 +149,28 @@ def _environment(access: Access, permit: steps.Permit) -> dict[str, str]:
         "PYTHONUNBUFFERED": "1",
         "PYTHONIOENCODING": "utf-8:surrogateescape",
         **os.environ,
-        "PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path)),
+        "PYTHONPATH": os.pathsep.join(_added_paths()),
         "SLACKWATER_ADDRESS": address,
         "DASK_SCHEDULER_ADDRESS": address,
         TOKEN_VARIABLE: access.token,
         "SLACKWATER_JOB": permit.job,
         "SLACKWATER_JOB_RUN": str(permit.run),
     }
+
+
+def _added_paths() -> list[str]:
+    """Without Python's own, which would hide the modules of any other that the script starts.
+
+    Other users' uploads come after those for a task, and must not now come first.
+    """
+    code = "import os, sys; sys.stdout.buffer.write(os.fsencode(os.pathsep.join(['', *sys.path])))"
+    plain = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    answer = subprocess.check_output([sys.executable, "-Pc", code], env=plain)
+    own, paths = os.fsdecode(answer).split(os.pathsep), list(map(os.path.abspath, sys.path))
+    files = Path(worker.get_worker().local_directory).parent
+    later = itertools.dropwhile(lambda each: each not in own, paths)
+    left_out = {*own, *(each for each in later if Path(each).is_relative_to(files))}
+    return [each for each in paths if each not in left_out]
 
 
 @contextlib.contextmanager
