@@ -280,7 +280,7 @@ CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
     "silent": ("waiting for workers that had stopped answering", _no_more),
     "dispatch": ("ready tasks that had not reached a slot", _dispatch),
     "recomputing": ("making results again that had been lost or released", _recomputing),
-    "blocked": ("waiting, with no task ready, for the results of another job", _no_more),
+    "blocked": ("running as a script, or waiting for the results of another job", _no_more),
     "client": ("waiting for its client to prepare and submit tasks", _no_more),
     "unserved": ("waiting while the cluster had no workers, or no scheduler", _no_more),
 }
