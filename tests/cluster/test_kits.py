@@ -94,6 +94,36 @@ def test_packages_of_one_name_do_not_collide(cluster, client, tmp_path):
         client.submit(reader("VERSION")).result()
 
 
+def test_an_installed_library_sees_each_jobs_own_version_of_a_package(fleet, tmp_path):
+    client = fleet.start(1)
+    (fleet.folder / "library.py").write_text("from rates import RATE")
+    (fleet.folder / "rates.py").write_text("RATE = 0")
+    (shipped := tmp_path / "shipped" / "rates.py").parent.mkdir()
+    for rate in 0, 1, 2, 0:
+        shipped.write_text(f"RATE = {rate}")
+        with client.job_environment(packages=[shipped] * bool(rate)):
+            assert client.submit(lambda: __import__("library").RATE).result(60) == rate
+
+
+def test_an_installed_library_keeps_no_earlier_version_of_an_uploaded_file(fleet, tmp_path):
+    clients = fleet.start(1), fleet.client()
+    (fleet.folder / "library.py").write_text("import os, rates\nRATE = rates.RATE")
+    (uploaded := tmp_path / "uploaded" / "rates.py").parent.mkdir()
+    for rate, client in enumerate(clients):
+        uploaded.write_text(f"RATE = {rate}")
+        client.upload_file(uploaded)
+
+    def turns(module):
+        def look():
+            return __import__(module).RATE, os.getpid()
+
+        return zip(*(each.submit(look, pure=False).result(60) for each in clients * 2), strict=True)
+
+    rates, processes = turns("rates")
+    assert rates == (0, 1, 0, 1) and len(set(processes)) < 4
+    assert next(turns("library")) == rates
+
+
 def test_a_projects_folder_is_on_the_path_and_keeps_its_programs(cluster, tmp_path):
     package(project := tmp_path / "my-project", 7)
     (project / "loop").symlink_to(project)

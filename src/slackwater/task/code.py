@@ -5,8 +5,12 @@ from __future__ import annotations
 import contextlib
 import importlib.util
 import os
+import re
 import shutil
 import sys
+from functools import cache
+from itertools import dropwhile
+from pathlib import Path
 from types import ModuleType
 
 from slackwater import program
@@ -16,6 +20,7 @@ from slackwater.task import s3_models
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
+_IMPORT = re.compile(r"^[ \t]*(?:from +(\w+)|import +(.+))", re.MULTILINE)
 _VIEW = 200  # a descriptor that is the process's own folder of links, in every process
 KEPT_VERSIONS = 4  # sets of modules put aside, so that users who take turns import only once
 
@@ -34,7 +39,7 @@ class Code:
         self._files: tuple[str, ...] = ()
         self._modules: dict[str, set[str]] = {}  # the top-level modules in each file in use
         self._hiding: set[str] = set()  # those of them that are installed too
-        self._inherited: set[str] = set()  # and were imported before this process was forked
+        self._inherited: set[str] = set()  # those that were imported before this was forked
         self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
         self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
         self._path: list[str] = []
@@ -50,12 +55,22 @@ class Code:
         return self._unlinked
 
     def would_leak(self, files: tuple[str, ...]) -> bool:
-        """Whether libraries may have taken an upload for an installed module, and would keep it."""
+        """Whether libraries may have imported an upload that is to go, and would keep it."""
         own = files[: files.index(INSTALLED)] if INSTALLED in files else files
-        lost = (modules for file, modules in self._modules.items() if file not in own)
-        return any(
-            name in sys.modules for each in lost for name in each & self._hiding - self._inherited
-        )
+        if self._imported(but=own) & self._hiding:
+            return True
+        if not (lost := self._imported(but=files)):
+            return False
+        # A module is put last as its import ends, so those that took one come after it.
+        later = dropwhile(lambda name: name not in lost, list(sys.modules))
+        harmless = sys.stdlib_module_names.union(*self._modules.values())
+        libraries = (name for name in later if name.partition(".")[0] not in harmless)
+        return any(lost & _imports_of(name) for name in libraries)
+
+    def _imported(self, but: tuple[str, ...] = ()) -> set[str]:
+        """The uploaded modules that this very process has imported, but for those files'."""
+        names = set().union(*(each for file, each in self._modules.items() if file not in but))
+        return {name for name in names - self._inherited if name in sys.modules}
 
     def use(self, files: tuple[str, ...]) -> None:
         if files == self._files:
@@ -83,7 +98,7 @@ class Code:
         if len(self._aside) > KEPT_VERSIONS:
             del self._aside[next(iter(self._aside))]
         self._files, self._modules, self._hiding = files, new, hiding
-        self._inherited &= hiding
+        self._inherited -= set().union(*changed)
         self._link_files()
         program.forget_functions()
 
@@ -99,7 +114,7 @@ class Code:
         self.use(files)
 
     def after_fork(self) -> None:
-        self._inherited = self._hiding & sys.modules.keys()
+        self._inherited |= self._imported()
         self._link_files()  # the parent's links go when it does
 
     def _link_files(self) -> None:
@@ -160,6 +175,16 @@ class Code:
             code = (name for name in archive.namelist() if name.endswith((".py", ".pyc")))
             return {name.partition("/")[0].partition(".")[0] for name in code}
         return set()
+
+
+@cache
+def _imports_of(module: str) -> frozenset[str]:
+    """The top-level names in its source's `import` statements."""
+    with contextlib.suppress(Exception):  # it has no source
+        path = object.__getattribute__(sys.modules[module], "__file__")  # even if it is lazy
+        found = _IMPORT.findall(Path(path).read_text("utf-8")) if path.endswith(".py") else ()
+        return frozenset(re.findall(r",\s*(\w+)", ",".join(["", *map("".join, found)])))
+    return frozenset()
 
 
 def _is_package(folder: str) -> bool:

@@ -45,7 +45,7 @@ class _Plugin:
 @dataclass(frozen=True, slots=True)
 class _Kit:
     installs: list[Install]  # of itself, and then of its packages
-    variables: str  # their digest, or "" if it has none
+    variables: str  # their digest, with its packages: any module may keep either as it is imported
 
 
 class Files:
@@ -93,7 +93,8 @@ class Files:
     def _add_kit(self, file: File, folder: str) -> None:
         kit = read_kit(file.content)
         installs = [Install(each.digest, each.name, b"", each) for each in kit.packages]
-        variables = xxh3_128(repr(kit.variables).encode()).hexdigest() if kit.variables else ""
+        packages = [each.digest for each in kit.packages]
+        variables = xxh3_128(repr((kit.variables, packages)).encode()).hexdigest()
         self._unconfirmed.discard(file.version)
         own = Install(folder, KIT_FILE, file.content)
         self._kits[file.version] = _Kit([own, *installs], variables)
