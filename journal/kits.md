@@ -47,3 +47,5 @@ would pass it to the next job. A process could end itself on meeting other varia
 hidden module, but then two jobs that take turns would start a process for every task. So the worker
 keeps a process for each set, as it does for each holder. 100 calls on six workers took 0.20 s with no
 variables, 0.47 s with one set, 0.49 s with two in turn, and 5.1 s with a set for each call.
+
+Packages at first shared processes, which [was wrong](bugs/library-keeps-another-jobs-package.md).

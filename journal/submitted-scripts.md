@@ -58,6 +58,18 @@ Three one-slot workers of 384 MiB on four shared cores, three runs each, in turn
 The second is slower once warm. The likely cause, not confirmed, is that the script and its driver
 take much of one of the three small caps.
 
+## Sharing places
+
+A freed place goes to the user who has fewest, but one user's long scripts could take them all first.
+Only the last of these was built.
+
+| Option | Why not |
+|---|---|
+| Stopping a script for another | It may not run twice |
+| A further place for a user who has none | On a small worker, two scripts that can't give way would pass the cap |
+| A limit that the operator sets for each user | The default would still starve the night |
+| Keeping a fifth free, as the quotas do | Chosen. With two places and several users, each user runs one script at a time |
+
 ## Wrong guesses
 
 - That depth -1 needed no other change. A worker's least depth is 0 at rest, so the driver never started.
@@ -69,5 +81,4 @@ take much of one of the three small caps.
 ## Not done
 
 - A script has no cap of its own below its worker's.
-- Nothing limits how many places one user's scripts hold.
-- The simulator and the fault harness don't submit scripts.
+- The fault harness submits no scripts; the simulator's `--teams` does.
