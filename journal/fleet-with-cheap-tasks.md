@@ -68,9 +68,15 @@ also quieter, so these runs don't show how much either gained.
   back. Of the 45 s, about 21 are user time on every core.
 - **A broadcast** goes at one stream's speed. Several streams only doubled the relays' CPU, and were removed.
 - **Small blocks** are 800,000 scheduled tasks. The client works for 6 to 9 s before the first, and then the
-  deciding core is full. Our profile of it failed, so we still don't know all that it does there.
+  deciding core is full. With a machine for each worker, at cde805a5, it took 20.5 s. The deciding thread's 11 s
+  had no peak: reports, intake, placement and sending each took 1 to 3. Only fewer tasks would gain much.
 
 ## 2,000 real workers
 
 **The question.** Stand-ins neither spill nor copy real bytes. Does the scheduler hold 2,000 real workers
 through the paced night, near its floor of 154 s? That takes 28 machines.
+
+**The answer.** One run at cde805a5, with no standby: 2,016 workers of 256 MiB ran 6.2 million tasks in 186.8 s. The
+goal was 175, and version 0.3 took 188. The answer matched one machine's, the highest peak was 244 MiB, and no worker
+was given up. The scheduler's main process used 0.5 to 0.7 of a core, or 1.2 while it took the graph in, and
+ended at 870 MiB. Of the 33 s above the floor, about 10 pass before the slots are full, and 5 between the phases.
