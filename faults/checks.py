@@ -14,6 +14,7 @@ from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import FORGETTING, MISTAKES, RESTARTING
 from faults.record import CANCELLED, SECOND_START, Link, Outcome, Record, Violation
+from faults.stranded import left_sick_machine
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
@@ -95,8 +96,9 @@ def _executions(record: Record) -> Iterator[Violation]:
         record.exercised["tasks redone"] += len(finished) > 1
         allowed = 1 + _announced(record, task)
         record.exercised["tasks started again for memory"] += allowed > 1
-        allowed += record.remade[record.keys.get(task, 0)] + _left_sick_machine(record, finished)
+        allowed += record.remade[record.keys.get(task, 0)]
         is_once = "/rank-" in task or "/_append-" in task
+        allowed += not (record.links or is_once) and left_sick_machine(record, started, finished)
         if any(event == "unwound" for event, _ in events):
             yield Violation("unwound", f"{task}: {events}")
         elif len(finished) > allowed and profile in ONCE_ONLY:
@@ -108,21 +110,6 @@ def _executions(record: Record) -> Iterator[Violation]:
             is_cancelled = "/sleep-" in task or f"{CANCELLED}/" in task
             if not (is_cancelled or ("/_fail-" in task and events[-1][0] == "raised")):
                 yield Violation("cut-short", f"{task}: {events}")
-
-
-def _left_sick_machine(record: Record, places: list[str]) -> bool:
-    """With no proxies there is no wire to judge a second run by, but only where and when it was."""
-    if record.links or len(places) != 2:
-        return False
-    hosts = {node.name: node.host for node in record.plan.nodes}
-    runs = (place.split(" at ") for place in places)
-    (_, first), (again, second) = sorted((float(when), hosts.get(name)) for name, when in runs)
-    return first != second and any(
-        each.fault.kind in ("slow-disk", "slow-link")
-        and hosts[each.fault.victim] == first
-        and each.began < record.began + again
-        for each in record.injected
-    )
 
 
 def _announced(record: Record, task: str) -> int:

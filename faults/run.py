@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import json
 import pickle
+import re
 import shutil
 import signal
 import subprocess
@@ -37,7 +38,7 @@ from faults.plan import (
     make_plan,
 )
 from faults.processes import ROOT, Process
-from faults.record import Injected, Load, Outcome, Record, Violation
+from faults.record import Injected, Load, Named, Outcome, Record, Violation
 from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
 from slackwater.deploy.machine import raise_file_limit
@@ -144,7 +145,7 @@ async def _run(record: Record, folder: Path, skipped: list[str]) -> None:
         await cluster.start()
         cluster.spawn(cluster.time_peaks())
         if record.plan.profile == "sick":
-            cluster.spawn(_count_verdicts(cluster))
+            cluster.spawn(_note_verdicts(cluster))
         if await _load_and_inject(cluster, skipped):
             await _await_tidy(cluster)
         else:
@@ -219,17 +220,22 @@ async def _await_return(cluster: Cluster) -> None:
         await asyncio.sleep(0.1)
 
 
-async def _count_verdicts(cluster: Cluster) -> None:
+async def _note_verdicts(cluster: Cluster) -> None:
     """Whether `status` names a sick machine depends on the work that it gets, so it is no check."""
-    sick = {cluster.nodes[fault.victim].host for fault in cluster.record.plan.faults}
-    named: set[str] = set()
+    record, nodes = cluster.record, cluster.nodes
+    sick = {nodes[fault.victim].host for fault in record.plan.faults}
     while True:
         await asyncio.sleep(0.5)
-        for worker in (await cluster.observer.ask("status"))["workers"]:
-            if worker["slow"] and (host := cluster.nodes[worker["name"]].host) not in named:
-                named.add(host)
+        workers = (await cluster.observer.ask("status"))["workers"]
+        for host in {nodes[each["name"]].host for each in workers if each["slow"]}:
+            if all(each.host != host for each in record.named):
                 kind = "sick" if host in sick else "other"
-                cluster.record.exercised[f"{kind} machines named as slow"] += 1
+                record.exercised[f"{kind} machines named as slow"] += 1
+            there = [each for each in workers if nodes[each["name"]].host == host]
+            times = re.findall(r"disk takes (\d+) times", " ".join(each["slow"] for each in there))
+            disk, on_disk = max(map(int, times), default=1), sum(each["on_disk"] for each in there)
+            held = on_disk + sum(each["in_memory"] for each in there)
+            record.named.append(Named(time.monotonic(), host, disk, on_disk, held))
 
 
 async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:

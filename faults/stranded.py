@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from statistics import median, median_high
 
-from faults.record import Injected, Link, Record, Said
+from faults.record import Injected, Link, Named, Record, Said
 from slackwater.protocol import clients, workers
 
 SICK_DISK = 16  # times as slow as most, by the rates that workers report
@@ -16,6 +16,7 @@ LAPSE_SECONDS = 120.0  # for which a disk's rate stands if no later use shows ot
 RECENT_SECONDS = 4.0  # 5 in the docs, less a report's and a review's delay in dating a rate
 OVERDUE = 4.0  # 5 s in the docs, less a task's way to its worker
 QUEUED_SECONDS = 10.0  # from the decision until the task is sent
+UNSEEN_SECONDS = 2.0  # from a verdict until `status` has been read
 STARVED_SECONDS = 18.0  # 20 in the docs, less the counts in which the fault began
 MISMEASURED = 2  # times by which a machine may send less than its fault allows
 
@@ -177,6 +178,37 @@ class Stranded:
 
     def _bytes(self, keys: set[int]) -> int:
         return sum(self._sizes.get(key, 0) for key in keys)
+
+
+def left_sick_machine(record: Record, started: list[str], finished: list[str]) -> bool:
+    """Whether a task earned its second run, by the trace and `status`, for runs with no wire."""
+    if len(started) < 2 or not (finished and record.named):
+        return False
+    hosts = {node.name: node.host for node in record.plan.nodes}
+
+    def in_order(places: list[str]) -> list[tuple[float, str | None]]:
+        parts = (place.split(" at ") for place in places)
+        return sorted((record.began + float(when), hosts.get(name)) for name, when in parts)
+
+    (_, first), (again, second) = in_order(finished)[0], in_order(started)[-1]
+    return first != second and any(
+        named.host == first
+        and again - QUEUED_SECONDS < named.at < again + UNSEEN_SECONDS
+        and _meets_rule(named, each)
+        for each in record.injected
+        if each.fault.kind in ("slow-disk", "slow-link") and hosts[each.fault.victim] == first
+        for named in record.named
+    )
+
+
+def _meets_rule(named: Named, sickness: Injected) -> bool:
+    is_disk = sickness.fault.kind == "slow-disk"
+    if not sickness.began < named.at < sickness.ended + is_disk * LAPSE_SECONDS:
+        return False
+    is_timed = is_disk and named.disk >= SICK_DISK
+    has_lasted = is_timed or named.at > sickness.began + STARVED_SECONDS
+    has_much = MISMEASURED * named.held > STRANDED_SECONDS * sickness.fault.rate
+    return (is_timed and named.on_disk > 0) or (has_lasted and has_much)
 
 
 def _reach(key: int, edges: dict[int, list[int]]) -> set[int]:

@@ -7,7 +7,7 @@ import pytest
 from faults.checks import check
 from faults.copies import check_copies, check_exchanges
 from faults.plan import Fault, NodePlan, Plan
-from faults.record import Call, Injected, Link, Outcome, Record, Said
+from faults.record import Call, Injected, Link, Named, Outcome, Record, Said
 from slackwater.config.limits import MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.stamps import Stamps
@@ -592,19 +592,31 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
 
 
 @pytest.mark.parametrize(
-    ("places", "is_allowed"),
+    ("change", "is_allowed"),
     [
-        (["b at 9", "a at 1"], True),
-        (["b at 1", "a at 9"], False),
-        (["a at 1", "a at 9"], False),
-        (["a at 1", "b at 2"], False),
-        (["a at 1", "b at 8", "b at 9"], False),
+        ({}, True),
+        ({"places": ["b at 1", "a at 9"]}, False),
+        ({"places": ["a at 1", "a at 9"]}, False),
+        ({"places": ["a at 1", "b at 2"]}, False),
+        ({"places": ["a at 1", "b at 8", "b at 9"]}, False),
+        ({"places": ["a at 1", "b at 19"]}, False),  # long after it was last named
+        ({"task": "job/_append-1"}, False),
+        ({"host": "b"}, False),
+        ({"disk": 15}, False),
+        ({"held": 0}, False),
+        ({"kind": "slow-link"}, False),
+        ({"kind": "slow-link", "began": -11}, True),
+        ({"kind": "slow-link", "began": -11, "held": 2 * MIB}, False),
     ],
 )
-def test_with_no_wire_only_a_task_from_the_sick_machine_may_run_again(places, is_allowed):
+def test_with_no_wire_a_task_runs_again_only_if_status_showed_a_rule_met(change, is_allowed):
+    case = {"places": ["b at 9", "a at 1"], "task": "job/task", "kind": "slow-disk", "began": 5}
+    case |= {"host": "a", "disk": 16, "held": 40 * MIB} | change
     nodes = [NodePlan(name, name, 256 * MIB, 1, 0) for name in "ab"]
     record = Record(Plan(0, "sick", nodes, []))
-    record.injected.append(Injected(Fault(5, "slow-disk", "a", "from-halfway", 0, 1), 5))
-    record.executions["job/task"] = [("finished", place) for place in places]
+    record.injected.append(Injected(Fault(5, case["kind"], "a", "", 0, MIB), case["began"]))
+    record.named.append(Named(8, case["host"], case["disk"], case["held"], case["held"]))
+    events = [(event, place) for place in case["places"] for event in ("started", "finished")]
+    record.executions[case["task"]] = events
     check(record)
     assert ("redone" not in [each.check for each in record.violations]) == is_allowed
