@@ -1,5 +1,6 @@
 """A worker that was judged slow, and whose verdict lapses while it has nothing to do."""
 
+from slackwater.protocol.clients import Options
 from slackwater.protocol.workers import Run
 
 from .desk import Desk
@@ -10,7 +11,7 @@ def test_it_is_offered_work_again():
     for name in names:
         desk.worker(name)
     client, cluster = desk.client(1), desk.cluster
-    client.literal()
+    client.submit(options=Options(workers=["absent"]))  # a verdict lasts only while its group does
     (group,), worker = cluster.groups.values(), cluster.workers["a"]
     group.report.tasks, group.seconds = 100, 0.01
     cluster.speeds.timed(worker, group, 1.0)
