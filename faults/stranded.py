@@ -191,9 +191,10 @@ def left_sick_machine(record: Record, started: list[str], finished: list[str]) -
         return sorted((record.began + float(when), hosts.get(name)) for name, when in parts)
 
     (_, first), (again, second) = in_order(finished)[0], in_order(started)[-1]
-    return first != second and any(
+    return any(
         named.host == first
         and again - QUEUED_SECONDS < named.at < again + UNSEEN_SECONDS
+        and (first != second or each.fault.kind == "slow-disk")  # whose machine's memory is well
         and _meets_rule(named, each)
         for each in record.injected
         if each.fault.kind in ("slow-disk", "slow-link") and hosts[each.fault.victim] == first

@@ -596,7 +596,8 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
     [
         ({}, True),
         ({"places": ["b at 1", "a at 9"]}, False),
-        ({"places": ["a at 1", "a at 9"]}, False),
+        ({"places": ["a at 1", "a at 9"]}, True),
+        ({"places": ["a at 1", "a at 9"], "kind": "slow-link", "began": -11}, False),
         ({"places": ["a at 1", "b at 2"]}, False),
         ({"places": ["a at 1", "b at 8", "b at 9"]}, False),
         ({"places": ["a at 1", "b at 19"]}, False),  # long after it was last named
