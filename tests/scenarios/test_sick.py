@@ -213,6 +213,27 @@ def test_a_slow_disk_is_named_while_the_only_task_waits_for_it(monkeypatch, chec
     stage.run(within=3000.0)
 
 
+def test_an_input_is_not_fetched_from_a_slow_disk_if_a_sound_worker_has_it():
+    stage = warmed(4)
+
+    def program(client):
+        parts = [client.task("part", size=8 * MIB, seconds=20.0) for _ in range(200)]
+        yield from persist(client, parts)
+        yield from client.sleep(10.0)
+        stage.add_worker("new")
+        stage.cause.slow_disk("w3", 100)
+        stranded = [each for each in parts if each.key in stage.cluster.workers["w3"].on_disk]
+        yield from persist(client, [client.task("first", stranded[:4], options=on("w3"))])
+        assert slow_names(stage) == {"w3"}
+        wanted = stranded[4:12]
+        yield from persist(client, [client.task("total", wanted, options=on("new"))])
+        sources = {each.key: each.source for each in stage.attempts}  # the latest
+        assert not any(sources[each.key].startswith("w3") for each in wanted)
+
+    stage.add_client(program)
+    stage.run(within=3000.0)
+
+
 def test_a_result_that_is_read_back_while_its_second_run_waits_is_not_made_again(monkeypatch):
     remake, remade = Lifecycle.remake, []
 
