@@ -20,8 +20,9 @@ def look(value):
 
 CASES = {
     "a counter and registries are not rewound": """
+counter = itertools.count() if sys.version_info < (3, 14) else iter(range(9))  # or it can't be sent
 class Node:
-    count, ids, names, by_name = 0, itertools.count(), set(), {}
+    count, ids, names, by_name = 0, counter, set(), {}
     def __init__(self, name):
         Node.count += 1
         self.id = next(Node.ids)

@@ -64,7 +64,9 @@ def is_global(part: str) -> bool:
 
 
 def methods_of(attributes: Mapping[str, Any]) -> dict[str, Any]:
-    return {name: each for name, each in attributes.items() if contents.functions_of(each)}
+    """Python 3.14 keeps annotations in a function, which a copy of the class lacks."""
+    named = (each for each in attributes.items() if each[0] != "__annotate_func__")
+    return {name: each for name, each in named if contents.functions_of(each)}
 
 
 def is_data(kind: type, name: str, value: Any) -> bool:
