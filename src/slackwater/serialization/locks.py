@@ -13,6 +13,7 @@ import functools
 import importlib
 import sys
 import sysconfig
+import threading
 from collections.abc import Callable, Hashable
 from typing import Any
 
@@ -27,23 +28,33 @@ class ClusterLock:
     Only a task has a client, so outside one it takes that `local` lock after all.
     """
 
-    def __init__(self, token: Hashable, local: Any, in_task: Callable[[], bool]) -> None:
+    def __init__(
+        self, token: Hashable, local: Any, in_task: Callable[[], bool], is_reentrant: bool = False
+    ) -> None:
         self._name = "SerializableLock", str(token)
         self._local, self._in_task = local, in_task
         self._held: list[Any] = []
+        self._is_reentrant = is_reentrant
+        self._owners: list[int] = []  # the thread that holds it, once for each time
         if local.locked():  # by this process, which is the only one that has its token so far
             if in_task():
                 self.acquire()
             self._held.append(local)
 
     def acquire(self, blocking: bool = True, timeout: float | None = -1) -> bool:
+        if self._is_reentrant and threading.get_ident() in self._owners:
+            self._owners.append(threading.get_ident())
+            return True
         lock = self._lock()
         acquired: bool = lock.acquire(blocking, *(() if timeout in (-1, None) else (timeout,)))
         if acquired:
-            self._held = [lock]
+            self._held, self._owners = [lock], [threading.get_ident()]
         return acquired
 
     def release(self) -> None:
+        self._owners = self._owners[1:]
+        if self._owners:
+            return
         held, self._held = self._held, []
         for lock in held or [self._local]:  # which a thread may have been waiting for
             lock.release()
@@ -70,17 +81,17 @@ def share_with_cluster(module: Any, in_task: Callable[[], bool]) -> None:
     original, state_of = kind.__init__, kind.__getstate__
 
     def share(self: Any) -> None:
-        if self.token not in _process_tokens and not isinstance(self.lock, ClusterLock):
-            self.lock = kind._locks[self.token] = ClusterLock(self.token, self.lock, in_task)
+        if not (isinstance(self.lock, ClusterLock) or _guards_one_process(self)):
+            lock = ClusterLock(self.token, self.lock, in_task, _is_reentrant(self))
+            self.lock = kind._locks[self.token] = lock
 
-    def initialise(self: Any, token: Hashable | None = None) -> None:
-        original(self, token)
+    def initialise(self: Any, token: Hashable | None = None, *rest: Any, **named: Any) -> None:
+        original(self, token, *rest, **named)
         if token:  # as unpickling and copying pass it
             share(self)
 
     def get_state(self: Any) -> Any:
-        if self.token not in _library_tokens(len(sys.modules)):
-            share(self)
+        share(self)
         return state_of(self)
 
     kind.__init__, kind.__getstate__ = initialise, get_state
@@ -102,19 +113,29 @@ def _take_in_one_order(kind: Any) -> None:
     kind.__init__ = initialise
 
 
-def for_one_process(kind: Any, token: Hashable | None = None) -> Any:
+def for_one_process(kind: Any, token: Hashable | None = None, is_reentrant: bool = False) -> Any:
     """A lock that is never the cluster's. Stored values name this function."""
     if token is not None:
         _process_tokens.add(token)
-    lock = kind(token)
+    lock = kind(token, reentrant=True) if is_reentrant else kind(token)
     _process_tokens.add(lock.token)
     return lock
 
 
 def reduce_lock(lock: Any) -> Any:
-    if lock.token in _process_tokens or lock.token in _library_tokens(len(sys.modules)):
-        return for_one_process, (type(lock), lock.token)
-    return NotImplemented
+    if not _guards_one_process(lock):
+        return NotImplemented
+    arguments = type(lock), lock.token
+    return for_one_process, (*arguments, True) if _is_reentrant(lock) else arguments
+
+
+def _guards_one_process(lock: Any) -> bool:
+    return lock.token in _process_tokens or lock.token in _library_tokens(len(sys.modules))
+
+
+def _is_reentrant(lock: Any) -> bool:
+    """Only xarray's can be, as its own are in version 2026.12."""
+    return bool(getattr(lock, "reentrant", False))
 
 
 @functools.lru_cache(maxsize=1)
