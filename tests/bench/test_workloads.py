@@ -120,10 +120,11 @@ def roomy():
 
 
 @pytest.mark.parametrize("name", EXCHANGES | NIGHTS | HOT)
-def test_large_jobs_match_their_references_at_a_small_size(name, roomy):
+def test_large_jobs_match_their_references_at_a_small_size(name, request):
+    client = request.getfixturevalue("roomy" if name == "sessions" else "client")
     job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
     job.prepare(None)
-    assert job.run(roomy) == job.reference()
+    assert job.run(client) == job.reference()
 
 
 @pytest.mark.parametrize("name", NIGHTS)
