@@ -60,11 +60,15 @@ The longest turn in `benchmarks/scheduler_stalls.py --tasks 500000`, on a loaded
 | Case | ms | How |
 |---|---|---|
 | `retry` | 16 | A chore, which its client's next change waits for. Nothing is wanted until every heir is cleared, or it would inherit the old failure again |
-| `restart` | 10 | Likewise. Either is acknowledged at its end, so one that a crash cuts short is sent again |
+| `restart` | 10 | Likewise. One that a crash cuts short is sent again |
 | `rebalance` | 65 | Planned in slices, with a heap in place of a search of all workers for each result |
 | `has_what`, after a rejoin | 52 | Encoded in slices. A queue drops its departed tasks in one pass |
 | A task of 500,000 inputs | 83, from 217 | Its holder is chosen from a sample |
 | Undoing | 3,600 | **Not divided** |
+
+We first treated a retry so too. But its first slice was journalled without its number, so after a crash one
+retry ran a `once` task twice. The tasks' own failures and that number now go in one slice, which grows
+with how many tasks raised.
 
 Undoing must void every checksum that came from the old bytes before any is shown to a user. Going
 from the leaves would keep each step consistent, but they would be made again meanwhile from what is left.

@@ -6,6 +6,7 @@ import pytest
 from msgspec.msgpack import decode, encode
 
 from slackwater.core.scheduler import chores, events
+from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.running import transitions
 from slackwater.core.state.records import WAITING
@@ -103,7 +104,7 @@ def test_a_long_retry_takes_many_turns_and_its_clients_next_change_waits(thin):
     changes = [clients.Retry(2, [root.key]), clients.Release(3, [root.key])]
     desk.machine.handle(events.ClientSpoke(ann.link, changes), desk.now)
     session, last = desk.cluster.sessions[1], desk.cluster.tasks[specs[-1].key]
-    assert last.failure and session.seq == 1
+    assert last.failure and session.seq == 2 and not desk.cluster.history.awaited
     desk.wait(1)
     assert last.state == WAITING and session.seq == 3
     assert ann.heard(clients.Ack)[-1].seq == 3
@@ -126,3 +127,22 @@ def test_a_short_chore_waits_for_no_round_of_long_ones_and_starves_none():
         all_.advance()
         assert log.count("short") == turn
     assert set(log) == {"short", *range(50)}
+
+
+def test_no_write_has_a_part_of_a_retry_without_its_number(thin):
+    """Or its client would send it again after a restart, and a `once` task would run twice."""
+    desk = Desk()
+    desk.worker("a")
+    ann = desk.client(1)
+    specs = [root := ann.spec(), *(ann.spec([root.key]) for _ in range(100))]
+    ann.batch(*specs)
+    desk.handle(events.WorkerSpoke("a", [Erred(root.key, Failure(Cause.RAISED, "no"))]))
+    retry = clients.Retry(2, [spec.key for spec in specs])
+    desk.machine.handle(events.ClientSpoke(ann.link, [retry]), desk.now)
+    seen = set()
+    for _ in range(100):
+        desk.cluster.history.urgent = True
+        desk.journal.commit(desk.machine.ready(desk.now).write.rows)
+        later = SchedulerMachine(desk.cluster.settings, 0.0, desk.journal.load(), []).cluster
+        seen.add((later.tasks[root.key].failure is None, later.sessions[1].seq))
+    assert seen == {(False, 1), (True, 2)}

@@ -98,15 +98,18 @@ class Retries:
 
     def retry(self, results: list[Result]) -> None:
         """All in this turn."""
-        list(self.retrying(results))
+        list(self.retrying(results, lambda: None))
 
-    def retrying(self, results: list[Result]) -> Chore:
+    def retrying(self, results: list[Result], commit: Callable[[], None]) -> Chore:
+        """`commit` is called in the one slice that journals anything."""
         retried, idle = list[Task](), list[Task]()
 
-        def cleared(task: Task) -> None:
-            self._states.once.clear(task)  # in the same write
-            self.steer(task)
-            retried.append(task)
+        def cleared(tasks: list[Task]) -> None:
+            for task in tasks:
+                self._states.once.clear(task)
+                self.steer(task)
+            retried.extend(tasks)
+            commit()
 
         self._under_way += 1
         yield from self._failures.retrying(results, cleared, idle)

@@ -148,14 +148,15 @@ class Failures:
         list(self._clear_dependents(task, failure, self._states.wanted))
 
     def retrying(
-        self, results: list[Result], cleared: Callable[[Task], None], idle: list[Task]
+        self, results: list[Result], cleared: Callable[[list[Task]], None], idle: list[Task]
     ) -> Chore:
         """Takes back the failures that these come from, wherever running again could help.
 
-        `cleared` is told of each task whose own failure that was. Those and their heirs are added
-        to `idle`. None may be wanted before the end, or it would inherit the old failure again.
+        All that is journalled happens in one slice, in which `cleared` is given the tasks whose own
+        failures those were. They and their heirs are added to `idle`. None may be wanted before
+        the end, or it would inherit the old failure again.
         """
-        spend, retried = self._states.chores.spend, []
+        spend = self._states.chores.spend
         stack, failed = [result.task for result in results], []
         seen = KeyMap[Task]()
         while stack:
@@ -168,15 +169,23 @@ class Failures:
                 if (dep.task.state != IDLE or self._cluster.recovering) and not dep.ready:
                     stack.append(dep.task)
         # Inputs first, so that what inherited a failure is cleared with its cause.
+        causes, going = dict[Task, Failure](), KeyMap[Failure]()
         for task in sorted(failed, key=attrgetter("key")):
             yield from spend(1)
-            failure = task.failure
-            if failure is not None and task.state != FORGOTTEN and _may_run_again(task, failure):
-                self._facts.record(task.result, Fact.CLEARED, 1)
-                self._revive(task, idle)
-                cleared(task)
-                retried.append(task)
-                yield from self._clear_dependents(task, failure, idle)
+            if (failure := task.failure) is None:
+                continue
+            may_inherit = task.state == FAILED and not task.in_gang
+            if may_inherit and any(going.get(dep.task.key) is failure for dep in task.deps):
+                going[task.key] = failure
+            elif _may_run_again(task, failure):
+                going[task.key] = causes[task] = failure
+        retried = [t for t, its in causes.items() if t.failure is its and t.state != FORGOTTEN]
+        for task in retried:
+            self._facts.record(task.result, Fact.CLEARED, 1)
+            self._revive(task, idle)
+        cleared(retried)
+        for task in retried:
+            yield from self._clear_dependents(task, causes[task], idle)
         if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
             self.revived += _unfinished_after(retried)
 

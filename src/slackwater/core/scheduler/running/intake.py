@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from array import array
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -73,14 +74,21 @@ class Intake:
             self._advance(session, change.seq)
 
     def _take_slowly(self, session: Session, change: link.Retry | link.Reset) -> None:
-        """If a restart cuts it short, its client sends it again, and it goes on from there."""
+        """Either is acknowledged at its end. A Reset that a restart cuts short is sent again, but
+        a Retry must never count twice, so its number is stored with the failures that it clears."""
+
+        def commit() -> None:
+            if stored := self._durable.sessions.get(session.number):
+                self._durable.commit(Shelf.SESSION, session.number, replace(stored, seq=change.seq))
 
         def chore() -> Chore:
             self.busy.add(session)
             if isinstance(change, link.Reset):
                 yield from self._reset(session)
             else:
-                yield from self._retry(list(filter(None, map(session.held.get, change.keys))))
+                yield from self._retry(
+                    list(filter(None, map(session.held.get, change.keys))), commit
+                )
             self.busy.remove(session)
             if session.number in self._durable.sessions:
                 self._advance(session, change.seq)
@@ -167,8 +175,8 @@ class Intake:
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
-    def _retry(self, results: list[Result]) -> Chore:
-        yield from self._retries.retrying(results)
+    def _retry(self, results: list[Result], commit: Callable[[], None]) -> Chore:
+        yield from self._retries.retrying(results, commit)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += results
 
