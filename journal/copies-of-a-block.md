@@ -37,13 +37,13 @@ where we take cores to be waiting for memory. So the goal of 37 s leaves 10 s fo
 
 | Job | Before, s | After, s | GiB written |
 |---|---|---|---|
-| `anomalies` | 60.9; 0.4 took 65.7 | 45.0 | 5.2 |
+| `anomalies` | 60.9; 0.4 took 65.7 | 45.0; 49.6 on a new machine | 5.2, 2.1 |
 | `join` | 18.6 | 16.4; 22.8 on a noisier machine | 13.0, 13.4 |
 | `sessions` | 24.1 | 21.9 to 24.4 | 10.4 to 11.0 |
 
 Each is one run, but for `sessions`' five, and they are of several machines. Only `anomalies`' gain is
 larger than the spread. The 45.0 and 16.4 are from before the changes to packing and threads, with
-`sendfile`, and their answers were not checked. The last runs of `join` and `sessions` were right, as
+`sendfile`, and their answers were not checked. The last runs of all three were right, as
 was a smaller `anomalies` that lost a node.
 
 - **`anomalies`** has no peak left. Its tasks take about 850 core-seconds, of which storing is a tenth,
