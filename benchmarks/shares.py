@@ -113,6 +113,24 @@ SCENARIOS = {
     "most": Contest([User(5, 1), _NIGHT(3, max_slots=3)], 2, 4),
     "few-of-many": Contest([User(38, 1), User(2, 1, max_slots=2, delay=2)], 40, span=8),
     "light-of-many": Contest([User(39.5, 1, 79), User(0.5, 1, delay=2)], 40),
+    "short-turns": Contest([User(1 / 3, 0.25)] * 6, 2),
+    "one-chain": Contest([User(47, 1, 46), User(1, 1, 60, chains=1)], 48, span=6),
+    "beside-kept": Contest(
+        [User(5, 1, 5), User(1, 0.25, delay=2), User(1, 1, min_slots=10, chains=1)], 2, 8
+    ),
+    "leasts-too-many": Contest([User(2 / 3, 1, min_slots=1, delay=at) for at in range(3)], 2),
+    "gpu-and-cpu": Contest(
+        [User(7, 1), User(0.2, 0.3, 0.1, options=GPU), User(0.8, 1, 0.4, options=GPU)], 8, gpus=1
+    ),
+    "gpu-taken": Contest(
+        [
+            User(1, 0.04, max_slots=1),
+            User(2, 1, 2, delay=1),
+            User(1, 0.25, 5, options=GPU, delay=1),
+        ],
+        gpus=1,
+    ),
+    "short-chains": Contest([User(2, 0.25, chains=4), User(2, 1, delay=1)], settle=10),
     "most-alone": Contest([User(3, 0.02, max_slots=3, parts=16)], 8),
 }
 

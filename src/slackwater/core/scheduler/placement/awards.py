@@ -19,6 +19,7 @@ from slackwater.core.scheduler.placement.tuning import (
     BRIEF_TASK,
     GRACE_SECONDS,
     MOST_BURST,
+    OVERDUE_SECONDS,
     SAMPLE,
     SHORT_TASK,
     TRIFLING,
@@ -96,9 +97,12 @@ class Awards:
     def _claimants(self, backlog: Backlog, former: list[Party], afar: bool) -> Iterator[Party]:
         """The best first. Those with no task here are not asked for a slot that one here is due."""
         rank, census = self._dues.rank, self._census
-        near = [share.user.party for share in backlog.queues]
-        near += [each.user.party for each in census.reserving.values()]
+        near = [each.user.party for each in census.reserving.values()]  # these have less choice
+        near += [share.user.party for share in backlog.queues]
         ranks = {it: rank(it, it.held, it in former) for it in dict.fromkeys(near + former)}
+        for party in census.overdue if afar else ():
+            if party.held <= 0:
+                ranks.setdefault(party, rank(party, 0, False))
         asked = set()
         for party in sorted(ranks, key=ranks.__getitem__):
             if afar and not (ranks[party][0] <= KEEPING and self._dues.level < inf):
@@ -179,7 +183,9 @@ class Awards:
         if task.options and task.options.urgent:
             return True
         lightness = user.weight / max(shares.heaviest, user.weight)
-        if shares.contested and lightness < 1 and user.party.owed < -GRACE_SECONDS:
+        is_greedy = user.sent >= self._dues.level * user.weight
+        grace = GRACE_SECONDS if lightness < 1 else OVERDUE_SECONDS if is_greedy else inf
+        if shares.contested and user.party.owed < -grace:
             return False
         if seconds <= BRIEF_TASK:
             return True
@@ -224,15 +230,21 @@ class Awards:
         if tenant and tenant.seconds <= BRIEF_TASK:  # whose queue never lets a slot come free
             rank, party = self._dues.rank, share.user.party
             held = party.held - (party in self._tenancy.holders.get(worker, ()))
-            is_due = rank(party, held, False) < rank(tenant, tenant.held, True)
+            is_due = rank(party, held, False) < rank(tenant, tenant.held - 1, True)
             if is_due and not self._census.is_bounded(share.user):
                 return True
         return is_harmless and self.may_go_ahead(task, share)
 
     def is_guest(self, task: Task, worker: Worker) -> bool:
-        tenant = self._backlogs[worker].tenant if self._shares.contested else None
-        return tenant is not None and tenant is not self._shares.of(task).user.party
+        return task.key in self._backlogs[worker].urgent
 
     def booked(self, task: Task, worker: Worker) -> None:
-        if self._shares.contested and len(worker.assigned) <= worker.slots:
-            self._tenancy.seat(self._backlogs[worker], self._shares.of(task).user.party)
+        if not self._shares.contested:
+            return
+        backlog, party = self._backlogs[worker], self._shares.of(task).user.party
+        if len(worker.assigned) <= worker.slots:
+            self._tenancy.seat(backlog, party)
+        elif backlog.tenant and backlog.tenant is not party:
+            backlog.put_ahead(task, self._cluster.now)
+            if task.group.seconds > BRIEF_TASK:  # or the tenant would be charged for its slot
+                backlog.tenant = None

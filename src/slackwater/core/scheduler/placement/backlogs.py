@@ -28,6 +28,11 @@ class Backlog:
     tenant: Party | None = None  # while slots are contested, only its tasks are sent here
     awaited: tuple[int, Worker] | None = None  # a task that is recalled from there for a free slot
 
+    def put_ahead(self, task: Task, now: float) -> None:
+        if not self.urgent:
+            self.urgent_since = now
+        self.urgent[task.key] = task.group.seconds / self.worker.slots
+
     @property
     def queued_and_sent(self) -> int:
         return (

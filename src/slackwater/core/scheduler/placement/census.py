@@ -11,7 +11,7 @@ from math import ceil, inf
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
-from slackwater.core.scheduler.placement.constraints import tied_to
+from slackwater.core.scheduler.placement.constraints import resources_of, tied_to
 from slackwater.core.scheduler.placement.dues import Dues, Rank, Want, level_of
 from slackwater.core.scheduler.placement.lanes import Lanes
 from slackwater.core.scheduler.placement.queues import Queue
@@ -49,6 +49,7 @@ class Census:
         self.tenancy = Tenancy(shares, self.dues)
         self.reserving: dict[Hashable, Reserving] = {}
         self.neediest: list[Party] = []
+        self.overdue: list[Party] = []  # of those
         self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
         self._taken_at = -inf
         self._round = 0
@@ -88,9 +89,11 @@ class Census:
         self.held_up = {each for each in self.held_up if each.alive and each not in self._seen}
         self.held_up |= {each.worker for each, users in running.items() if slow.issuperset(users)}
         roaming = self._divide(ready, running)
-        dues.charge(parties, elapsed)
+        unserved = {u.party for u, tasks in ready.items() if u.party.held < min(tasks, u.own.most)}
+        dues.charge(parties, unserved, elapsed)
         waiting = [each for each in parties if each in roaming or each.stocked]
         self.neediest = nsmallest(NEEDIEST, waiting, lambda it: dues.rank(it, it.held, False))
+        self.overdue = [each for each in self.neediest if dues.is_overdue(each)]
         for party in waiting:
             self._open_stocked(party)
         self._open_any([each for each in waiting if each in roaming])
@@ -113,7 +116,7 @@ class Census:
             self.tenancy.renew(backlog, running)
 
     def _end_contest(self) -> None:
-        self._shares.contested, self.held_up, self.neediest = False, set(), []
+        self._shares.contested, self.held_up, self.neediest, self.overdue = False, set(), [], []
         self.tenancy.forget(list(self.tenancy.holders))
         self._seen = {}
 
@@ -121,6 +124,7 @@ class Census:
         """Puts each user in the party that its running tasks call for. Returns whose those are."""
         shares, now, running = self._shares, self._cluster.now, {}
         times = defaultdict[UserShare, list[float]](list)
+        needs = defaultdict[UserShare, dict[str, float]](dict)
         heard = now - self._cluster.lag - self._cluster.linger
         for worker, backlog in self._seen.items():
             if not worker.assigned:
@@ -130,6 +134,8 @@ class Census:
             for task in in_order(backlog, worker.slots):
                 if task.group is not group:
                     group, user = task.group, shares.of(task).user
+                    if task.reserves:
+                        needs[user].update(resources_of(task))
                     if age > SHORT_TASK:
                         times[user].append(max(age, group.seconds))
                     elif group.seconds != UNKNOWN_SECONDS:
@@ -139,6 +145,11 @@ class Census:
         for user, seconds in times.items():
             user.seconds = sum(seconds) / len(seconds)
         shares.is_pressed = self._cluster.linger > 0
+        for each in self.reserving.values():
+            if first := each.queue.first():
+                needs[each.user].update(resources_of(first))
+        for user in ready:
+            user.needs = needs[user]
         shares.regroup(ready)
         return running
 
@@ -154,20 +165,31 @@ class Census:
                 there = (
                     w.slots - running.get(self._backlogs[w], []).count(user) for w in places[user]
                 )
-                tasks = min(tasks, self._parts * (held[user] + sum(there)))
+                tasks = min(tasks, max(self._parts * (held[user] + sum(there)), 1))
             wants[user] = Want(user.weight, min(user.own.least, tasks), min(user.own.most, tasks))
-            user.party.weight, user.party.wanted, user.party.stocked = 0.0, 0, {}
-        dues.level = level_of(wants.values(), self._backlogs.pool.slots)
+            party = user.party
+            party.weight, party.ration, party.wanted, party.stocked = 0.0, 0.0, 0, {}
+        rations = dues.rations(wants)
+        for user, want in wants.items():
+            ration = inf if user in roaming else rations.get(user, inf)
+            user.party.ration += ration
+            user.party.wanted += int(want.most)
+            if ration < want.most:
+                wants[user] = Want(want.weight, min(want.least, ration), ration)
+        dues.level = level_of(wants.values(), dues.usable({u.own: w for u, w in wants.items()}))
         dues.price = CROWDED_PRICE * self._lanes.crowded
         for user, want in wants.items():
             party = user.party
-            party.wanted += int(want.most)
             party.stocked.update(places[user])
             party.weight += min(want.weight, want.most / dues.level) if dues.level else want.weight
         lightest = {user.party: user.weight for user in sorted(wants, key=lambda it: -it.weight)}
         for party, weight in lightest.items():  # wanting little now is no less claim to more
             party.weight = max(party.weight, weight)
-        return {user.party for user in roaming}
+        free = {user.party for user in roaming}
+        tied = {user.party for user in wants if user.needs or places[user]} - free
+        for party in lightest:
+            party.is_tied = party in tied
+        return free
 
     def _find_waiting(self) -> tuple[set[UserShare], defaultdict[UserShare, dict[Worker, None]]]:
         """The users whose waiting tasks could go anywhere, and the workers that each waits for."""

@@ -250,9 +250,7 @@ class Placement:
             worker = self._soonest_free(task, 2 * SAMPLE if is_burst else 2)
         if not (urgent and worker and worker.open):
             return False
-        if not backlogs[worker].urgent:
-            backlogs[worker].urgent_since = self._cluster.now
-        backlogs[worker].urgent[task.key] = task.group.seconds / worker.slots
+        backlogs[worker].put_ahead(task, self._cluster.now)
         self._assign(task, share, backlogs[worker], urgent=True)
         return True
 

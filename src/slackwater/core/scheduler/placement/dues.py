@@ -6,18 +6,24 @@ journal/fair-slots.md has the figures.
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
 from math import inf
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.pool import Pool
-from slackwater.core.scheduler.placement.shares import Party
-from slackwater.core.scheduler.placement.tuning import MOST_LEAD_SECONDS, MOST_OWED_SECONDS
+from slackwater.core.scheduler.placement.shares import Party, UserShare
+from slackwater.core.scheduler.placement.tuning import (
+    MOST_LEAD_SECONDS,
+    MOST_OWED_SECONDS,
+    OVERDUE_SECONDS,
+)
 
 ROUNDING = 1e-9
 
 # Claims, the strongest first. Past half of its due, a party takes no slot that another is due.
-BELOW_LEAST, BELOW_HALF, KEEPING, BELOW_DUE, BY_TURNS, BEYOND_DUE = range(6)
+# One that is tied to some workers does, since the other can have its due elsewhere.
+BELOW_LEAST, TIED, BELOW_HALF, KEEPING, BELOW_DUE, BY_TURNS, BEYOND_DUE = range(7)
 
 Rank = tuple[int, float, float]
 
@@ -28,7 +34,7 @@ class Want(NamedTuple):
     most: float
 
 
-def level_of(wants: Iterable[Want], slots: int) -> float:
+def level_of(wants: Iterable[Want], slots: float) -> float:
     """The slots for each unit of weight that use up all, with everyone held to their bounds."""
     steps, taken = [], 0.0
     for weight, least, most in wants:
@@ -51,23 +57,52 @@ class Dues:
         self.keepers: list[Party] = []  # whose least number of slots is being kept for them
         self.price = 0.0  # seconds of a slot that it costs a worker to change parties
 
+    def rations(self, wants: Mapping[UserShare, Want]) -> dict[UserShare, float]:
+        """The slots that users can fill with their shares of the resources that are too few."""
+        rivals = defaultdict[str, dict[UserShare, Want]](dict)
+        for user, want in wants.items():
+            for name, amount in user.needs.items():
+                if amount > 0:
+                    rivals[name][user] = Want(*(amount * each for each in want))
+        rations: dict[UserShare, float] = {}
+        for name, theirs in rivals.items():
+            offered = sum(each.resources.get(name, 0.0) for each in self._pool.workers)
+            level = level_of(theirs.values(), offered)
+            for user in theirs:
+                ration = max(level * user.weight, wants[user].least)
+                rations[user] = min(ration, rations.get(user, inf))
+        return rations
+
+    def usable(self, wants: Mapping[Party, Want]) -> float:
+        """The slots to share out, which are all but those that stand idle for a least."""
+        idle = sum(it.least - (wants[it].least if it in wants else 0) for it in self.keepers)
+        taken, slots = sum(each.least for each in wants.values()), self._pool.slots
+        return max(slots - idle, min(taken + 1, slots))
+
     def due(self, party: Party) -> float:
-        return min(max(self.level * party.weight, party.least), party.most)
+        return min(max(self.level * party.weight, party.least), party.most, party.ration)
+
+    def is_overdue(self, party: Party) -> bool:
+        """It has long had no slot. So the dues can't all be met, or not where its tasks can run."""
+        return party.held <= 0 and party.owed > OVERDUE_SECONDS + self.price
 
     def rank(self, party: Party, held: int, is_seated: bool) -> Rank:
         """The claim to one more slot than `held`. The lowest wins.
 
         Whole slots go by what each holds now, so no debt ever costs more than one. A fraction of a
-        slot is had by turns, and comes to a party once it is owed about a task's time.
+        slot is had by turns, and comes to a party once it is owed about a task's time. A turn that
+        is overdue counts as a whole slot.
         """
         if (held := max(held, 0)) < party.least:
             return BELOW_LEAST, held / party.least, -party.owed
         due = self.due(party)
         if held + 1 <= due + ROUNDING:
             kind = BELOW_HALF if 2 * held < due else KEEPING if is_seated else BELOW_DUE
-            return kind, held / party.weight, -party.owed
+            return TIED if party.is_tied else kind, held / party.weight, -party.owed
         if held + ROUNDING < due:
             lead = 0.0 if is_seated else min(party.seconds, MOST_LEAD_SECONDS) + self.price
+            if not held and self.is_overdue(party):
+                return TIED if party.is_tied else BELOW_HALF, 0.0, -party.owed
             return BY_TURNS, (lead - party.owed) / (due - held), 0.0
         return BEYOND_DUE, (held + 0.5) / party.weight, -party.owed
 
@@ -80,11 +115,11 @@ class Dues:
             room = min(room, max(rest, party.least - party.held))
         return room
 
-    def charge(self, parties: Collection[Party], elapsed: float) -> None:
-        """Those that could use more than their due vie for slots, and the rest for something else,
-        such as one GPU. So each kind has its own accounts, which add up to nothing."""
+    def charge(self, parties: Collection[Party], unserved: set[Party], elapsed: float) -> None:
+        """Those that could use more than their due vie for slots, and others that are `unserved`
+        for something else, such as one worker. Each kind has its own accounts, which add up to 0."""
         short = {each: due for each in parties if (due := self.due(each)) < each.wanted}
-        rest = {each: each.weight for each in parties if each not in short}
+        rest = {each: each.weight for each in parties if each in unserved and each not in short}
         for parts in short, rest:
             each_part = sum(each.held for each in parts) / (sum(parts.values()) or 1.0)
             for party, part in parts.items():

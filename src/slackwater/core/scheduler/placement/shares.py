@@ -4,8 +4,9 @@ from __future__ import annotations
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import count
 from math import inf
 
 from slackwater.core.scheduler.placement.pool import Pool
@@ -22,7 +23,9 @@ class Party:
     weight: float
     least: int = 0
     most: float = inf
+    ration: float = inf  # slots that it can fill with its share of a scarce resource
     seconds: float = 0.0  # of its tasks, or 0 if that is not known
+    is_tied: bool = False  # its tasks can run only on some workers
     held: int = 0  # slots
     wanted: int = 0  # slots that it could use
     owed: float = 0.0  # seconds of a slot: its due so far, less what it has had
@@ -31,7 +34,7 @@ class Party:
     refused: dict[Worker, None] = field(default_factory=dict)  # had a slot that it might not take
 
 
-@laid_out("weight", "sent", "clients")
+@laid_out("weight", "sent", "clients", "idle_since")
 @dataclass(slots=True, eq=False)
 class UserShare:
     """One user's use of the slots."""
@@ -40,9 +43,11 @@ class UserShare:
     own: Party  # of this user alone, with its least and most
     party: Party  # that it is in now
     seconds: float = 0.0  # of the tasks that it last had running, or 0 if that is not known
+    needs: dict[str, float] = field(default_factory=dict)  # the resources that its tasks take
     kept_until: float = -inf  # its least number of slots
     sent: int = 0  # tasks that are out at workers
     clients: int = 0  # that have any out
+    idle_since: int = 0  # its place in the order in which users were last left with none out
     urgent: set[int] = field(default_factory=set)  # the keys of those that went ahead of others
 
 
@@ -65,7 +70,8 @@ class Shares:
         self._pool = pool
         self._shares: dict[tuple[Session, int], Share] = {}
         self.users: dict[User, UserShare] = {}
-        self._common: dict[tuple[float, int], Party] = {}  # by weight, and length of task
+        # By weight, length of task, and the resources needed.
+        self._common: dict[tuple[float, int, frozenset[str]], Party] = {}
         self.contested = False  # parties vie for slots: see Census, which sets it
         self.is_pressed = False  # the scheduler has no time to tell short tasks apart by length
         self.heaviest = 0.0  # weight, of the users that have ready tasks
@@ -73,6 +79,7 @@ class Shares:
         self._weight = 0.0  # of the users that have tasks out
         self.active = 0  # clients that have
         self.sent = 0  # tasks
+        self._order = count(1)
         self.any_nested = False  # some client has tasks that other tasks submitted
 
     def of(self, task: Task) -> Share:
@@ -88,32 +95,34 @@ class Shares:
         own = Party(principal.weight, principal.min_slots, principal.max_slots or inf)
         user = self.users[principal] = UserShare(principal.weight, own, own)
         user.seconds = own.seconds = 0.0 if seconds == UNKNOWN_SECONDS else seconds
-        user.party = self._party_for(user)
+        user.party = self._party_for(user, inf)
         self.heaviest = max(self.heaviest, user.weight)
         self.any_limited |= own.most < inf
         return user
 
-    def _party_for(self, user: UserShare) -> Party:
+    def _party_for(self, user: UserShare, ready: float) -> Party:
         length = bisect_left((BRIEF_TASK, SHORT_TASK, SOON_FREE), user.seconds)
         length *= not self.is_pressed
         has_many = self.slots_due(user) >= MANY_SLOTS
-        longest = SOON_FREE if has_many or self.is_pressed else SHORT_TASK
+        is_wide = has_many and ready >= MANY_SLOTS  # a chain would queue anew at each step
+        longest = SOON_FREE if is_wide or self.is_pressed else SHORT_TASK
         if user.seconds > longest or user.own.least or user.own.most < inf:
             return user.own
         weight = 0.0 if has_many else user.weight  # counts that are large can be weighed
-        if not user.seconds and (longer := self._common.get((weight, 1))):
+        needs = frozenset(user.needs)
+        if not user.seconds and (longer := self._common.get((weight, 1, needs))):
             length = int(longer.seconds > 0)  # no contest begins over tasks of unknown length
-        if (party := self._common.get((weight, length))) is None:
-            party = self._common[weight, length] = Party(user.weight)
+        if (party := self._common.get((weight, length, needs))) is None:
+            party = self._common[weight, length, needs] = Party(user.weight)
         return party
 
-    def regroup(self, ready: Collection[UserShare]) -> None:
+    def regroup(self, ready: Counter[UserShare]) -> None:
         """Moves the users that have ready tasks to the parties that suit them now."""
         before = {user: user.party for user in ready}
         for party in (*self._common.values(), *(user.own for user in ready)):
             party.seconds = 0.0
         for user in sorted(ready, key=lambda each: not each.seconds):
-            user.party = self._party_for(user)
+            user.party = self._party_for(user, ready[user])
             user.party.seconds = max(user.party.seconds, user.seconds)
         for user, former in before.items():
             if user.party is not former:
@@ -143,6 +152,7 @@ class Shares:
         user.clients += change
         if user.clients == (change > 0):
             self._weight += change * user.weight
+            user.idle_since = next(self._order)
 
     def waiting(self) -> list[Share]:
         """The clients that have ready tasks beyond those that are out."""

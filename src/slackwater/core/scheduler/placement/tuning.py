@@ -87,6 +87,7 @@ SOON_FREE = 2.0  # a slot whose task is no longer already counts as its worker's
 NEARLY_DUE = 7 / 8  # that a party is left with, at least, so that another may have a whole worker
 MOST_LEAD_SECONDS = 1.0  # that a party must be owed for its turn; a longer task is paid for later
 CROWDED_PRICE = 2.0  # and so many more, while hot inputs don't fit on a worker together
+OVERDUE_SECONDS = 4.0  # owed to a party with no slot, whose turn then goes before whole slots
 MOST_OWED_SECONDS = 60.0  # to a party, or by it
 GRACE_SECONDS = 1.0  # that a lighter party may owe, and still have urgent tasks
 KEPT_SECONDS = 10.0  # after a user's last task, for which its least number of slots is kept

@@ -29,15 +29,18 @@ bool has_others_than(Any lanes, Any share) { return length(lanes) > (find(lanes,
 
 typedef struct { Any share, party; double usage; } Least; /* of that party, if one is given */
 
-/* The user with least for their weight goes first, then the deepest client, then that with least. */
+/* The user with least for their weight goes first, or that which has longest had nothing. Then the
+ * deepest client, and then that with least. */
 static void consider(Least *least, Any share, Any passed_over) {
     Any user = GET(share, user);
     if (least->party && GET(user, party) != least->party) return;
     double usage = INT(user, sent) / REAL(user, weight);
     if (least->share && usage >= least->usage) {
         if (usage > least->usage) return;
+        i64 longer = usage ? 0 : INT(GET(least->share, user), idle_since) - INT(user, idle_since);
+        if (longer < 0) return;
         i64 deeper = INT(share, depth) - INT(least->share, depth);
-        if (deeper < 0 || (!deeper && INT(share, sent) >= INT(least->share, sent))) return;
+        if (!longer && (deeper < 0 || (!deeper && INT(share, sent) >= INT(least->share, sent)))) return;
     }
     if (!passed_over || !find(passed_over, share)) least->share = share, least->usage = usage;
 }
