@@ -101,8 +101,7 @@ class Awards:
         near += [share.user.party for share in backlog.queues]
         ranks = {it: rank(it, it.held, it in former) for it in dict.fromkeys(near + former)}
         for party in census.overdue if afar else ():
-            if party.held <= 0:
-                ranks.setdefault(party, rank(party, 0, False))
+            ranks.setdefault(party, rank(party, party.held, False))
         asked = set()
         for party in sorted(ranks, key=ranks.__getitem__):
             if afar and not (ranks[party][0] <= KEEPING and self._dues.level < inf):

@@ -49,7 +49,7 @@ class Census:
         self.tenancy = Tenancy(shares, self.dues)
         self.reserving: dict[Hashable, Reserving] = {}
         self.neediest: list[Party] = []
-        self.overdue: list[Party] = []  # of those
+        self.overdue: list[Party] = []  # of those, which even a party that is at hand must outrank
         self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
         self._taken_at = -inf
         self._round = 0
@@ -93,7 +93,7 @@ class Census:
         dues.charge(parties, unserved, elapsed)
         waiting = [each for each in parties if each in roaming or each.stocked]
         self.neediest = nsmallest(NEEDIEST, waiting, lambda it: dues.rank(it, it.held, False))
-        self.overdue = [each for each in self.neediest if dues.is_overdue(each)]
+        self.overdue = [it for it in self.neediest if dues.is_overdue(it) or it.held < it.least]
         for party in waiting:
             self._open_stocked(party)
         self._open_any([each for each in waiting if each in roaming])

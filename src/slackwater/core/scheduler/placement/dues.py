@@ -117,7 +117,7 @@ class Dues:
 
     def charge(self, parties: Collection[Party], unserved: set[Party], elapsed: float) -> None:
         """Those that could use more than their due vie for slots, and others that are `unserved`
-        for something else, such as one worker. Each kind has its own accounts, which add up to 0."""
+        for something else, such as one worker. Each kind's accounts add up to nothing."""
         short = {each: due for each in parties if (due := self.due(each)) < each.wanted}
         rest = {each: each.weight for each in parties if each in unserved and each not in short}
         for parts in short, rest:

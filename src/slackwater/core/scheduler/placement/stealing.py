@@ -16,12 +16,10 @@ from slackwater.core.scheduler.placement.tuning import (
     LEAST_GAIN,
     LEAST_STUCK_SECONDS,
     LINK_SHARE,
-    NEGLIGIBLE_INPUT,
     ROUND_SECONDS_A_WORKER,
     SAME_MACHINE_RATE,
     SAMPLE,
     SAMPLED_INPUTS,
-    SERVING_SECONDS,
     STOLEN_AT_ONCE,
     STUCK_TIMES,
     THIEVES_AT_ONCE,
@@ -49,7 +47,6 @@ class Stealing:
         self.levelled: set[str] = set()  # machines whose links `Levelling` is filling
         self._link_free: defaultdict[str, float] = defaultdict(float)  # when, by machine
         self._awaited: dict[tuple[Worker, int], float] = {}  # hot inputs, and since when
-        self._served: dict[str, float] = {}  # when each victim will have sent what was stolen
         self._next_round = 0.0
 
     def balance(self) -> None:
@@ -59,7 +56,6 @@ class Stealing:
         pause = LEAST_GAIN + ROUND_SECONDS_A_WORKER * len(cluster.workers) + 2 * cluster.lag
         self._next_round = cluster.now + pause
         self._forget_recalls()
-        self._served = {each: at for each, at in self._served.items() if at > cluster.now}
         everywhere: _Victims = sorted(
             (-surplus / worker.slots, index, worker)
             for index, (worker, surplus) in enumerate(backlogs.surpluses())
@@ -208,24 +204,13 @@ class Stealing:
                 return False
             queueing = max(links[victim.host], links[thief.host], cluster.now) - cluster.now
             copying = queueing + size / (cluster.network_rate * LINK_SHARE)
-        asked = sum(_is_served(dep, victim, thief) for dep in task.deps) if size else 0
-        served = max(self._served.get(victim.address, 0.0), cluster.now) + asked * SERVING_SECONDS
-        if asked:  # all of a victim's thieves wait for its one loop
-            copying = max(copying, served - cluster.now)
         moving = LEAST_GAIN + 2 * cluster.lag + leaving_seconds(cluster, task, victim, thief)
         there = ending(cluster, task, thief, len(thief.assigned) + stolen, copying + moving)
         if ending(cluster, task, victim, ahead, 0.0) <= there:
             return False
         if is_far and size:
             links[victim.host] = links[thief.host] = cluster.now + copying
-        if asked:
-            self._served[victim.address] = served
         return True
-
-
-def _is_served(dep: Result, victim: Worker, thief: Worker) -> bool:
-    is_its_own = dep.key in victim.held and dep.key not in thief.held
-    return is_its_own and not dep.hot and dep.size > NEGLIGIBLE_INPUT
 
 
 def _gathers(task: Task) -> bool:

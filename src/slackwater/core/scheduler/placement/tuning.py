@@ -103,7 +103,6 @@ SOURCE_MOVE_SECONDS = 5.0  # a two-hop exchange's moved source needs a new link 
 # A shorter task of a team costs more in new links than its move saves, unless other work is ahead.
 LEAST_LEAVING_SECONDS = 2.0
 SAME_MACHINE_RATE = 500e6  # bytes a second, at least, between two workers of one machine
-SERVING_SECONDS = 0.004  # for a busy worker to send one input, whatever the link's speed
 LINK_SHARE = 0.5  # of a machine's link for stolen inputs, which leaves the rest for other copies
 # These bound the scheduler's time in one round, and between rounds.
 THIEVES_AT_ONCE = 256
