@@ -438,3 +438,14 @@ def test_a_task_is_not_refused_for_what_the_worker_holds_for_a_moment(shrinks):
     node.tell(events.Measured((50 if shrinks else 200) * MIB))
     node.wait(2)
     assert node.grows(0, 900) == shrinks != bool(node.take(Erred))
+
+
+@pytest.mark.parametrize("late", [events.SlotSaid(0, process.Idle()), events.SlotDied(0, 1)])
+def test_a_process_may_be_heard_of_between_the_decision_to_end_it_and_the_kill(late):
+    node = Busy(slots=1)
+    node.machine.slots.end(node.machine.slots.at(0))
+    node.tell(late)
+    node.settle()
+    node.run(1)
+    node.settle()
+    assert node.running == [1]

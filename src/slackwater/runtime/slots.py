@@ -369,7 +369,8 @@ class SlotDriver:
             self._errands.start(_refuse(message.failed_preload))
             return
         if isinstance(message, NeedAccess):
-            assert slot.task is not None
+            if slot.task is None:  # it is ending
+                return
             token = task_token(self._token, session_of(slot.task.run.key))
             addresses, asker = ",".join(self._schedulers.addresses), slot.task.run
             process.tell(Access(addresses, token, asker.depth, asker.key))

@@ -68,6 +68,8 @@ class Tasks:
 
     def slot_said(self, index: int, message: process.FromSlot | process.Outcome | FromGate) -> None:
         slot = self._slots.at(index)
+        if slot.is_ending and not isinstance(message, Applied | Output):
+            return
         match message:
             case Holding():
                 slot.note(message, self._store.now)
@@ -320,6 +322,8 @@ class Tasks:
 
     def died(self, event: SlotDied) -> None:
         slot, code = self._slots.at(event.slot), event.code
+        if slot.is_ending:
+            return
         task = slot.task
         to_disk = slot.output is not None and slot.output.disk >= 0
         self._slots.end(slot)

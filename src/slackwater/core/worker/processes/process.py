@@ -83,6 +83,11 @@ class Process(Account):
         return self.state is State.IDLE
 
     @property
+    def is_ending(self) -> bool:
+        """It may still speak or die, since it is killed only at the worker's next step."""
+        return self.state is State.ENDING
+
+    @property
     def growth(self) -> int:
         return self.held - self.fresh_size - self.repeated_size
 
