@@ -87,7 +87,7 @@ only these runs. They include all other changes since 0.4, and no goal was met.
 
 ## Wrong guesses
 
-- **That thieves made the tail.** They now queue for their victim's loop in the estimate, but the tail stayed.
+- **That thieves made the tail.** We had them queue for their victim's loop in the estimate. The tail stayed, so that was taken out.
   A trace of each worker's fetches showed that the peer was starving them.
 - **That longer offers were free.** Tasks that waited for the model had all their parts read in, 2 GiB
   in all, which pushed others out and paused the workers. Those inputs are now limited to 8 MiB a slot.
