@@ -15,7 +15,9 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
 | [cost-of-the-client](cost-of-the-client.md) | Sending millions of tasks, and persisting many collections | |
+| [repeated-arguments](repeated-arguments.md) | Large arguments in a loop of `submit` | |
 | [slices](slices.md) | Running slices inside the tasks that use them | |
+| [crops](crops.md) | Sending only what is sliced from a rechunk | |
 | [uploads](uploads.md) | Making `scatter` fast though it is durable | |
 | [same-as-dask](same-as-dask.md) | Three patches of Dask that changed its answers, and reading Parquet files apart exactly | |
 | [other-peoples-libraries](other-peoples-libraries.md) | Running XGBoost, LightGBM, dask-ml and xarray unchanged | |
@@ -28,6 +30,10 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
 | [task-table](task-table.md) | Tasks and their transitions in a native table | |
+| [lingering-reports](lingering-reports.md) | A scheduler for 2,000 workers and 600 users | |
+| [shelved-results](shelved-results.md) | Kept results that stay only in the journal | |
+| [fair-slots](fair-slots.md) | Giving each freed slot to whoever is furthest below their share | |
+| [levelling](levelling.md) | Levelling backlogs before anyone is idle | |
 | [long-turns](long-turns.md) | Dividing gathers, inventories and recovery | |
 | [one-owner](one-owner.md) | One module that writes each fact | |
 | [scheduler-size](scheduler-size.md) | What each new part costs in lines, and why it is not smaller | |
@@ -52,6 +58,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [broadcast](broadcast.md) | Passing a hot result on as it arrives | |
 | [compression](compression.md) | Why LZ4 was a setting, and off | By [packed-tier](packed-tier.md) |
 | [packed-tier](packed-tier.md) | Packing what would spill | |
+| [copies-of-a-block](copies-of-a-block.md) | What whole nights spend on a block | |
+| [what-a-task-may-have](what-a-task-may-have.md) | What stands between a task and the cap | |
 | [data-threads](data-threads.md) | Moving data links' bytes on threads | |
 | [checkpoints](checkpoints.md) | A second copy where losing the first would cost more | |
 | [settling](settling.md) | Letting users and their hot tables settle on workers | |
@@ -83,6 +91,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [cost-in-a-slot](cost-in-a-slot.md) | Tidying only what a task touched | |
 | [cost-of-an-object](cost-of-an-object.md) | Storing and hashing many small objects | |
 | [loaded-values](loaded-values.md) | Keeping partitions, caches and sessions loaded | |
+| [waiting-for-storage](waiting-for-storage.md) | Readers that wait for storage | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |
 | [live-objects](live-objects.md) | `SerializableLock` and generators in tasks, and many amounts of a resource | |
 | [script-classes](script-classes.md) | Copies of a class that a script defines | |
@@ -122,6 +131,15 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [limits](limits.md) | Where the manual says less than the promises, and why | |
 | [transport-security](transport-security.md) | TLS with nothing but the token | Every handshake in the scheduler's process, by [link-processes](link-processes.md) |
 
+## The service
+
+| Entry | Subject | Since replaced |
+|---|---|---|
+| [submitted-scripts](submitted-scripts.md) | Submitted scripts | |
+| [environments](environments.md) | Several environments on one cluster | |
+| [kits](kits.md) | A job's variables and packages | |
+| [launchers](launchers.md) | Launching workers under Slurm, and how many to want | |
+
 ## Measuring and checking
 
 | Entry | Subject | Since replaced |
@@ -134,6 +152,8 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
 | [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
 | [night-by-phase](night-by-phase.md) | Where the night's cores go on one machine | |
+| [night-by-cause](night-by-cause.md) | Why the night's slots were idle | |
 | [fleet-with-cheap-tasks](fleet-with-cheap-tasks.md) | What limits 14 machines once a task is cheap | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
+| [advice-and-progress](advice-and-progress.md) | Advice and progress that follow the work | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

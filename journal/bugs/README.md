@@ -19,6 +19,7 @@ Worst first.
 No design gives the right answer, or one machine or Dask does the same. The manual has each.
 
 - [A plugin that binds a port fails the tasks that take an older result that can't be pickled](binding-plugin-fails-older-process.md)
+- [A script that ends while its worker is cut off counts as lost](cut-off-script-that-ended-is-lost.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
@@ -42,6 +43,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
+- [On Python 3.14, a script's annotated class came back with copies of its globals](annotated-classes-lose-their-globals-on-3-14.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
 - [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
@@ -63,6 +65,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Partitions from `Bag.to_delayed()` could not leave their process](bag-to-delayed-is-not-listed.md)
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
+- [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
@@ -137,6 +140,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
 - [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
+- [A process that was about to be killed crashed its worker](ending-process-crashes-its-worker.md)
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
@@ -199,6 +203,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [A plugin that loads a large table through SQLAlchemy fails each process's first query](inherited-pool-fails-tasks.md)
+- [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
@@ -225,7 +230,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
+- [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
+- [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
@@ -326,6 +333,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
 - [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
 - [A finished result is given up for a second run of its task, which fails](redone-task-fails-by-itself.md)
+- [xarray 2026.12's locks could not be loaded in a task](reentrant-locks-of-xarray-do-not-load.md)
+- [A refused call was fired and forgotten, or published, with no error](refused-call-is-handed-on.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
@@ -406,6 +415,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker can't reconnect while the disk with its scheduler file hangs](scheduler-file-blocks-reconnection.md)
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
+- [Another Python that a submitted script starts imports the worker's libraries](script-breaks-other-pythons.md)
 - [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
 - [A small held result stays on one machine if its other copy was lost with the scheduler](second-copy-is-not-restored-after-a-restart.md)
@@ -536,6 +546,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
+- [Some users got no slots at all](users-starve-beside-others.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
