@@ -5,6 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import basis_of
 
 from .desk import Desk
 
@@ -45,6 +46,21 @@ def test_no_client_hears_of_a_result_that_a_restart_would_not_know(is_submit_sto
     assert not told(client) and not client.heard(clients.Collected)
     sync(desk)
     assert told(client) == [first.key] and client.heard(clients.Collected)[0].final
+
+
+def test_a_large_result_is_fetched_while_its_checksum_is_written_but_not_handed_over():
+    desk, client = started()
+    first, second = client.spec(), client.spec()
+    client.batch(first, second, job=1)
+    desk.syncing = False
+    finish(desk, first.key)
+    client.say(clients.Collect(1, [first.key]))
+    assert [each.final for each in client.heard(clients.Collected)] == [False]
+    client.say(clients.Collect(2, [first.key], basis_of([first.key])))
+    desk.wait(1)
+    assert len(client.heard(clients.Collected)) == 1
+    sync(desk)
+    assert [each.final for each in client.heard(clients.Collected)] == [False, True]
 
 
 def test_a_stuck_disk_lets_through_only_the_values_of_stored_tasks():

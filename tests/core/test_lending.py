@@ -77,11 +77,13 @@ def test_it_starts_again_if_the_borrower_waits_for_a_lock_and_its_group_lends_no
     node.says(borrower, Secede(False, [], blocked=lock == "the cluster's"))
     assert not went_on(node) and running_after(8) == [2, 3]
     assert running_after(4) == [3]
-    node.says(borrower, Secede(False, []), Away())
-    assert running_after(1) == [3]
-    node.says(borrower, Back())
+    node.says(borrower, Secede(False, []), Away(), Back())
     node.finishes(borrower)
     assert running_after(0) == [2]
+    node.finishes(index_of(node, 2))
+    node.run(4), node.run(5)
+    node.says(index_of(node, 4), Away())
+    assert running_after(2) == [4]
 
 
 def test_a_task_that_may_run_only_once_lends_nothing():

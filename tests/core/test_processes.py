@@ -246,11 +246,16 @@ def test_idle_forks_give_way_to_a_task_that_needs_their_memory():
     assert node.has(slot, 950)
 
 
-def test_processes_that_have_run_nothing_give_way_to_forks_that_have_the_libraries():
+@pytest.mark.parametrize("worth", [32, 1], ids=["to save memory", "only to save time"])
+def test_processes_that_have_run_nothing_give_way_to_forks_that_have_the_libraries(
+    monkeypatch, worth
+):
+    monkeypatch.setattr("slackwater.core.worker.processes.line.WORTH_SHARING", worth)
     node = Forking(4)
     node.says(node.start().index, Importing("pandas"))
     node.answer()
-    assert all(node.start().origin is node.slots.setup.template for _ in range(3))
+    assert (template := node.slots.setup.template)
+    assert all(node.start().origin is template for _ in range(3))
 
 
 def test_a_library_that_is_missing_is_tried_once():

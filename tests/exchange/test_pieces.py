@@ -10,9 +10,9 @@ from slackwater.exchange.rows import Fixed, Rows, Text, offsets_of
 @pytest.mark.parametrize("count", [1, 7, 70_000])
 def test_each_output_gets_its_rows_in_order(count):
     random = np.random.default_rng(count)
-    table, lengths = random.integers(256, size=(500, 6), dtype="u1"), random.integers(4, size=500)
+    table, lengths = random.integers(256, size=(500, 6), dtype="u1"), random.integers(40, size=500)
     columns = [table[::-1, 0], table[:, 1:4], np.arange(500)[::-1], table[:, 5].astype("f4")]
-    text, labels = Text(offsets_of(lengths), random.bytes(2000)), random.integers(count, size=500)
+    text, labels = Text(offsets_of(lengths), random.bytes(20_000)), random.integers(count, size=500)
     met = steps.meet(count, *[Rows(500, [*map(Fixed, columns), text], labels) for _ in range(2)])
     for output in {*labels[:5].tolist(), count - 1}:
         (run,) = steps.join(list, steps.section(met, output))

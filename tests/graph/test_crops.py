@@ -7,8 +7,8 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from slackwater.exchange import steps
-from slackwater.graph.crops import Crops
+from slackwater.exchange import arrays, steps
+from slackwater.graph.crops import Crops, _picked
 
 BLOCKS = [
     np.asarray,
@@ -88,3 +88,26 @@ def test_a_short_block_never_brings_in_what_was_not_sent(sent):
     x = da.ones((60, 40), chunks=(5, 40)).map_blocks(shorten, meta=np.empty((0, 0)))
     with pytest.raises(ValueError, match="shorter than its array's chunks"):
         x.rechunk((60, 2))[:8].compute()
+
+
+def test_a_block_that_is_itself_wanted_is_whole(sent, machine):
+    x = da.ones((60, 40), chunks=(5, 40)).rechunk((60, 2))
+    first = x[:2]
+    block, _ = machine.get(first.dask, [(x.name, 0, 3), first.__dask_keys__()])
+    assert sent and block.all()
+
+
+def test_what_lies_outside_a_crop_is_the_same_each_time(monkeypatch):
+    rows = arrays.cut(np.ones(8), (8, 0, ((8, 1),), 0, 1), crop=((2, 4),))
+    section = steps.section(steps.meet(1, rows), 0)
+    runs = steps.join(list, section)
+    monkeypatch.setattr(np, "empty", lambda shape, dtype: np.zeros(shape, dtype) + 7)
+    assert arrays.join(runs, ((8, 1),), crop=((2, 4),)).tolist() == [0, 0, 1, 1, 0, 0, 0, 0]
+
+
+@pytest.mark.parametrize(
+    "pick", [3, -2, slice(-3, None), slice(7, 1, -3), np.array([4, -1])], ids=str
+)
+def test_a_box_holds_all_that_is_picked(pick):
+    ((start, stop),) = _picked(((10, 20),), (pick,))
+    assert np.isin(np.arange(10, 20)[pick], range(start, stop)).all()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import os
 from types import SimpleNamespace
 
@@ -165,3 +166,24 @@ def test_the_busier_and_slower_the_disk_the_more_is_packed(
     thrift.note(mib_lately * MIB)
     kinds = ["codes", "text", "noise"]
     assert [each for each in kinds if thrift.estimate(VALUES[each].view("u1").data)] == packed
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_pieces_are_the_same_together_as_one_by_one(seed):
+    rng, packer, buffer = np.random.default_rng(seed), packing.Packer(), bytearray(2 * MIB)
+    kinds = rng.choice(list(VALUES), 12)
+    data = memoryview(b"".join(VALUES[kind].tobytes()[: rng.integers(MIB) & -8] for kind in kinds))
+    data = data[: len(data) - seed]
+    packed = b"".join(map(bytes, packer.parts(data, math.inf)))
+    starts = range(0, len(data), packing.PIECE_BYTES)
+    alone = (packer.pack(data[at:][: packing.PIECE_BYTES], math.inf) for at in starts)
+    assert packed == b"".join(tag.to_bytes(4, "little") + piece for tag, piece in alone)
+
+    def read(offset, size):
+        some = packed[offset - PAGE :][: min(size, rng.integers(1, len(buffer)))]
+        buffer[: len(some)] = some
+        return memoryview(buffer)[: len(some)]
+
+    for whole in None, memoryview(bytearray(len(data))):
+        pieces = packing.read_packed(len(data), len(packed), read, whole)
+        assert b"".join(map(bytes, pieces)) == data

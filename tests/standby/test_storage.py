@@ -111,7 +111,7 @@ def test_small_literals_outlast_the_leader_and_the_workers(etcd, tmp_path):
     pair = Pair(etcd, tmp_path)
     with Client(pair.address, token=TOKEN, set_as_default=False) as client:
         client.wait_for_workers(2)
-        first, values = pair.protected(client), [os.urandom(70_000) for _ in range(90)]
+        first, values = pair.protected(client), [os.urandom(70_000) for _ in range(97)]
         futures = client.scatter(values)[::3]
         assert any((tmp_path / str(1 - first) / "blobs").glob("*.pack"))
         for name in "worker 0", "worker 1", first:
