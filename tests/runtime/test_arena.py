@@ -151,3 +151,12 @@ def test_making_pages_ahead_changes_no_result_and_stays_within_the_ledger(arena,
             node.give_back()
         assert arena.resident <= extents.used + extents.warm + HUGE_PAGE * len(arena.unfreed)
         assert node.ledger.untouched >= 0
+
+
+@pytest.mark.parametrize("shares", [False, True])
+def test_no_pages_are_made_ahead_past_the_cap(arena, shares):
+    node = Warmed(arena, shares)
+    while node.ledger.available >= MIB:
+        node.put(MIB)
+        assert node.ledger.untouched >= 0
+    assert arena.resident <= node.ledger.cap

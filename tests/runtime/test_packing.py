@@ -15,6 +15,7 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import Check, Copy, Pack
 from slackwater.core.worker.events import Shrinks
+from slackwater.core.worker.extents import whole_pages
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.slots import Placed
 from slackwater.runtime.arena import Arena
@@ -83,6 +84,16 @@ def test_with_room_it_reaches_the_disk_only_when_it_is_flushed(tmp_path):
     spilled.copy.packed = -1
     spilled.arena.punch(0, spilled.arena.span)
     assert spilled.reads_back()
+
+
+def test_it_is_unpacked_even_if_its_neighbour_is_read_with_it(tmp_path):
+    spilled = Spilled(tmp_path, CODES[:150_000])
+    spilled.file._buffer_size = 8 * MIB  # as under a large cap
+    packed, end = spilled.copy, whole_pages(spilled.copy.size)
+    spilled.arena.view(end, MIB // 2)[:] = data = NOISE.tobytes()[: MIB // 2]
+    plain = Copy(2, len(data), as_checksum(xxh3_64_intdigest(data)), offset=end, disk=AT + end)
+    assert packed.packed_size and not spilled.file.write([plain]).result()[0].error
+    assert spilled.file.read([packed, plain]).result() == [True, True]
 
 
 def test_a_block_stays_plain(tmp_path):

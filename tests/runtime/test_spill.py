@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import MIB, PAGE
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Check, Copy
+from slackwater.core.worker.effects import DISK_FULL, Check, Copy
 from slackwater.core.worker.extents import MOST_PACKED, Extents
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime.arena import Arena
@@ -69,6 +69,39 @@ def test_copies_that_are_moved_together_are_judged_apart(arena, tmp_path, cap):
             assert is_intact is (arena.view(copy.offset, copy.size) == contents[copy])
 
 
+def in_a_row(arena, count, size=2 * MOST_PACKED):
+    """Large copies that lie end to end, so that one call can move several."""
+    copies = []
+    for at in range(0, count * size, size):
+        arena.view(at, size)[:] = data = random.Random(at).randbytes(size)
+        copies.append(Copy(at, size, as_checksum(xxh3_64_intdigest(data)), offset=at, disk=at))
+    return copies
+
+
+def test_a_write_spares_the_copy_between_two_of_its_own(arena, tmp_path):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena)
+    first, middle, last = copies = in_a_row(arena, 3)
+    for batch in [middle], [first, last]:
+        assert not any(each.error for each in spill.write(batch).result())
+    assert spill.read(copies).result() == [True] * 3
+
+
+def test_a_write_that_fills_the_disk_fails_for_all_its_copies(arena, tmp_path, monkeypatch):
+    spill, taken = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena), iter([PAGE])
+    monkeypatch.setattr(os, "pwrite", lambda *_: next(taken, 0))
+    assert [each.error for each in spill.write(in_a_row(arena, 3)).result()] == [DISK_FULL] * 3
+
+
+@pytest.mark.parametrize("verb", ["write", "read"])
+def test_the_disk_takes_no_range_until_unfreed_pages_are_counted(arena, tmp_path, verb):
+    spill, copies = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena), in_a_row(arena, 1)
+    spill.write(copies).result()
+    arena.unfreed.add(0)
+    arena.is_counted.wait = arena.take_unfreed  # as the worker's next step would
+    getattr(spill, verb)(copies).result()
+    assert not arena.unfreed
+
+
 @pytest.mark.parametrize("for_a_peer", [False, True])
 def test_a_disk_that_slows_after_its_last_write_is_measured_by_its_reads(
     arena, tmp_path, monkeypatch, for_a_peer
@@ -89,6 +122,30 @@ def test_a_disk_that_slows_after_its_last_write_is_measured_by_its_reads(
     monkeypatch.setattr(os, "preadv", slowly)
     assert asyncio.run(stream()) if for_a_peer else spill.read([copy]).result() == [True]
     assert written != spill.rate.value < 8 * MIB
+
+
+def test_a_peer_is_served_while_the_workers_own_reads_queue(arena, tmp_path, monkeypatch):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path), slots=1), arena)
+    contents = write_some(arena, spill, 60)
+    wanted, *own = [copy for copy in contents if copy.size > MOST_PACKED]
+    served, preadv = threading.Event(), os.preadv
+
+    def held_up(descriptor, buffers, position):
+        if position != wanted.disk:
+            served.wait()
+        return preadv(descriptor, buffers, position)
+
+    async def stream():
+        async with asyncio.timeout(30):
+            return b"".join([bytes(piece) async for piece in spill.stream(wanted)])
+
+    monkeypatch.setattr(os, "preadv", held_up)
+    reads = [spill.read([copy]) for copy in own]
+    try:
+        assert asyncio.run(stream()) == contents[wanted]
+    finally:
+        served.set()
+    assert all(each.result() == [True] for each in reads)
 
 
 def test_a_check_finds_one_changed_byte_in_either_place(arena, tmp_path):
