@@ -182,7 +182,7 @@ class Awards:
         if task.options and task.options.urgent:
             return True
         lightness = user.weight / max(shares.heaviest, user.weight)
-        is_greedy = user.sent >= self._dues.level * user.weight
+        is_greedy = user.sent + 1 > self._dues.level * user.weight
         grace = GRACE_SECONDS if lightness < 1 else OVERDUE_SECONDS if is_greedy else inf
         if shares.contested and user.party.owed < -grace:
             return False
