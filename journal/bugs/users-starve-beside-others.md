@@ -13,7 +13,8 @@ Status: fixed
 | A user of GPUs beside an equal user without | They were one party, whose slots the other filled | A party's users need the same resources |
 | The only GPU's worker had a tenant that was within its due | Their claims were equal | One that is tied to some workers wins |
 | Three leasts of one slot, on two slots | A party with tasks at the worker was asked first | Not if another is below its least, or is overdue |
+| A user's only task waited for the worker with its input, which another kept | Stealing expected it to run there soon | After 1 s with nothing out, one task goes to a lane |
+| Short chains, beside others in their party or when due part of a slot | Each step went ahead | Not beyond its due, while a member starves or the party is in debt |
 
-- **Also:** A chain of 1 s tasks queued anew at each step, and is now a party alone. The heaviest
-  user's short chains kept any number of slots by going ahead, which they now may not while in debt.
+- **Also:** A chain of 1 s tasks queued anew at each step, and is now a party alone.
 - **Test:** `tests/scenarios/test_random_shares.py`, and scenarios of `benchmarks.shares` from `short-turns` to `short-chains`

@@ -73,7 +73,7 @@ def faults_of(seed):
         yield f"only {used:.1f} of {sum(dues):.1f} slots were used"
 
 
-@pytest.mark.parametrize("seed", [6, 15, 38, 52, 62, 90, 97, 115, 137])
+@pytest.mark.parametrize("seed", [6, 15, 38, 52, 62, 90, 97, 115, 137, 222, 230, 239])
 def test_nobody_starves_or_passes_a_most_and_no_slot_idles(seed):
     assert not list(faults_of(seed))
 

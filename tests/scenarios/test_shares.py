@@ -121,3 +121,10 @@ def test_the_level_shares_out_every_slot_that_is_wanted():
         given = sum(min(max(level * weight, least), most) for weight, least, most in wants)
         least, most = map(sum, zip(*bounds, strict=True))
         assert given == pytest.approx(min(max(slots, least), most), rel=1e-4)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/least-keeps-the-gpu-worker.md")
+def test_a_user_at_its_least_makes_way_at_the_only_gpu():
+    users = [User(1, 1, 0.01, min_slots=1), User(2, 1, delay=3), User(1, 1, options=GPU, delay=6)]
+    had = [Contest(users, gpus=1, settle=10, span=10).run(seed)[0][2] for seed in range(4)]
+    assert min(had) > 0.5

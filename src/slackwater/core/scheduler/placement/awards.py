@@ -186,6 +186,8 @@ class Awards:
         grace = GRACE_SECONDS if lightness < 1 else OVERDUE_SECONDS if is_greedy else inf
         if shares.contested and user.party.owed < -grace:
             return False
+        if is_greedy and user.party in self._census.starving:
+            return False
         if seconds <= BRIEF_TASK:
             return True
         if shares.contested:

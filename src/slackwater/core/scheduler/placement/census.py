@@ -11,11 +11,12 @@ from math import ceil, inf
 from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
-from slackwater.core.scheduler.placement.constraints import resources_of, tied_to
+from slackwater.core.scheduler.placement.constraints import preferred, resources_of, tied_to
 from slackwater.core.scheduler.placement.dues import Dues, Rank, Want, level_of
 from slackwater.core.scheduler.placement.lanes import Lanes
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Party, Shares, UserShare
+from slackwater.core.scheduler.placement.teams import has_team
 from slackwater.core.scheduler.placement.tenancy import Tenancy, in_order
 from slackwater.core.scheduler.placement.tuning import (
     BRIEF_TASK,
@@ -28,6 +29,8 @@ from slackwater.core.scheduler.placement.tuning import (
 )
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import UNKNOWN_SECONDS, Task, Worker
+
+STARVING_SECONDS = 1.0  # for which a user has had ready tasks, and none out
 
 
 class Reserving(NamedTuple):
@@ -50,6 +53,8 @@ class Census:
         self.reserving: dict[Hashable, Reserving] = {}
         self.neediest: list[Party] = []
         self.overdue: list[Party] = []  # of those, which even a party that is at hand must outrank
+        self.starving: set[Party] = set()  # that have a user who has long had no task out
+        self._unserved: dict[tuple[UserShare, int], float] = {}  # since when, by `idle_since`
         self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
         self._taken_at = -inf
         self._round = 0
@@ -97,6 +102,7 @@ class Census:
         for party in waiting:
             self._open_stocked(party)
         self._open_any([each for each in waiting if each in roaming])
+        self._free_starving(ready)
         for backlog in running:
             worker = backlog.worker
             if len(worker.assigned) > worker.slots and (
@@ -118,7 +124,7 @@ class Census:
     def _end_contest(self) -> None:
         self._shares.contested, self.held_up, self.neediest, self.overdue = False, set(), [], []
         self.tenancy.forget(list(self.tenancy.holders))
-        self._seen = {}
+        self._seen, self._unserved, self.starving = {}, {}, set()
 
     def _time_tasks(self, ready: Counter[UserShare]) -> dict[Backlog, list[UserShare]]:
         """Puts each user in the party that its running tasks call for. Returns whose those are."""
@@ -211,6 +217,25 @@ class Census:
         for each in self.reserving.values():
             places[each.user].update(dict.fromkeys(each.places()))
         return roaming, places
+
+    def _free_starving(self, ready: Counter[UserShare]) -> None:
+        """Puts a task of each in a lane, as those that it has may wait for others' workers."""
+        cluster, lanes, now = self._cluster, self._lanes, self._cluster.now
+        spells = [(user, user.idle_since) for user in ready if not user.sent]
+        self._unserved = {spell: self._unserved.get(spell, now) for spell in spells}
+        users = {user for (user, _), at in self._unserved.items() if now - at > STARVING_SECONDS}
+        in_lanes = users.intersection(share.user for share in lanes)
+        self.starving = {user.party for user in in_lanes}
+        users -= in_lanes
+        for backlog in self._seen.values() if users else ():
+            for share, queue in backlog.queues.items():
+                if share.user not in users or backlog.tenant in (None, share.user.party):
+                    continue
+                task = queue.first()
+                if task and not (has_team(task) or tied_to(task) or preferred(cluster, task)):
+                    queue.drop_first()
+                    lanes.add(task, share)
+                    users.remove(share.user)
 
     def _open_stocked(self, party: Party) -> None:
         dues, opened = self.dues, 0

@@ -118,7 +118,7 @@ class Dues:
     def charge(self, parties: Collection[Party], unserved: set[Party], elapsed: float) -> None:
         """Those that could use more than their due vie for slots, and others that are `unserved`
         for something else, such as one worker. Each kind's accounts add up to nothing."""
-        short = {each: due for each in parties if (due := self.due(each)) < each.wanted}
+        short = {it: due for it in parties if (due := self.due(it)) < it.wanted or not self.level}
         rest = {each: each.weight for each in parties if each in unserved and each not in short}
         for parts in short, rest:
             each_part = sum(each.held for each in parts) / (sum(parts.values()) or 1.0)
