@@ -21,6 +21,7 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.expansion.culling import is_known, needed_tasks
 from slackwater.dask_compat.expansion.fusing import fuse_roots, fuse_slices
+from slackwater.dask_compat.expansion.joining import joined
 from slackwater.dask_compat.expansion.reductions import partial_reduce
 from slackwater.dask_compat.expansion.renaming import renamed
 from slackwater.dask_compat.expansion.templates import Graph
@@ -52,7 +53,9 @@ def expanding() -> Iterator[None]:
 def culled(graph: HighLevelGraph, keys: Any) -> Graph:
     """The tasks that `keys` need, as they were written."""
     wanted = list(flatten([keys]))
-    return needed_tasks(graph, wanted) if is_known(graph) else ensure_dict(graph.cull(set(wanted)))
+    if is_known(graph):
+        return needed_tasks(graph, wanted, {})
+    return ensure_dict(graph.cull(set(wanted)))
 
 
 def as_layer(tasks: Graph) -> Layer:
@@ -78,7 +81,7 @@ def _optimise_array(original: Any, dsk: Any, keys: Any, **options: Any) -> Any:
         return original(dsk, keys, **options)
     wanted = list(flatten([list(keys) if isinstance(keys, set) else keys]))
     graph = optimize_blockwise(dsk, keys=wanted)
-    tasks = needed_tasks(graph, wanted)
+    tasks = needed_tasks(graph, wanted, joined(graph))
     fuse_roots(graph, tasks, wanted)
     fuse_slices(tasks, wanted)
     return as_layer(tasks)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Mapping
 from itertools import filterfalse
 from typing import Any
 
@@ -12,7 +12,7 @@ from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import DataNode, GraphNode
 
-from slackwater.dask_compat.expansion.patterns import expand, name_of_pattern
+from slackwater.dask_compat.expansion.patterns import Expander, expand, name_of_pattern
 from slackwater.dask_compat.expansion.templates import Graph
 
 
@@ -24,9 +24,9 @@ def is_known(graph: Any) -> bool:
     )
 
 
-def needed_tasks(graph: HighLevelGraph, wanted: Iterable[Hashable]) -> Graph:
+def needed_tasks(graph: HighLevelGraph, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]) -> Graph:
     """None of them is a legacy tuple. A key that the graph lacks is left for its user to miss."""
-    return _Culling(graph).run(wanted)
+    return _Culling(graph).run(wanted, expanders)
 
 
 class _Culling:
@@ -53,7 +53,7 @@ class _Culling:
     def _has_pattern(self, key: Any) -> bool:
         return type(key) is tuple and len(key) > 0 and key[0] in self._patterns
 
-    def run(self, wanted: Iterable[Hashable]) -> Graph:
+    def run(self, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]) -> Graph:
         self._waiting += wanted
         made: Graph = {}
         done = set()
@@ -63,7 +63,7 @@ class _Culling:
                 asked = dict.fromkeys(self._asked.pop(name, ()))
                 if keys := sorted(filterfalse(made.__contains__, asked) if name in done else asked):
                     done.add(name)
-                    made |= expand(layer, keys, self._need)
+                    made |= expanders.get(name, expand)(layer, keys, self._need)
                     self._follow_written()
         for key in self._unreached:
             del self._written[key]

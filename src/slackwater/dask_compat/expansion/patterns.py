@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
 from itertools import product, repeat
+from math import prod
 from typing import Any
 
 from dask._task_spec import List, parse_input
@@ -19,6 +20,7 @@ from slackwater.dask_compat.expansion.templates import Column, Graph, Template, 
 
 Keys = Sequence[tuple[Any, ...]]
 Need = Callable[[Hashable, Iterable[Hashable]], None]  # is told of keys, and of their name if known
+Expander = Callable[[Any, Keys, Need], Graph]
 
 _ONLY_NUMBERS = frozenset({ArrayChunkShapeDep, ArraySliceDep})
 _OWN_PLACE = frozenset({ArrayBlockIdDep, BlockIndex})
@@ -60,7 +62,7 @@ def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] 
         layer.dims, layer.output_indices, layer.numblocks, layer.indices, layer.concatenate
     )
     # For each index: a tuple over the keys, a list of the blocks that a task joins, or 0.
-    places = (*(tuple(map(operator.itemgetter(at), keys)) for at in range(1, len(keys[0]))), *fixed)
+    places = (*_places(keys), *fixed)
     columns: dict[Any, Column] = {}
 
     def block(name: str, place: list[Any]) -> TaskRef:
@@ -139,8 +141,11 @@ def _as_plain_call(task: Task, columns: dict[Any, Column]) -> list[Column] | Non
     return plain
 
 
-def _overlap(layer: Any, keys: Keys, need: Need) -> Graph:
-    """Blocks with the same neighbours are made together. Edges have Dask's keys, such as 2.1."""
+def overlap(layer: Any, keys: Keys, need: Need, cuts_edges: bool = False) -> Graph:
+    """Blocks with the same neighbours are made together.
+
+    Unless each task `cuts_edges` from its neighbours, those are tasks with Dask's keys, such as 2.1.
+    """
     from dask.array.core import concatenate_shaped
 
     depths = [layer.axes.get(axis, 0) for axis in range(len(layer.numblocks))]
@@ -152,55 +157,75 @@ def _overlap(layer: Any, keys: Keys, need: Need) -> Graph:
 
     made: Graph = {}
     for steps_by_axis, blocks in _alike(keys, sides).items():
-        _, *place = zip(*blocks, strict=True)
+        place = _places(blocks)
         columns: dict[Any, Column] = {}
+        parts: list[Any] = []
         for steps in product(*steps_by_axis):
             need(layer.name, inputs := _moved(layer.name, place, steps, 1))
-            if any(steps):
-                index = tuple(
-                    slice(None)
-                    if not step
-                    else slice(0, after)
-                    if step > 0
-                    else slice(-before, None)
-                    for step, (before, after) in zip(steps, depths, strict=True)
-                )
+            index = tuple(
+                slice(None) if not step else slice(0, after) if step > 0 else slice(-before, None)
+                for step, (before, after) in zip(steps, depths, strict=True)
+            )
+            if any(steps) and not cuts_edges:
                 arguments = Column.of_keys(inputs), Column(repeat(index))
                 inputs = _moved(f"getitem-{layer.token}", place, steps, 0.9)
                 made |= make_tasks(inputs, operator.getitem, arguments)
-            _add(columns, Column.of_keys(inputs))
-        parts, shape = List(*map(TaskRef, columns)), tuple(map(len, steps_by_axis))
-        template = Template.of(Task(None, concatenate_shaped, parts, shape), columns)
-        made |= make_tasks(blocks, template, [*columns.values()])
-    return made
-
-
-def _reduction(layer: Reduction, keys: Keys, need: Need) -> Graph:
-    def width(kept: int, at: int) -> int:
-        return len(layer.blocks_along(layer.kept_axes[kept], at))
-
-    def block(columns: dict[Any, Column], starts: list[Any], steps: list[int]) -> TaskRef:
-        need(layer.source, inputs := _moved(layer.source, starts, steps, 1))
-        return _add(columns, Column.of_keys(inputs))
-
-    made: Graph = {}
-    for widths, blocks in _alike(keys, width).items():
-        counts = list(layer.numblocks)
-        starts: list[Any] = [(0,) * len(blocks)] * len(counts)
-        _, *place = zip(*blocks, strict=True)
-        for axis, count, along in zip(layer.kept_axes, widths, place, strict=True):
-            counts[axis] = count
-            starts[axis] = tuple(map(operator.mul, along, repeat(layer.widths.get(axis, 1))))
-        columns: dict[Any, Column] = {}
-        steps = [[*range(count)] if n in layer.widths else 0 for n, count in enumerate(counts)]
-        task = Task(None, layer.function, _nested(partial(block, columns, starts), steps))
+            parts.append(_add(columns, Column.of_keys(inputs)))
+            if any(steps) and cuts_edges:
+                parts[-1] = Task(None, operator.getitem, parts[-1], index)
+        task = Task(None, concatenate_shaped, List(*parts), tuple(map(len, steps_by_axis)))
         made |= make_tasks(blocks, Template.of(task, columns), [*columns.values()])
     return made
 
 
+def reduction(layer: Reduction, keys: Keys, need: Need, inner: Sequence[Reduction] = ()) -> Graph:
+    """Each task also runs its part of the `inner` levels, which drop no axis."""
+    levels = [*inner, layer]
+    source, numblocks = levels[0].source, levels[0].numblocks
+
+    def span(axis: int, depth: int = len(levels)) -> int:
+        """How many of the source's blocks the first levels make into one."""
+        return prod(level.widths.get(axis, 1) for level in levels[:depth])
+
+    spans = [span(axis) for axis in layer.kept_axes]
+
+    def width(kept: int, at: int) -> int:
+        return min(spans[kept], numblocks[layer.kept_axes[kept]] - at * spans[kept])
+
+    def block(columns: dict[Any, Column], starts: list[Any], steps: list[int]) -> TaskRef:
+        need(source, inputs := _moved(source, starts, steps, 1))
+        return _add(columns, Column.of_keys(inputs))
+
+    def tree(leaf: Any, counts: list[int], depth: int, place: list[int]) -> Any:
+        if not depth:
+            return leaf(place)
+        level, steps = levels[depth - 1], list[Any](place)
+        for axis, wide in level.widths.items():
+            below = range(-(-counts[axis] // span(axis, depth - 1)))
+            steps[axis] = [*below[place[axis] * wide :][:wide]]
+        return Task(None, level.function, _nested(partial(tree, leaf, counts, depth - 1), steps))
+
+    made: Graph = {}
+    for widths, blocks in _alike(keys, width).items():
+        counts = list(numblocks)
+        starts: list[Any] = [(0,) * len(blocks)] * len(counts)
+        for axis, count, along in zip(layer.kept_axes, widths, _places(blocks), strict=True):
+            counts[axis] = count
+            starts[axis] = tuple(map(operator.mul, along, repeat(span(axis))))
+        columns: dict[Any, Column] = {}
+        task = tree(partial(block, columns, starts), counts, len(levels), [0] * len(counts))
+        made |= make_tasks(blocks, Template.of(task, columns), [*columns.values()])
+    return made
+
+
+def _places(keys: Keys) -> list[Any]:
+    """For each index, a tuple over the keys."""
+    return [tuple(map(operator.itemgetter(at), keys)) for at in range(1, len(keys[0]))]
+
+
 def _alike(keys: Keys, kind: Callable[[int, int], Any]) -> dict[tuple[Any, ...], Keys]:
     """Groups keys by the `kind(axis, at)` of each of their indexes."""
-    _, *place = zip(*keys, strict=True)
+    place = _places(keys)
     kinds = [map({at: kind(n, at) for at in set(ats)}.get, ats) for n, ats in enumerate(place)]
     groups = defaultdict(list)
     for key, its_kinds in zip(keys, zip(*kinds, strict=True) if kinds else [()], strict=True):
@@ -216,8 +241,8 @@ def _moved(name: str, place: list[Any], steps: Sequence[int], length: float) -> 
     return list(zip(repeat(name), *moved, strict=False))
 
 
-_EXPANDERS: dict[type, Callable[[Any, Keys, Need], Graph]] = {
+_EXPANDERS: dict[type, Expander] = {
     Blockwise: _blockwise,
-    ArrayOverlapLayer: _overlap,
-    Reduction: _reduction,
+    ArrayOverlapLayer: overlap,
+    Reduction: reduction,
 }
