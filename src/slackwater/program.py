@@ -12,6 +12,7 @@ import contextlib
 import itertools
 import pickle
 import sys
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
@@ -38,6 +39,7 @@ CONSTANT = 7  # a tuple of immutable values
 INDIRECT = 8  # an expression that gives the expression, when that is too large for a payload
 UNPACKED = 9  # packs, length, expression: those inputs are lists of so many of the expression's
 AFTER = 10  # expression, expression: the second's value
+DEFLATED = 11  # compressed, serialised bytes: a subgraph's body that many tasks have, loaded once
 
 CACHED_PICKLES = 256
 FOLD_AFTER = 16  # loads of one pickle, which together take about as long as folding it
@@ -82,6 +84,12 @@ def _load_cached(data: bytes) -> Any:
             _remember(_cached, data, value)
             _folded.pop(data, None)
     return value
+
+
+def _load_body(data: bytes) -> Any:
+    if (body := _cached.get(data)) is None:
+        _remember(_cached, data, body := deserialize(memoryview(bytearray(zlib.decompress(data)))))
+    return body
 
 
 def _remember(cache: dict[bytes, Any], data: bytes, value: Any) -> None:
@@ -234,6 +242,8 @@ def evaluate(expression: Expression, carried: Any, values: Mapping[int, Any]) ->
         return expression[1]
     if operation == FRESH:
         return _load_fresh(expression[1])
+    if operation == DEFLATED:
+        return _load_body(expression[1])
     if operation == UNPACKED:
         packs = (enumerate(values[at], at * expression[2]) for at in expression[1])
         return evaluate(expression[3], carried, dict(itertools.chain.from_iterable(packs)))

@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 
 from slackwater.dask_compat.delayeds import optimise_delayed
+from slackwater.dask_compat.expansion import joining
 from tests.graph import layered_jobs
 from tests.graph import rewritten_jobs as jobs
 from tests.graph.plain_dask import answers_of
@@ -59,7 +60,9 @@ def layered_answers():
     return given
 
 
-def test_seeded_layers_give_plain_dasks_answers(machine, layered_answers):
+@pytest.mark.parametrize("many", [0, joining.MANY_BLOCKS])
+def test_seeded_layers_give_plain_dasks_answers(machine, layered_answers, monkeypatch, many):
+    monkeypatch.setattr(joining, "MANY_BLOCKS", many)
     with dask.config.set(scheduler=machine.get, delayed_optimize=optimise_delayed):
         for seed, answer in layered_answers.items():
             check(layered_jobs.run(seed), answer)

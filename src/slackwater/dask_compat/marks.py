@@ -127,7 +127,7 @@ def _marked_tasks(mark: Mark, tasks: Mapping[Any, Any]) -> dict[Any, Any]:
             return node
         if node.func is execute_subgraph or type(node.func) is Template:
             return Task(node.key, marked(same), node)
-        return make_task(node.key, marked(node.func), node.args, node.dependencies, node.kwargs)
+        return make_task(node.key, marked(node.func), node.args, node.kwargs)
 
     return {key: task(node) for key, node in tasks.items()}
 

@@ -41,7 +41,7 @@ def fuse_columns(expr: Any, graph: dict[Hashable, Any], wanted: Sequence[Hashabl
                 shape, outer = _shape(inner)
                 if (template := templates.get(shape)) is None:
                     template = templates[shape] = Template(inner, keys[0], outer)
-                graph[keys[0]] = make_task(keys[0], template, (*map(TaskRef, outer),), outer)
+                graph[keys[0]] = make_task(keys[0], template, (*map(TaskRef, outer),))
 
 
 def _shape(tasks: dict[Any, Task]) -> tuple[Hashable, tuple[Any, ...]]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import pickle
+import zlib
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import suppress
@@ -57,6 +58,7 @@ from slackwater.program import (
     CACHED,
     CALL,
     CONSTANT,
+    DEFLATED,
     FRESH,
     INDIRECT,
     INPUT,
@@ -455,8 +457,10 @@ class Encoder:
             body, sources, _ = entry
             if type(body) is list:  # it is shared, so from now on it is worth caching
                 data = serialize(body)
-                small = data.size <= EMBEDDED_ARGUMENT_BYTES
-                body = (CACHED, data.tobytes()) if small else self._literal(data, "subgraph")
+                if data.size <= EMBEDDED_ARGUMENT_BYTES:
+                    body = DEFLATED, zlib.compress(data.tobytes())
+                else:
+                    body = self._literal(data, "subgraph")
         else:
             body, sources = make()
             if len(self._bodies) >= MEMO_ENTRIES:

@@ -5,44 +5,19 @@ from __future__ import annotations
 import ctypes
 import functools
 from collections.abc import Callable
-from types import MemberDescriptorType
 from typing import Any
 
 import numpy as np
-from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
-from slackwater.dask_compat.private import Dict, List, Set, Tuple, execute_subgraph
+from slackwater.dask_compat import native
 from slackwater.graph.batch import Handle
-from slackwater.system import build
-
-_CLASSES = Task, List, Tuple, Set, Dict, TaskRef, Alias, DataNode, GraphNode, Handle
-_KNOWN: tuple[Any, ...] = *_CLASSES, execute_subgraph, {}
-_OF_A_TASK = "func args kwargs _dependencies _data_producer key _token _repr _is_coro"
 
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
-    library = ctypes.PyDLL(str(build.library("graph")))
-    task = object.__new__(Task)
-    for name in _OF_A_TASK.split():
-        setattr(task, name, object())
-    slots = [
-        (TaskRef("key"), "key"),
-        (Alias("key", "target"), "target"),
-        (DataNode("key", "value"), "value"),
-        (Handle("key", 1), "id"),
-        (slice(1, 2, 3), "start stop step"),
-        (task, _OF_A_TASK),
-    ]
-    examples = [_example(owner, name) for owner, names in slots for name in names.split()]
-    library.learn(ctypes.py_object(_KNOWN), ctypes.py_object(examples))
-    return library
-
-
-def _example(owner: Any, name: str) -> tuple[Any, Any]:
-    if type(getattr(type(owner), name, None)) is not MemberDescriptorType:
-        raise TypeError(f"in this version of Dask, {type(owner).__name__}.{name} is no slot")
-    return owner, getattr(owner, name)
+    handle = Handle("key", 1)
+    native.library().learn_handle(ctypes.py_object(handle), ctypes.py_object(handle.id))
+    return native.library()
 
 
 def call(name: str, *arguments: Any) -> int:
@@ -53,11 +28,8 @@ def call(name: str, *arguments: Any) -> int:
 @functools.cache
 def builtin(name: str) -> Callable[..., Any]:
     """A function that takes only objects, and costs a fiftieth of a `call`."""
-    address = ctypes.c_void_p
-    new = ctypes.PYFUNCTYPE(ctypes.py_object, address, address, address)
-    method = ctypes.addressof(ctypes.c_char.in_dll(_library(), f"{name}_method"))
-    function: Callable[..., Any] = new(("PyCFunction_NewEx", ctypes.pythonapi))(method, None, None)
-    return function
+    _library()
+    return native.builtin(name)
 
 
 def _converted(value: Any) -> Any:

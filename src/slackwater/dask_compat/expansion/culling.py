@@ -24,7 +24,9 @@ def is_known(graph: Any) -> bool:
     )
 
 
-def needed_tasks(graph: HighLevelGraph, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]) -> Graph:
+def needed_tasks(
+    graph: HighLevelGraph, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]
+) -> Graph:
     """None of them is a legacy tuple. A key that the graph lacks is left for its user to miss."""
     return _Culling(graph).run(wanted, expanders)
 
@@ -63,7 +65,7 @@ class _Culling:
                 asked = dict.fromkeys(self._asked.pop(name, ()))
                 if keys := sorted(filterfalse(made.__contains__, asked) if name in done else asked):
                     done.add(name)
-                    made |= expanders.get(name, expand)(layer, keys, self._need)
+                    expanders.get(name, expand)(layer, keys, self._need, made)
                     self._follow_written()
         for key in self._unreached:
             del self._written[key]

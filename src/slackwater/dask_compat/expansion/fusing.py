@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Hashable, Sequence
-from itertools import chain
+from itertools import chain, repeat
 from operator import attrgetter
 from typing import Any
 
@@ -22,6 +22,8 @@ def fuse_slices(tasks: Graph, wanted: Sequence[Hashable]) -> None:
     from dask.array.optimization import GETTERS, _optimize_slices
 
     functions = set(map(id, GETTERS))
+    if functions.isdisjoint(map(id, map(getattr, tasks.values(), repeat("func"), repeat(None)))):
+        return
     getters = {
         key: task
         for key, task in tasks.items()

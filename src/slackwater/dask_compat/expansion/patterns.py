@@ -6,7 +6,7 @@ import operator
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from functools import partial
-from itertools import product, repeat
+from itertools import groupby, product, repeat
 from math import prod
 from typing import Any
 
@@ -20,7 +20,7 @@ from slackwater.dask_compat.expansion.templates import Column, Graph, Template, 
 
 Keys = Sequence[tuple[Any, ...]]
 Need = Callable[[Hashable, Iterable[Hashable]], None]  # is told of keys, and of their name if known
-Expander = Callable[[Any, Keys, Need], Graph]
+Expander = Callable[[Any, Keys, Need, Graph], None]  # adds a layer's tasks to the graph
 
 _ONLY_NUMBERS = frozenset({ArrayChunkShapeDep, ArraySliceDep})
 _OWN_PLACE = frozenset({ArrayBlockIdDep, BlockIndex})
@@ -35,23 +35,25 @@ def name_of_pattern(layer: Any) -> str | None:
     return f"overlap-{layer.token}" if type(layer) is ArrayOverlapLayer else None
 
 
-def expand(layer: Any, keys: Keys, need: Need) -> Graph:
-    return _EXPANDERS[type(layer)](layer, keys, need)
+def expand(layer: Any, keys: Keys, need: Need, made: Graph) -> None:
+    _EXPANDERS[type(layer)](layer, keys, need, made)
 
 
-def _blockwise(layer: Any, keys: Keys, need: Need) -> Graph:
+def _blockwise(layer: Any, keys: Keys, need: Need, made: Graph) -> None:
     filled = _fill(layer, keys, need)
     if filled is None:  # its arguments hold tasks of their own
-        made = dict(layer._cull({key[1:] for key in keys}))
-        need(None, [key for task in made.values() for key in task.dependencies])
-        return made
+        own = dict(layer._cull({key[1:] for key in keys}))
+        need(None, [key for task in own.values() for key in task.dependencies])
+        made |= own
+        return
     task, columns = filled
     shared = sorted(task.dependencies - columns.keys(), key=str)
     need(None, shared)
-    columns |= {key: Column(repeat(TaskRef(key)), repeat(key)) for key in shared}
+    columns |= {key: Column(repeat(TaskRef(key))) for key in shared}
     if (plain := _as_plain_call(task, columns)) is not None:
-        return make_tasks(keys, task.func, plain, task.kwargs)
-    return make_tasks(keys, Template.of(task, [*columns]), [*columns.values()])
+        make_tasks(made, keys, task.func, plain, task.kwargs)
+    else:
+        make_tasks(made, keys, Template.of(task, [*columns]), [*columns.values()])
 
 
 def _fill(layer: Any, keys: Keys, need: Need) -> tuple[Task, dict[Any, Column]] | None:
@@ -141,10 +143,10 @@ def _as_plain_call(task: Task, columns: dict[Any, Column]) -> list[Column] | Non
     return plain
 
 
-def overlap(layer: Any, keys: Keys, need: Need, cuts_edges: bool = False) -> Graph:
+def overlap(layer: Any, keys: Keys, need: Need, made: Graph, cuts_edges: bool = False) -> None:
     """Blocks with the same neighbours are made together.
 
-    Unless each task `cuts_edges` from its neighbours, those are tasks with Dask's keys, such as 2.1.
+    Unless each task `cuts_edges` from its neighbours, those have Dask's keys, such as 2.1.
     """
     from dask.array.core import concatenate_shaped
 
@@ -155,8 +157,7 @@ def overlap(layer: Any, keys: Keys, need: Need, cuts_edges: bool = False) -> Gra
         (before, after), last = depths[axis], layer.numblocks[axis] - 1
         return (-1,) * bool(before and at > 0) + (0,) + (1,) * bool(after and at < last)
 
-    made: Graph = {}
-    for steps_by_axis, blocks in _alike(keys, sides).items():
+    for steps_by_axis, blocks in _alike(keys, layer.numblocks, sides).items():
         place = _places(blocks)
         columns: dict[Any, Column] = {}
         parts: list[Any] = []
@@ -169,16 +170,17 @@ def overlap(layer: Any, keys: Keys, need: Need, cuts_edges: bool = False) -> Gra
             if any(steps) and not cuts_edges:
                 arguments = Column.of_keys(inputs), Column(repeat(index))
                 inputs = _moved(f"getitem-{layer.token}", place, steps, 0.9)
-                made |= make_tasks(inputs, operator.getitem, arguments)
+                make_tasks(made, inputs, operator.getitem, arguments)
             parts.append(_add(columns, Column.of_keys(inputs)))
             if any(steps) and cuts_edges:
                 parts[-1] = Task(None, operator.getitem, parts[-1], index)
         task = Task(None, concatenate_shaped, List(*parts), tuple(map(len, steps_by_axis)))
-        made |= make_tasks(blocks, Template.of(task, columns), [*columns.values()])
-    return made
+        make_tasks(made, blocks, Template.of(task, columns), [*columns.values()])
 
 
-def reduction(layer: Reduction, keys: Keys, need: Need, inner: Sequence[Reduction] = ()) -> Graph:
+def reduction(
+    layer: Reduction, keys: Keys, need: Need, made: Graph, inner: Sequence[Reduction] = ()
+) -> None:
     """Each task also runs its part of the `inner` levels, which drop no axis."""
     levels = [*inner, layer]
     source, numblocks = levels[0].source, levels[0].numblocks
@@ -205,8 +207,7 @@ def reduction(layer: Reduction, keys: Keys, need: Need, inner: Sequence[Reductio
             steps[axis] = [*below[place[axis] * wide :][:wide]]
         return Task(None, level.function, _nested(partial(tree, leaf, counts, depth - 1), steps))
 
-    made: Graph = {}
-    for widths, blocks in _alike(keys, width).items():
+    for widths, blocks in _alike(keys, layer.counts(), width).items():
         counts = list(numblocks)
         starts: list[Any] = [(0,) * len(blocks)] * len(counts)
         for axis, count, along in zip(layer.kept_axes, widths, _places(blocks), strict=True):
@@ -214,8 +215,7 @@ def reduction(layer: Reduction, keys: Keys, need: Need, inner: Sequence[Reductio
             starts[axis] = tuple(map(operator.mul, along, repeat(span(axis))))
         columns: dict[Any, Column] = {}
         task = tree(partial(block, columns, starts), counts, len(levels), [0] * len(counts))
-        made |= make_tasks(blocks, Template.of(task, columns), [*columns.values()])
-    return made
+        make_tasks(made, blocks, Template.of(task, columns), [*columns.values()])
 
 
 def _places(keys: Keys) -> list[Any]:
@@ -223,13 +223,18 @@ def _places(keys: Keys) -> list[Any]:
     return [tuple(map(operator.itemgetter(at), keys)) for at in range(1, len(keys[0]))]
 
 
-def _alike(keys: Keys, kind: Callable[[int, int], Any]) -> dict[tuple[Any, ...], Keys]:
-    """Groups keys by the `kind(axis, at)` of each of their indexes."""
-    place = _places(keys)
-    kinds = [map({at: kind(n, at) for at in set(ats)}.get, ats) for n, ats in enumerate(place)]
-    groups = defaultdict(list)
-    for key, its_kinds in zip(keys, zip(*kinds, strict=True) if kinds else [()], strict=True):
-        groups[its_kinds].append(key)
+def _alike(
+    keys: Keys, counts: Sequence[int], kind: Callable[[int, int], Any]
+) -> dict[tuple[Any, ...], Keys]:
+    """Groups keys by the `kind(axis, at)` of each index, which differs only at the ends."""
+    kinds = [
+        map({0: kind(n, 0), count - 1: kind(n, count - 1)}.get, ats, repeat(kind(n, 1)))
+        for n, (count, ats) in enumerate(zip(counts, _places(keys), strict=True))
+    ]
+    groups: defaultdict[Any, list[Any]] = defaultdict(list)
+    start = 0
+    for its_kinds, run in groupby(zip(*kinds, strict=True) if kinds else [()]):
+        groups[its_kinds] += keys[start : (start := start + len(list(run)))]
     return dict(groups)
 
 

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
+from operator import methodcaller
 from typing import Any
 
 from dask._task_spec import convert_legacy_graph
-from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
+from dask.task_spec import Alias, DataNode, Task
 
+from slackwater.dask_compat import native
 from slackwater.dask_compat.expansion.sizes import SizedTasks, chunk_bytes
-from slackwater.dask_compat.expansion.templates import Graph, make_task
+from slackwater.dask_compat.expansion.templates import Graph
 from slackwater.exchange.declaring import Meeting, Section
 
 
@@ -20,21 +22,16 @@ def renamed(expr: Any) -> Graph:
     for key in graph:
         if type(key) is tuple and key:
             name = names.get(key[0]) or names.setdefault(key[0], expr._modify_keys(key[0]))
-            keys[key] = name, *key[1:]
+            keys[key] = (name,) + key[1:]  # noqa: RUF005
         else:
             keys[key] = expr._modify_keys(key)
 
-    def argument(old: Any) -> Any:
-        if type(old) is TaskRef:
-            return TaskRef(keys.get(old.key, old.key))
-        return old.substitute(keys) if isinstance(old, _NODES) else old
-
+    rename, nested = native.builtin("rename_task"), methodcaller("substitute", keys)
     made, sizes = SizedTasks(), chunk_bytes(expr.expr)
     made.chunk_bytes = {expr._modify_keys(name): size for name, size in sizes.items()}
     for key, node in zip(keys.values(), graph.values(), strict=True):
         if type(node) is Task and not node.kwargs:
-            needs = map(keys.get, node.dependencies, node.dependencies)
-            made[key] = make_task(key, node.func, (*map(argument, node.args),), needs, node.kwargs)
+            made[key] = rename(key, node, keys, nested)
         elif type(node) is Alias and node.target != node.key and node.target in keys:
             made[key] = Alias(key, keys[node.target])
         elif type(node) is DataNode and type(node.value) is tuple:  # such as a take's index
@@ -44,6 +41,3 @@ def renamed(expr: Any) -> Graph:
         else:
             made[key] = Task(key, expr._identity, node.substitute(keys))
     return made
-
-
-_NODES = GraphNode, TaskRef

@@ -4,14 +4,17 @@ from __future__ import annotations
 
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
-from itertools import repeat
+from itertools import islice, repeat
 from typing import Any
 
 from dask._task_spec import _execute_subgraph
 from dask.task_spec import Task, TaskRef
 
+from slackwater.dask_compat import native
+
 Graph = dict[Any, Any]
 
+MADE_AT_ONCE = 1 << 12  # tasks, after which other threads get the interpreter
 _OUTPUT = "slackwater-output"
 _NO_KEYWORDS: dict[str, Any] = {}
 
@@ -39,50 +42,36 @@ class Template:
 
 @dataclass(slots=True)
 class Column:
-    """One argument of each of many tasks. `keys` are given if the arguments are references."""
+    """One argument of each of many tasks."""
 
-    arguments: Iterable[Any]
-    keys: Iterable[Hashable] | None = None
+    values: Iterable[Any]
+    are_keys: bool = False
 
     @classmethod
     def of_keys(cls, keys: Sequence[Any]) -> Column:
-        return cls(map(TaskRef, keys), keys)
+        return cls(keys, are_keys=True)
 
 
 def make_tasks(
+    made: Graph,
     keys: Sequence[Hashable],
     function: Callable[..., Any],
     columns: Sequence[Column],
     keywords: dict[str, Any] = _NO_KEYWORDS,
-) -> Graph:
-    """Neither the keywords nor the columns without keys may refer to anything."""
-    arguments = _rows([column.arguments for column in columns])
-    needs = _rows([column.keys for column in columns if column.keys is not None])
-    made = map(make_task, keys, repeat(function), arguments, needs, repeat(keywords))
-    return dict(zip(keys, made, strict=True))
+) -> None:
+    rows = zip(*(column.values for column in columns), strict=False) if columns else repeat(())
+    common = repeat(bytes(column.are_keys for column in columns)), repeat(keywords)
+    tasks = map(native.builtin("make_task"), keys, repeat(function), rows, *common)
+    pairs = zip(keys, tasks, strict=True)
+    for _ in range(0, len(keys), MADE_AT_ONCE):
+        made.update(islice(pairs, MADE_AT_ONCE))
 
 
 def make_task(
     key: Any,
     function: Callable[..., Any],
     arguments: tuple[Any, ...],
-    needs: Iterable[Any],
     keywords: dict[str, Any] = _NO_KEYWORDS,
 ) -> Task:
-    """Spares `Task` its search of the arguments for what they need."""
-    task = _new(Task)
-    task.key = key
-    task.func = function
-    task.args = arguments
-    task.kwargs = keywords
-    task._dependencies = frozenset(needs)
-    task._token = task._repr = task._is_coro = None
-    task._data_producer = False
-    return task
-
-
-_new = object.__new__
-
-
-def _rows(columns: list[Iterable[Any]]) -> Iterable[tuple[Any, ...]]:
-    return zip(*columns, strict=False) if columns else repeat(())
+    make: Callable[..., Task] = native.builtin("make_task")
+    return make(key, function, arguments, bytes(len(arguments)), keywords)

@@ -65,7 +65,7 @@ static int is_atom(object *value) {
            kind == &PyComplex_Type || value == &_Py_NoneStruct;
 }
 
-static int is_plain(object *value, int nested) {
+int is_plain(object *value, int nested) {
     if (value->type == &PyUnicode_Type) return PyUnicode_GetLength(value) <= SHORT_TEXT;
     if (value->type == &PySlice_Type)
         return is_atom(slot(value, START)) && is_atom(slot(value, STOP)) &&
@@ -324,13 +324,5 @@ static object *cast_chain(object *self, object **given, ssize_t count) {
     return cast(&outline, given[0]);
 }
 
-/* They are called for each task, so they are Python's own kind of function, not ctypes'. */
-struct method {
-    const char *name;
-    object *(*function)(object *, object **, ssize_t);
-    int flags;
-    const char *doc;
-};
-#define FASTCALL 0x80
-EXPORTED struct method cast_call_method = {"cast_call", cast_call, FASTCALL, 0};
-EXPORTED struct method cast_chain_method = {"cast_chain", cast_chain, FASTCALL, 0};
+BUILTIN(cast_call);
+BUILTIN(cast_chain);

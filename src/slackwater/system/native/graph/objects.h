@@ -34,15 +34,25 @@ char *PyBytes_AsString(object *);
 double PyFloat_AsDouble(object *);
 void Py_DecRef(object *), PyErr_Clear(void), *PyLong_AsVoidPtr(object *);
 
-/* Both lists are in the order of graph/native.py, which fills them in. */
-enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, HANDLE, FUSED,
-       NO_KEYWORDS, KNOWN };
-enum { KEY, TARGET, VALUE, ID, START, STOP, STEP,
-       FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, SLOTS };
+/* Both lists are in the order of dask_compat/native.py, which fills in all but their last. */
+enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, FUSED, NO_KEYWORDS,
+       HANDLE, KNOWN };
+enum { KEY, TARGET, VALUE, START, STOP, STEP,
+       FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, ID, SLOTS };
 extern object *known[KNOWN];
 extern int slots[SLOTS];
 
-int is_call(object *value);
+/* What is called for each task is Python's own kind of function, not ctypes'. */
+struct method {
+    const char *name;
+    object *(*function)(object *, object **, ssize_t);
+    int flags;
+    const char *doc;
+};
+#define FASTCALL 0x80
+#define BUILTIN(name) EXPORTED struct method name##_method = {#name, name, FASTCALL, 0}
+
+int is_plain(object *value, int nested), is_call(object *value);
 object *task_of(object *call, object *keys, object *convert);
 
 /* NULL if it was never set. */

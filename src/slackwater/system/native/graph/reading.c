@@ -12,16 +12,24 @@
 object *known[KNOWN];
 int slots[SLOTS];
 
+static int word_with(object *owner, object *value) {
+    int word = 2;
+    while (((object **)owner)[word] != value) word++;
+    return word;
+}
+
 /* `examples` has, for each slot, an object and the value that it has there. */
 EXPORTED void learn(object *classes, object *examples) {
-    for (int at = 0; at < KNOWN; at++) known[at] = PyTuple_GetItem(classes, at);
-    for (int at = 0; at < SLOTS; at++) {
+    for (int at = 0; at < HANDLE; at++) known[at] = PyTuple_GetItem(classes, at);
+    for (int at = 0; at < ID; at++) {
         object *example = PyList_GetItem(examples, at);
-        object **words = (object **)PyTuple_GetItem(example, 0);
-        int word = 2;
-        while (words[word] != PyTuple_GetItem(example, 1)) word++;
-        slots[at] = word;
+        slots[at] = word_with(PyTuple_GetItem(example, 0), PyTuple_GetItem(example, 1));
     }
+}
+
+EXPORTED void learn_handle(object *handle, object *id) {
+    known[HANDLE] = handle->type;
+    slots[ID] = word_with(handle, id);
 }
 
 struct entry {
