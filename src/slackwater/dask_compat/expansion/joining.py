@@ -57,7 +57,7 @@ def _has_many_small(layer: Any) -> bool:
     if prod(layer.numblocks) < MANY_BLOCKS or "chunks" not in notes or notes["dtype"].hasobject:
         return False
     largest = prod(map(max, notes["chunks"])) * notes["dtype"].itemsize
-    return largest <= SMALL_BLOCK and not isnan(sum(map(sum, notes["chunks"])))
+    return largest < SMALL_BLOCK and not isnan(sum(map(sum, notes["chunks"])))
 
 
 def _is_combiner(function: Any) -> bool:
