@@ -1,0 +1,50 @@
+# Arrays of many small blocks
+
+An array of 172,032 blocks of 128 KiB, with a sum, a model and a stencil, took 26 s on 14 machines
+whose workers were mostly idle. The client worked for 6 to 9 s first, and then the scheduler's core
+was full.
+
+| The client alone; CPU seconds on a busy machine | Before, 2 runs | Now, 3 runs |
+|---|---|---|
+| From building the array to the first batch | 5.1 to 5.6 | 3.4 to 4.0 |
+| To the last batch | 10.0 to 10.3 | 5.7 to 6.8 |
+| Scheduled tasks | 802,819 | 539,396 |
+| MB of tasks | 514 | 322 |
+
+It has not been run on many machines since.
+
+| Change | Gain by itself |
+|---|---|
+| An overlap's task cuts the edges of its small neighbours itself | 172,000 tasks. In two dimensions it saves eight a block |
+| Two levels of a reduction of small values are one task, with the same tree of calls | 91,000 tasks. With the row above, 75 MB |
+| A template's body is compressed | 118 MB |
+| Tasks are made and renamed in C, and parts that can be in no cycle are hidden from the collector | Not timed alone. With the fewer tasks, collecting fell from 1.6 s to 0.45 |
+
+## Which edges
+
+A task that cuts an edge needs the whole neighbour, which [slices](slices.md) ruled out for large
+blocks. CPU seconds of six workers and their scheduler for a stencil and a sum, one run each:
+
+| Blocks | KiB each | Edges as tasks | Edges inside |
+|---|---|---|---|
+| 11 x 11 x 11 | 72 | 11.9 | 3.0 |
+| 48 x 48 | 242 | 11.9 | 5.5 |
+| 8,000 | 242 | 13.8 | 10.4 |
+| 4,000 | 256 | 6.1 | 6.3 |
+| 40 x 40 | 256 | 5.6 | 5.4 |
+| 11 x 11 x 11 | 256 | 12.4 | 14.7 |
+
+So it stops at 256 KiB. The load varied between runs, and the rows at 242 probably overstate the
+gain. A neighbour on another machine now crosses the network whole, which this did not measure.
+
+## Not chosen
+
+| Design | Why |
+|---|---|
+| Making once the array that a delayed call also takes | Its summary could then not be fused with it, so a block would still have three tasks. Dask also repeats it on purpose, to keep less |
+| A body as a literal that its tasks take | Not built. It would save about 300 bytes more, but add an input to every task |
+| Several blocks in one task | That is a tile |
+| Joining a user's own reduction | Its partial results may be of any size |
+
+What remains before the first batch is flat: making 710,000 tasks with their keys is about half, and
+numbering, ordering and looking for parts most of the rest.
