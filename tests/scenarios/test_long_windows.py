@@ -10,8 +10,8 @@ from slackwater.protocol.clients import Options
 QUICK = 0.005
 
 
-def start_many(client, count=2_000, seconds=QUICK):
-    tasks = [client.task("call", seconds=seconds) for _ in range(count)]
+def start_many(client, count=2_000, seconds=QUICK, options=None):
+    tasks = [client.task("call", seconds=seconds, options=options) for _ in range(count)]
     client.submit(tasks, tasks)
     yield from client.sleep(1.5)
     return tasks
@@ -48,6 +48,14 @@ def test_only_a_lone_clients_many_quick_tasks_get_one(stage, count, seconds, is_
 
     if not is_alone:
         stage.add_client(other)
+    stage.play(program)
+
+
+def test_once_tasks_get_none_as_all_in_it_would_fail_with_their_worker(stage):
+    def program(client):
+        yield from start_many(client, options=Options(once=True))
+        assert stage.work.finishes > 100 and not is_long(stage)
+
     stage.play(program)
 
 

@@ -13,7 +13,8 @@ static i64 window_of(Task *task, Any worker, Any cluster, bool is_alone) {
     EACH_ENTRY(session, when, GET(cluster, submitters)) /* another's next job would wait behind it */
         if (as_int(session) != INT(GET(task->group, session), number))
             is_alone &= REAL(cluster, now) - as_real(when) > NUMBER(PLACING, ALONE_SECONDS);
-    if (is_alone && each < NUMBER(PLACING, QUICK_SECONDS) && left >= WHOLE(PLACING, LINGERING_JOB)) {
+    bool is_once = task->options != None && IS(task->options, once); /* these fail with their worker */
+    if (is_alone && !is_once && each < NUMBER(PLACING, QUICK_SECONDS) && left >= WHOLE(PLACING, LINGERING_JOB)) {
         double share = left * NUMBER(PLACING, LONG_WINDOW_SHARE) / MAX(INT(cluster, slots), 1);
         double longest = MIN(NUMBER(PLACING, LONG_WINDOW_SECONDS) / each, NUMBER(PLACING, MOST_QUEUED));
         queued = MAX(queued, slots * (i64)MIN(share, longest));
