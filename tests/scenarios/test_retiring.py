@@ -56,3 +56,17 @@ def test_retiring_half_in_stages_with_late_heartbeats_loses_nothing(seed):
         assert all(part.runs == 1 for part in data)
 
     stage.play(program)
+
+
+def test_a_costly_result_is_back_on_two_machines_after_a_holder_retires():
+    stage = Stage(4)
+
+    def program(client):
+        (model,) = yield from workloads.persist(client, [client.task("fit", size=MIB, seconds=3)])
+        yield from client.sleep(2)
+        leaving, _ = sorted(stage.holders(model))
+        assert not (yield from client.ask("retire", workers=[leaving])).error
+        yield from client.sleep(2)
+        assert len(stage.holders(model) - {leaving}) == 2
+
+    stage.play(program)

@@ -173,7 +173,7 @@ class Arbiter:
         self._transfers.lost(result, worker)
         self.cluster.totals.bytes_dropped += result.size
         self.cluster.note("drop", result, worker, reason)
-        if self.cannot_spill(worker):  # so even a safeguard may have gone
+        if worker.retiring or self.cannot_spill(worker):  # so even a safeguard may have gone
             self.cluster.weakened[result.key] = result
         worker.dropped[result.key] = None
         if len(worker.dropped) > REMEMBERED_DROPS:
