@@ -48,3 +48,11 @@ gain. A neighbour on another machine now crosses the network whole, which this d
 
 What remains before the first batch is flat: making 710,000 tasks with their keys is about half, and
 numbering, ordering and looking for parts most of the rest.
+
+## The night's first batch
+
+It is no sooner: 1.8 to 2.4 s for 3.1 million tasks, and 4.1 for 6.2 million. A fifth to a third is
+the kernel's, clearing pages for numpy's temporary arrays. An allocator for numpy that kept 16 freed
+blocks for reuse gained nothing (1.9 s against 1.8, and 4.9 against 4.1), and was dropped. The rest
+is a dozen passes over all tasks or edges. Starting much sooner means sending tasks before the whole
+graph has been read, when their uses and chains aren't yet known.
