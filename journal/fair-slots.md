@@ -79,6 +79,7 @@ with tasks of up to 2 s are one party, as 600 alike users had kept crossing the 
 - A chain of tasks of under 0.5 s, or 2 s while reports linger, may share a party, and then waits for another's task at each step.
 - A user that has just its least gives up no worker, [even one with a GPU](bugs/least-keeps-the-gpu-worker.md).
 - The heaviest user's brief chains can go ahead on another's worker uncounted. That user had 0.21 of its one slot.
+- Three chains of brief tasks, of a user with a most, had 0.28 of the 0.67 slots that were due by turns.
 - A few chains of brief tasks may all queue at one worker. Three had one slot of the three that they were due.
 - The last row trades exactness for speed. In one party, a user due 20 of 80 slots had 19.9 with tasks as long as the other's, and 28.6 with tasks four times as long.
   It also took 200 users of two weights, on 8,000 slots, from 22 / 94 / 31.5 to 19 / 59 / 28.8. With no census they took 18 / 59 / 26.8.

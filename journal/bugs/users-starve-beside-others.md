@@ -16,5 +16,6 @@ Status: fixed
 | A user's only task waited for the worker with its input, which another kept | Stealing expected it to run there soon | After 1 s with nothing out, one task goes to a lane |
 | Short chains, beside others in their party or when due part of a slot | Each step went ahead | Not beyond its due, while a member starves or the party is in debt |
 
-- **Also:** A chain of 1 s tasks queued anew at each step, and is now a party alone.
+- **Also:** A chain of 1 s tasks queued anew at each step, and is now a party alone. A task that went ahead
+  at a busy worker was hidden from idle ones, which may now steal it.
 - **Test:** `tests/scenarios/test_random_shares.py`, and scenarios of `benchmarks.shares` from `short-turns` to `short-chains`

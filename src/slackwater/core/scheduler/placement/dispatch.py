@@ -251,6 +251,8 @@ class Placement:
         if not (urgent and worker and worker.open):
             return False
         backlogs[worker].put_ahead(task, self._cluster.now)
+        if len(worker.assigned) >= worker.slots:  # so that an idle worker may yet take it
+            backlogs.long[worker] = None
         self._assign(task, share, backlogs[worker], urgent=True)
         return True
 
