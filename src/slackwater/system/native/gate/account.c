@@ -150,9 +150,16 @@ int64_t room_for_burst(struct page *tree, int denied) {
     return tree->in_task && !denied ? tree->burst : 0;
 }
 
+/* The guard's margin. A wide tree's is wider, but never keeps it from fitting: it narrows as soon as
+ * the tree is denied, since the worker may judge it before the guard looks again. */
+int64_t guards_margin(struct page *tree, int denied) {
+    int64_t margin = tree->surge;
+    return denied ? MIN(margin, tree->largest / 32) : margin;
+}
+
 /* The total without shared memory. */
 EXPORT int64_t slackwater_private(struct page *tree, int denied) {
-    int64_t sum = tree->foreign + tree->surge + room_for_burst(tree, denied);
+    int64_t sum = tree->foreign + guards_margin(tree, denied) + room_for_burst(tree, denied);
     for (struct member *each = tree->members; each < tree->members + tree->count; each++) {
         if (!each->pid) continue;
         int64_t figure = denied ? each->least : each->wanted, touched = each->touched;
@@ -243,7 +250,7 @@ static int has_room(int64_t allocated, int64_t next) {
     }
     int64_t used = total();
     if (used > page->limit || lacks_clearance()) return 0;
-    int64_t ahead = surge + page->surge + room_for_burst(page, page->denied);
+    int64_t ahead = surge + guards_margin(page, page->denied) + room_for_burst(page, page->denied);
     if (!page->untidy) page->peak = MAX(page->peak, used - page->free_heap - ahead);
     /* A tick or a fork must not undo a rest: an idle process would stay charged for its credit. */
     if (next || page->in_task) issued = MIN(LEAST_CREDIT + (page->limit - used) / 4, MOST_CREDIT);

@@ -157,6 +157,7 @@ void on_tick(int number);
 int64_t now_us(void);
 EXPORT int64_t slackwater_total(struct page *tree, int denied);
 int64_t room_for_burst(struct page *tree, int denied);
+int64_t guards_margin(struct page *tree, int denied);
 void ring_bell(struct page *tree);
 int read_numbers(const char *path, int64_t *numbers, int count);
 int is_in_heap(void *block);

@@ -199,13 +199,13 @@ static int look(struct tree *tree, int64_t now) {
     struct holding holding = holding_of(page);
     int64_t growth = holding.held - tree->last.held;
     /* While one thread waits at the gate, what it has announced is no cover for the others. */
-    int is_waiting = slackwater_total(page, page->denied) - page->surge > page->limit;
+    int denied = page->denied;
+    int is_waiting = slackwater_total(page, denied) - guards_margin(page, denied) > page->limit;
     int has_waited = is_waiting && tree->waited_under == page->limit;
     int64_t unannounced =
         has_waited ? growth : MIN(holding.unannounced - tree->last.unannounced, growth);
     tree->waited_under = is_waiting ? page->limit : 0;
-    /* A wide tree has a wider margin, but never one that keeps it from fitting. */
-    int64_t most_surge = page->largest / (is_wide(tree) && !page->denied ? 8 : 32);
+    int64_t most_surge = page->largest / (is_wide(tree) && !denied ? 8 : 32);
     if (page->surge > most_surge) page->surge = most_surge;
     if (unannounced >= LEAST_GROWTH) {
         page->surge = MIN(MAX(2 * unannounced, page->surge / 2), most_surge);
