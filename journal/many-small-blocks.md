@@ -35,7 +35,19 @@ blocks. CPU seconds of six workers and their scheduler for a stencil and a sum, 
 | 11 x 11 x 11 | 256 | 12.4 | 14.7 |
 
 So it stops at 256 KiB. The load varied between runs, and the rows at 242 probably overstate the
-gain. A neighbour on another machine now crosses the network whole, which this did not measure.
+gain.
+
+A neighbour on another worker is now copied whole. These are single runs of 16 workers of 192 MiB on
+four cores, over loopback, with a depth of 1:
+
+| Blocks | KiB each | MiB copied, edges as tasks | Inside | CPU seconds, edges as tasks | Inside |
+|---|---|---|---|---|---|
+| 2,000 | 234 | 3 | 37 | 6.7 | 6.3 |
+| 60 x 120 | 242 | 18 | 1,502 | 36.2 | 19.2 |
+| 11 x 11 x 11 | 191 | 49 | 799 | 19.5 | 10.7 |
+
+So near the limit, each CPU second saved costs about 85 MiB of copies. A network with much less than
+0.7 Gbit/s for each core may lose by that. No such network was tried.
 
 ## Not chosen
 
