@@ -8,8 +8,7 @@ Status: fixed
 - **Cause:** A process swaps uploaded modules between tasks, but not the installed ones that refer to
   them.
 - **Fix:** Tasks with different packages have different processes, as those with different variables do.
-  For a small uploaded file, a process ends rather than swap one that a library's source imports. A
-  library that has already imported an installed module still keeps it when such a file hides it.
+  For a small uploaded file, a process ends rather than swap one that a library's source imports.
 - **Cost:** A process for each set of packages.
 - **Test:**
   `tests/cluster/test_kits.py::test_an_installed_library_sees_each_jobs_own_version_of_a_package`, and

@@ -124,6 +124,60 @@ def test_an_installed_library_keeps_no_earlier_version_of_an_uploaded_file(fleet
     assert next(turns("library")) == rates
 
 
+RATES = "RATE = {}\ndef rate(): return RATE"
+LIBRARY = """
+import rates
+from rates import RATE, rate
+def look(): return rates.RATE, rate(), RATE
+"""
+
+
+def install_library(fleet):
+    (fleet.folder / "library.py").write_text(LIBRARY)
+    (fleet.folder / "rates.py").write_text(RATES.format(0))
+    return lambda: __import__("library").look()
+
+
+def upload_rates(fleet, client, rate):
+    (path := fleet.folder / "uploaded" / "rates.py").parent.mkdir(exist_ok=True)
+    path.write_text(RATES.format(rate))
+    client.upload_file(path)
+
+
+def test_an_upload_reaches_a_library_that_an_earlier_task_imported(fleet):
+    look, client = install_library(fleet), fleet.start(1)
+    assert client.submit(look).result(60) == (0, 0, 0)
+    upload_rates(fleet, client, 1)
+    assert client.submit(look).result(60) == (1, 1, 1)
+
+
+@pytest.mark.parametrize("how", ["preload", "plugin", "run"])
+def test_an_upload_reaches_a_library_that_set_up_imported_as_in_dask(fleet, how):
+    look = install_library(fleet)
+    operator = fleet.start(1, flags=["--preload=library"] * (how == "preload"))
+    if how != "preload":
+        (operator.run if how == "run" else operator.register_worker_callbacks)(look)
+    ann, bob = fleet.client(name="ann"), fleet.client(name="bob")
+    for rate in 1, 2:
+        upload_rates(fleet, ann, rate)
+        assert ann.submit(look, pure=False).result(60) == (rate, rate, 0)
+        assert [*ann.run(look).values()] == [(rate, rate, 0)]
+        assert bob.submit(look, pure=False).result(60) == (0, 0, 0)
+    upload_rates(fleet, ann, "1 / 0")
+    with pytest.raises(RuntimeError, match=r"the uploaded rates .* ZeroDivisionError"):
+        ann.submit(look, pure=False).result(60)
+    assert bob.submit(look, pure=False).result(60) == (0, 0, 0)
+
+
+def test_an_edit_reaches_a_library_that_set_up_imported_with_the_earlier_upload(fleet):
+    look, client = install_library(fleet), fleet.start(1)
+    upload_rates(fleet, client, 1)
+    client.register_worker_callbacks(look)
+    upload_rates(fleet, client, 2)
+    assert client.submit(look).result(60) == (2, 2, 1)
+    assert [*client.run(look).values()] == [(2, 2, 1)]
+
+
 def test_a_projects_folder_is_on_the_path_and_keeps_its_programs(cluster, tmp_path):
     package(project := tmp_path / "my-project", 7)
     (project / "loop").symlink_to(project)

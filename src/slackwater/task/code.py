@@ -17,6 +17,7 @@ from slackwater import program
 from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.slots import INSTALLED
 from slackwater.task import s3_models
+from slackwater.task.mirrors import Mirrors
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
@@ -42,6 +43,9 @@ class Code:
         self._inherited: set[str] = set()  # those that were imported before this was forked
         self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
         self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
+        self._taken: dict[int, tuple[str, ModuleType]] = {}  # put aside, but libraries have them
+        self._mirrors = Mirrors()
+        self._has_served = False  # since it was forked
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
         self.local_directory = os.path.join(self._folder, "local")
@@ -50,22 +54,32 @@ class Code:
         os.close(opened)
 
     def obstacle(self) -> str:
+        """Comes before each task."""
+        self._has_served = True
         if self._unlinked:
             self._link_files()
-        return self._unlinked
+        return self._unlinked or self._mirrors.fill()
 
     def would_leak(self, files: tuple[str, ...]) -> bool:
-        """Whether libraries may have imported an upload that is to go, and would keep it."""
+        """Whether libraries may have imported a module that is to go, and would keep it."""
         own = files[: files.index(INSTALLED)] if INSTALLED in files else files
         if self._imported(but=own) & self._hiding:
             return True
-        if not (lost := self._imported(but=files)):
-            return False
+        if self._has_served and files != self._files:
+            coming = set().union(*map(self._modules_in, own)).difference(*self._modules.values())
+            if not coming.isdisjoint(sys.modules):
+                return True
+        return bool(self._in_libraries(self._imported(but=files)))
+
+    def _in_libraries(self, uploads: set[str]) -> set[str]:
+        """Those of these imported modules that an installed library's source imports."""
+        if not uploads:
+            return set()
         # A module is put last as its import ends, so those that took one come after it.
-        later = dropwhile(lambda name: name not in lost, list(sys.modules))
+        later = dropwhile(lambda name: name not in uploads, list(sys.modules))
         harmless = sys.stdlib_module_names.union(*self._modules.values())
         libraries = (name for name in later if name.partition(".")[0] not in harmless)
-        return any(lost & _imports_of(name) for name in libraries)
+        return uploads & set().union(*map(_imports_of, libraries))
 
     def _imported(self, but: tuple[str, ...] = ()) -> set[str]:
         """The uploaded modules that this very process has imported, but for those files'."""
@@ -75,6 +89,7 @@ class Code:
     def use(self, files: tuple[str, ...]) -> None:
         if files == self._files:
             return
+        self._mirrors.undo()
         sys.path[:] = [entry for entry in sys.path if entry not in self._path]
         old, new, hiding = self._modules, {}, set()
         for place, file in enumerate(files):
@@ -91,6 +106,8 @@ class Code:
         changed += [names for file, names in new.items() if old.get(file) != names]
         uploaded = set().union(*old.values())
         if not (uploaded & set().union(*changed)).isdisjoint(sys.modules):
+            for name in self._in_libraries(uploaded & sys.modules.keys()):
+                self._taken[id(sys.modules[name])] = name, sys.modules[name]
             self._aside[self._files] = _take_modules(uploaded, sys.modules)
         self._hidden |= _take_modules(hiding - uploaded, sys.modules)
         sys.modules.update(_take_modules(self._hiding - hiding, self._hidden))
@@ -100,7 +117,19 @@ class Code:
         self._files, self._modules, self._hiding = files, new, hiding
         self._inherited -= set().union(*changed)
         self._link_files()
+        self._mirrors.show(self._replaced())
         program.forget_functions()
+
+    def _replaced(self) -> list[ModuleType]:
+        """The modules, perhaps still in use, whose place one of the user's own files has taken.
+
+        Not by a folder, which may well have another version of what a shared library needs.
+        """
+        own = self._files[: (*self._files, INSTALLED).index(INSTALLED)]
+        names = set().union(*(self._modules[e] for e in own if e.endswith(MODULES + ARCHIVES)))
+        names -= {*sys.stdlib_module_names, "slackwater", "__main__"}
+        former = [*self._hidden.items(), *self._taken.values()]
+        return [it for name, it in former if name in names and it is not sys.modules.get(name)]
 
     def import_installed(self, modules: list[str]) -> None:
         """With no upload in sight, as every user's tasks will have these."""
@@ -114,6 +143,7 @@ class Code:
         self.use(files)
 
     def after_fork(self) -> None:
+        self._has_served = False
         self._inherited |= self._imported()
         self._link_files()  # the parent's links go when it does
 
