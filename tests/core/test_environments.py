@@ -157,6 +157,31 @@ def test_work_of_an_unknown_environment_keeps_to_one():
     assert bool(sent(desk, "old")) != bool(sent(desk, "new"))
 
 
+@pytest.mark.parametrize("do_come", [True, False])
+@pytest.mark.parametrize(
+    "options", [None, Options(resources={"GPU": 1}), Options(workers=["own", "risk"])]
+)
+def test_stored_work_of_an_unknown_environment_never_takes_named_workers(options, do_come):
+    desk = Desk()
+    key = desk.client(1).submit(options=options)
+    assert not [row for row in desk.journal.load() if row[0] == Shelf.ENVIRONMENT]  # as in 0.4
+    desk = desk.restarted()
+    client = desk.client(1, sent=1)
+    desk.worker("risk", versions=NEW | {"name": "risk"})
+    desk.wait(90)
+    assert not sent(desk, "risk") and not client.heard(clients.Failed)
+    if do_come:
+        desk.worker("own", versions=OLD, resources={"GPU": 1})
+        desk.wait(2)
+        assert sent(desk, "own") == [key]
+    else:
+        desk.wait(desk.cluster.settings.environment_timeout)
+        (failed,) = client.heard(clients.Failed)
+        assert failed.failure.cause is Cause.UNLIKE
+        assert "Start a worker without --environment" in failed.failure.text
+    assert not sent(desk, "risk")
+
+
 def plugins_on(desk, worker):
     newest = {each.name: each.content for each in desk.heard(worker, File)}
     return {plugin_name(name): content for name, content in newest.items() if content}

@@ -1,7 +1,7 @@
 """What an environment is, and when two match.
 
 One is written as `name=risk python=3.13 dask=2027.1 numpy=2.4`. The empty one is unknown, as for
-work that an earlier release stored, and matches any.
+work that an earlier release stored, and differs from none. Such work is never given named workers.
 """
 
 from __future__ import annotations

@@ -23,6 +23,10 @@ REVIEW_SECONDS = 1.0
 WARNING_SECONDS = 3.0  # of waiting for workers, after which a client is told why
 UNEXPECTED_SECONDS = 30.0  # for which a job that came first waits, as teams start in any order
 MOST_NAMED = 3  # environments, in one message
+_ONLY_NAMED = (
+    "every worker's environment has a name, and this work has none, as when 0.4 or before stored "
+    "it. Start a worker without --environment or SLACKWATER_ENVIRONMENT"
+)
 _UNKNOWN = StoredEnvironment("", None)
 
 
@@ -91,6 +95,8 @@ class Environments:
         """Why it has no workers, if others have."""
         if self.workers_for(session) or not (present := self._present()):
             return ""
+        if not session.environment:
+            return _ONLY_NAMED
         present.sort(key=lambda each: len(differing(session.environment, each)))
         said = (
             f"{next(iter(self._workers_in(each))).name} has {_unlike(session, each)}. "
@@ -190,6 +196,8 @@ class Environments:
         if (session.tasks or len(self._placements) == 1) and self._workers_in(now):
             return now
         able = [each for each in self._present() if not differing(wanted, each)]
+        if not wanted:  # it was stored before environments had names
+            able = [each for each in able if NAME not in parts(each)]
         if given is not None and session.tasks:
             able = [each for each in able if parts(given).items() <= parts(each).items()]
             if not able and self._is_over(session):
