@@ -96,6 +96,18 @@ def test_wait_exits_as_the_script_did(user, ending, status):
     assert (got, out.count(b"last")) == (status, 1)
 
 
+def test_the_report_of_a_running_script_does_not_blame_another_job(user, tmp_path):
+    job = user.submit(GATED, tmp_path / "go")
+    try:
+        user.await_output(job, b"run")
+        eventually(lambda: b"as a script" in b" ".join(user.run("report", job)[1].split()))
+        status, out, _ = user.run("report", job)
+    finally:
+        (tmp_path / "go").touch()
+    assert user.outcome(job)[0] == 7
+    assert status == 0 and b"another job" not in b" ".join(out.split())
+
+
 def test_huge_binary_output_keeps_its_start_and_its_end(user):
     source = "import random, sys; sys.stdout.buffer.write(random.Random(1).randbytes(30 << 20))"
     job = user.submit(source, flags=["--wait"])

@@ -121,7 +121,8 @@ def _main_cause(report: Report) -> tuple[str, str]:
     is_main = not causes or (running >= MOSTLY and shares[causes[0]] < NOTABLE)
     causes.insert(0 if is_main else len(causes), "running")
     shares["running"] = running
-    what, detail = CAUSES[causes[0]]
+    wording = OF_SCRIPTS if report.is_script else CAUSES
+    what, detail = wording[causes[0]]
     straggler, lead = job.straggler, f"{shares[causes[0]]:.0%} of its time went to"
     if straggler and causes[0] == "narrow" and 2 * straggler.task.seconds >= seconds["narrow"]:
         sentence = f"{lead} waiting for a slow task. {straggler_text(straggler)}"
@@ -131,7 +132,7 @@ def _main_cause(report: Report) -> tuple[str, str]:
         if straggler and (slowest.running or slowest.seconds >= WORTH_A_WORD * job.seconds):
             sentence += f" {straggler_text(straggler)}"
     if causes[1:] and causes[1] != "running" and shares[causes[1]] >= WORTH_A_WORD:
-        sentence += f" Another {shares[causes[1]]:.0%} went to {CAUSES[causes[1]][0]}."
+        sentence += f" Another {shares[causes[1]]:.0%} went to {wording[causes[1]][0]}."
     if running > shares[causes[0]]:
         sentence += f" Tasks ran for {running:.0%}."
     if causes[0] not in RUNNING and running >= NOTABLE and (limit := _limit(report)):
@@ -280,7 +281,8 @@ CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
     "silent": ("waiting for workers that had stopped answering", _no_more),
     "dispatch": ("ready tasks that had not reached a slot", _dispatch),
     "recomputing": ("making results again that had been lost or released", _recomputing),
-    "blocked": ("running as a script, or waiting for the results of another job", _no_more),
+    "blocked": ("waiting for the results of another job", _no_more),
     "client": ("waiting for its client to prepare and submit tasks", _no_more),
     "unserved": ("waiting while the cluster had no workers, or no scheduler", _no_more),
 }
+OF_SCRIPTS = CAUSES | {"blocked": ("running as a script", _no_more)}

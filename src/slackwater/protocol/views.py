@@ -323,3 +323,4 @@ class Report(Struct):
     blocked: float = 0.0  # seconds in which all its tasks waited for results from elsewhere
     unserved: float = 0.0  # seconds in which the cluster had no workers, or no scheduler
     slow: list[str] = []  # machines that were slow while it ran, each with what was
+    is_script: bool = False  # a submitted one, which holds no slot, so counts as blocked

@@ -46,7 +46,9 @@ class Reports:
         self.demand = Demand(engine)
 
     def report(self, job: str) -> views.Report:
-        return self._engine.accounts.report(self.job(job))
+        report = self._engine.accounts.report(self.job(job))
+        report.is_script = report.job.id in self._durable.scripts.by_job
+        return report
 
     def status(self) -> views.Status:
         cluster = self._cluster
