@@ -260,6 +260,7 @@ class SchedulerMachine:
         cluster.longest_stall = max(cluster.longest_stall, event.late)
         waited = max(event.late, self.engine.placement.longest_wait(cluster.now))
         cluster.lag = 0.8 * cluster.lag + 0.2 * min(waited, 1)
+        cluster.unread = max(event.late, cluster.unread - TICK_SECONDS)
         size_windows(cluster, event.busy)
         self.links.excuse_silence(event.heard)
         self.engine.membership.is_deaf = event.is_deaf

@@ -131,7 +131,7 @@ class Census:
         shares, now, running = self._shares, self._cluster.now, {}
         times = defaultdict[UserShare, list[float]](list)
         needs = defaultdict[UserShare, dict[str, float]](dict)
-        heard = now - self._cluster.lag - self._cluster.linger
+        heard = now - max(self._cluster.lag, self._cluster.unread) - self._cluster.linger
         for worker, backlog in self._seen.items():
             if not worker.assigned:
                 backlog.tenant = None
