@@ -62,24 +62,30 @@ search, took an array of small blocks on uneven stand-ins from 11.5 s to 8.7.
 
 ## The target
 
-`scheduler_alone.py --slots 8 --users 600 --tasks 30000000 --pace-ms 120 --all-first`, once, on 32 quiet
-cores at bf068c5f. That was before the fixes for trunks, chores and surveys, and before parties.
+`scheduler_alone.py --slots 8 --users 600 --tasks 30000000 --pace-ms 120 --all-first`, on 32 quiet
+cores, once for each commit. The first was before the fixes for trunks, chores and surveys, and before parties.
 
-| | Measured | Goal |
-|---|---|---|
-| Bytes a task | 196, or 5.5 GiB | 200, and 8 GiB |
-| Scheduled tasks a second | 41,100 | 50,000 |
-| µs a task, with intake and the journal's thread | 17 | 7 |
-| Small jobs: median, and 99th percentile | 1.2 s, 2.1 s | 0.5 s |
-| Longest stall | 345 ms | 100 |
+| | bf068c5f | 2dd1308d | With unread reports allowed for | Goal |
+|---|---|---|---|---|
+| Bytes a task | 196 | 194 | 195, or 5.5 GiB | 200, and 8 GiB |
+| Scheduled tasks a second | 41,100 | 26,500 | 34,400 | 50,000 |
+| µs a task, with intake and the journal's thread | 17 | 24 | 20 | 7 |
+| Small jobs' median, in seconds | 1.2 | 0.65 | 0.59 | |
+| Their 99th percentile | 2.1 | 3.7 | 2.5 | 0.5 |
+| Longest stall, in seconds | 0.35 | 5.9 | 1.4 | 0.1 |
 
-**Only memory met its goal.** A second run, at ba50e285, was cut off at 440 s before it had printed. The
-first took 391 s besides starting and ending, so that neither shows a slowdown nor rules one out.
+**Only memory met its goal, and the rate fell by a sixth** while small jobs became twice as quick. We have
+not told reading first from the policies that were added meanwhile. The first column's stall leaves out
+the time in link processes. The second run collapsed as its second phase began. Our guess is that tasks
+whose reports were unread passed for long ones, which began a contest between parties. The third allows
+for that, but its host was also quieter. Both spent their last half minute with next to no task left,
+probably while the journal deleted all 600 jobs. Until then the third finished 38,000 a second.
+
 With 1,000 workers and 150 users on four cores, small jobs took 0.3 s, and 0.7 to 0.9 at the 99th
 percentile. On the quiet cores, 14 stand-ins took 27 and 29 s for 3.5 million tasks, at 9 µs each.
 
 - **The rate** is bound by one core's misses of the cache. No function has over a tenth. The next step
   would be workers, groups and runs as C records, and reports judged from their bytes.
-- **Small jobs** wait for a slot that is never interrupted, up to 0.48 s here, and then run for 0.12.
+- **Small jobs** wait for a slot that is never interrupted, up to 0.47 s here, and then run for 0.12.
   Only slots that are kept free would end that. Past the scheduler's rate, their reports still queue.
 - **One user of long tasks** starts a contest between parties, which then takes a fifth of the core.
