@@ -15,6 +15,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
 | [cost-of-the-client](cost-of-the-client.md) | Sending millions of tasks, and persisting many collections | |
+| [many-small-blocks](many-small-blocks.md) | Arrays of many small blocks | |
 | [repeated-arguments](repeated-arguments.md) | Large arguments in a loop of `submit` | |
 | [slices](slices.md) | Running slices inside the tasks that use them | |
 | [crops](crops.md) | Sending only what is sliced from a rechunk | |

@@ -80,3 +80,9 @@ through the paced night, near its floor of 154 s? That takes 28 machines.
 goal was 175, and version 0.3 took 188. The answer matched one machine's, the highest peak was 244 MiB, and no worker
 was given up. The scheduler's main process used 0.5 to 0.7 of a core, or 1.2 while it took the graph in, and
 ended at 870 MiB. Of the 33 s above the floor, about 10 pass before the slots are full, and 5 between the phases.
+
+## Silent machines
+
+**The question.** On one machine a lost node's connections close. When two of 14 machines fall silent during
+`sessions`, and are not replaced, do [checkpoints](checkpoints.md) keep it within 1.4 times its clean time?
+And what do [fewer tasks](many-small-blocks.md) gain for small blocks, whose halos now cross real links whole?

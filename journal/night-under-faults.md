@@ -26,6 +26,7 @@ on 32 cores, so the times say little.
 | Commit | Seconds | Answer | Fullest node | Workers given up |
 |---|---|---|---|---|
 | f737a31c | 142 | Right | 248 MiB | The 60 that were struck |
+| baa5b136, with the board and the native table; load 50 to 85 | 112 | Right | 243 MiB | The 60 that were struck |
 
 The guess was that a lease which now kills its run would kill healthy ones on so busy a machine. No
 healthy worker was given up. Runs that a worker started again by itself were not counted.
