@@ -47,7 +47,8 @@ four cores, over loopback, with a depth of 1:
 | 11 x 11 x 11 | 191 | 49 | 799 | 19.5 | 10.7 |
 
 So near the limit, each CPU second saved costs about 85 MiB of copies. A network with much less than
-0.7 Gbit/s for each core may lose by that. No such network was tried.
+0.7 Gbit/s for each core may lose by that. Our real machines have about 0.17, so a grid's blocks must be
+under 32 KiB. That limit comes from this arithmetic, and no grid was timed on them.
 
 ## Not chosen
 

@@ -60,6 +60,12 @@ def test_only_large_blocks_have_tasks_for_their_edges(machine, length, edges):
     assert sum("getitem" in chain[-1] for chain in machine.chains()) == edges
 
 
+@pytest.mark.parametrize(("side", "has_edges"), [(60, False), (70, True)])
+def test_a_grids_blocks_must_be_smaller_still(machine, side, has_edges):
+    da.overlap.overlap(da.ones((2 * side, 2 * side), chunks=side), 1, "none").compute()
+    assert any("getitem" in chain[-1] for chain in machine.chains()) == has_edges
+
+
 def own_sum(block, axis, keepdims):
     return block.sum(axis, keepdims=keepdims)
 

@@ -20,6 +20,7 @@ from slackwater.dask_compat.expansion.reductions import Reduction
 
 MANY_BLOCKS = 1_024  # fewer are soon scheduled anyway
 SMALL_BLOCK = 256 * KIB  # takes about as long to copy as a task does to schedule
+SMALL_IN_A_GRID = 32 * KIB  # where far more of a block's neighbours are on other machines
 MOST_INPUTS = 16  # of joined levels
 
 # Of numpy and Dask: those that combine blocks into a value of about the size that Dask states.
@@ -33,8 +34,10 @@ def joined(graph: HighLevelGraph) -> dict[Any, Expander]:
     """By the name of each pattern whose tasks take in such steps."""
     found: dict[Any, Expander] = {}
     for layer in graph.layers.values():
-        if type(layer) is ArrayOverlapLayer and _has_many_small(layer):
-            found[name_of_pattern(layer)] = partial(overlap, cuts_edges=True)
+        if type(layer) is ArrayOverlapLayer:
+            is_grid = sum(count > 1 for count in layer.numblocks) > 1
+            if _has_many_small(layer, SMALL_IN_A_GRID if is_grid else SMALL_BLOCK):
+                found[name_of_pattern(layer)] = partial(overlap, cuts_edges=True)
         elif type(layer) is Reduction and (inner := _inner_levels(layer, graph.layers)):
             found[layer.name] = partial(reduction, inner=inner)
     return found
@@ -52,12 +55,12 @@ def _inner_levels(layer: Reduction, layers: Mapping[str, Any]) -> list[Reduction
     return inner if inputs <= MOST_INPUTS else []
 
 
-def _has_many_small(layer: Any) -> bool:
+def _has_many_small(layer: Any, limit: int = SMALL_BLOCK) -> bool:
     notes = layer.collection_annotations or {}
     if prod(layer.numblocks) < MANY_BLOCKS or "chunks" not in notes or notes["dtype"].hasobject:
         return False
     largest = prod(map(max, notes["chunks"])) * notes["dtype"].itemsize
-    return largest < SMALL_BLOCK and not isnan(sum(map(sum, notes["chunks"])))
+    return largest < limit and not isnan(sum(map(sum, notes["chunks"])))
 
 
 def _is_combiner(function: Any) -> bool:
