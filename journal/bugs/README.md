@@ -8,6 +8,7 @@ Worst first.
 
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
+- [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
@@ -240,6 +241,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
+- [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
@@ -247,6 +249,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
 - [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
+- [A task that filled 154 MiB on 32 threads was once refused under a cap of 256](margins-refuse-a-task-that-fills-a-reserve.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
@@ -276,6 +279,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An old state folder gives out the lock of a holder that stays away](old-folder-frees-absent-holders-lock.md)
 - [An old state folder gave out a lock that was held](old-folder-lock-held-twice.md)
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
+- [A job stored by 0.4 takes another team's named workers](old-job-takes-named-workers.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
@@ -374,6 +378,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
 - [`retire` deadlocks with a script whose tasks need that worker](retiring-a-scripts-worker-deadlocks.md)
+- [A retiring worker took a result's second copy with it](retiring-takes-the-second-copy.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
@@ -543,6 +548,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
+- [An uploaded file does not reach a library that has imported the module](upload-misses-a-library.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
