@@ -9,15 +9,16 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.net import channel as channel_module
-from slackwater.net.bulk import THREADED_BYTES, Threads
+from slackwater.net.bulk import Threads
 
 NUMBER = msgspec.msgpack.Decoder(int)
+THREADED_BYTES = 192 * 1_024
 SIZES = [0, 1, 4_096, 16_385, THREADED_BYTES - 1, THREADED_BYTES, 300_000, MIB + 1, 5 * MIB]
 
 
 @pytest.fixture(autouse=True)
 def plain_bytes_on_threads(monkeypatch):
-    monkeypatch.setattr("slackwater.net.bulk.PLAIN_THREADED_BYTES", THREADED_BYTES)
+    monkeypatch.setattr("slackwater.net.bulk.THREADED_BYTES", THREADED_BYTES)
 
 
 @pytest.mark.parametrize("threaded", ["sender", "receiver", "sender and receiver"])

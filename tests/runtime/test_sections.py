@@ -88,7 +88,7 @@ def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monk
             assert await holder.served(section, checked=section % 2 == 1) == expected
             assert await holder.copied(section) == expected
 
-    monkeypatch.setattr("slackwater.net.bulk.PLAIN_THREADED_BYTES", MIB // 8 if seed else 99 * MIB)
+    monkeypatch.setattr("slackwater.net.bulk.THREADED_BYTES", MIB // 8 if seed else 99 * MIB)
     monkeypatch.setattr(sections, "move_ranges", evict_and_move)
     asyncio.run(main())
 

@@ -22,8 +22,7 @@ from slackwater.net.tls import TlsLayer
 T = TypeVar("T")
 Seen = Callable[[int], None]  # told how many bytes have arrived so far, on any thread
 
-THREADED_BYTES = 192 * KIB  # for less, the hand-over costs the loop as much as the work
-PLAIN_THREADED_BYTES = 32 * MIB
+THREADED_BYTES = 32 * MIB
 STEP_BYTES = MIB  # which are still in cache when they are checksummed
 SEALED_BYTES = 64 * KIB  # at once, and so the most that wait in the transport
 TURN_SECONDS = 0.02
@@ -142,6 +141,6 @@ class Threads:
         self.each = each
         self.sending, self.receiving = Crew(each, "sender"), Crew(each, "receiver")
 
-    def should_move(self, size: int, encrypted: bool = False) -> bool:
-        """A thread must wait for a core and for the GIL, so the loop copies plain bytes itself."""
-        return size >= (THREADED_BYTES if encrypted else PLAIN_THREADED_BYTES)
+    def should_move(self, size: int) -> bool:
+        """A thread must wait for a core and for the GIL, so the loop moves most bytes itself."""
+        return size >= THREADED_BYTES

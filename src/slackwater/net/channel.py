@@ -158,7 +158,7 @@ class Channel(asyncio.BufferedProtocol):
         try:
             while parts:
                 await self.drain()
-                if self.threads and self.threads.should_move(sum(map(len, parts)), self.encrypted):
+                if self.threads and self.threads.should_move(sum(map(len, parts))):
                     left = await self.threads.sending.take_turn(
                         self.descriptor, self._tls, Turn.send, parts, self.count_sent
                     )
@@ -277,7 +277,7 @@ class Channel(asyncio.BufferedProtocol):
                 self._filled = 0
                 self._take_unread(target)
                 while left := len(target) - self._filled:
-                    if (threads := self.threads) and not threads.should_move(left, self.encrypted):
+                    if (threads := self.threads) and not threads.should_move(left):
                         threads = None
                     if threads:
                         await self._take_turn(threads, target, seen)

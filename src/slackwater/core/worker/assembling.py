@@ -14,10 +14,12 @@ class Assembling:
         self._directories: dict[int, exchanges.Holders] = {}
         self._store = store
         self._measuring: set[tuple[int, int]] = set()  # exchanges and rounds
+        # Between machines, links would idle unless many outputs were gathered at once.
+        self._is_local = True
 
     def handle(self, event: object) -> None:
         if isinstance(event, exchanges.MeasureSections | exchanges.Assemble):
-            self._store.is_exchanging = True
+            self._store.is_exchanging = self._is_local
         match event:
             case exchanges.Assemble():
                 if (copy := self._store.assemble(event.key)) is None:
@@ -34,6 +36,7 @@ class Assembling:
                     self._store.effects.append(StopGathering(outdated))
                 if holders:
                     self._directories[exchange] = holders
+                    self._is_local = len({at.rpartition(":")[0] for at, _ in holders}) == 1
             case exchanges.MeasureSections():
                 self._measuring.add((event.exchange, event.round))
                 self._store.effects.append(event)

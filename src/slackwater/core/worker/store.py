@@ -20,7 +20,7 @@ class Store(Spilling):
     """Brings copies into memory and lends them out."""
 
     read_back = 0  # bytes
-    is_exchanging = False  # so a large input that has no source yet will most likely be gathered
+    is_exchanging = False  # on one machine, so a large input with no source is likely gathered
 
     @property
     def in_flight(self) -> int:
