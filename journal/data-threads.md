@@ -18,7 +18,8 @@ peer keeps no thread, and stalls and signs of life work as before. The loop runs
 
 The last was dropped, as a `MemoryBIO` never shrinks, and a worker may have 1,500 links. Sending
 alone takes 1.2 s and receiving 1.4, which is the limit with cores to spare. `ssl` takes the GIL back
-for each record of 16 KiB. It has not been measured on many machines.
+for each record of 16 KiB. On real machines, threads for small encrypted transfers
+[slowed an exchange](fleet-with-cheap-tasks.md#silent-machines), so these too now need 32 MiB.
 
 ## A wrong guess
 

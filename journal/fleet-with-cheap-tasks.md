@@ -86,3 +86,26 @@ ended at 870 MiB. Of the 33 s above the floor, about 10 pass before the slots ar
 **The question.** On one machine a lost node's connections close. When two of 14 machines fall silent during
 `sessions`, and are not replaced, do [checkpoints](checkpoints.md) keep it within 1.4 times its clean time?
 And what do [fewer tasks](many-small-blocks.md) gain for small blocks, whose halos now cross real links whole?
+
+**The clean run was slower than 0.4's.** All of these ran on the same 14 machines, with 28 workers of 4 slots and
+2 GiB that keep 3 each. Every answer was right, and no node passed its cap. Hosts took up to a quarter of three
+machines' time. The last two runs of the first, second and fifth rows were made in turn, and the last row's after them.
+
+| `sessions` | Seconds |
+|---|---|
+| 0.4 | 33.5, 32.7, 29.9 |
+| fd9ac1b6 | 53.4, 42.5, 35.0, 46.0, 37.9 |
+| Encrypting on the event loop below 32 MiB, not 192 KiB | 38.4 |
+| No limit on the outputs that are gathered at once | 36.4 |
+| Both | 31.5, 31.8, 30.3 |
+| Both, but with that limit kept on one machine | 29.5, 28.8 |
+
+Both designs had been chosen on one machine, where links are neither encrypted nor slow. Each change's gain by itself
+is within the spread. So `sessions` is twice as fast as in 0.4 on one machine, where the disk limits it, and about level
+on these, where each machine moves about 5 GiB over a link of 100 to 250 MiB/s. Packing sections for such links is the
+next thing to try. `join` and `anomalies` were not run here.
+
+**With one machine cut off** after about 17 s, it took 33.5 s, or 1.15 times as long, and the fullest node had 1,962 MiB.
+The second cut came as the job ended, so the cost of two is still not known.
+
+**Small blocks** took 17.2 s at fd9ac1b6, and the broadcast 8.1 s with the last row's code.

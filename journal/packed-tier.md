@@ -46,6 +46,7 @@ outputs that were all being gathered at once took 472, room was cleared for four
 `spill_at` kept 240 free. But the disk fed only one or two merges. Now no further output is begun
 while a twentieth of the cap is on its way, and nothing is written idly meanwhile unless results are
 being made. What is left is near the floor: 2,360 MiB of blocks, and room for about 1,000.
+Between real machines that rule [cost time](fleet-with-cheap-tasks.md#silent-machines), so it holds only on one.
 
 That hid a disk that slowed after its last write, so a simulated job took 31 s for 21. Reads of large
 sections are now timed too.
