@@ -97,3 +97,18 @@ only these runs. They include all other changes since 0.4, and no goal was met.
 
 Mapping inputs of 1 MiB, not copying them, took the task processes' user time from 168 to 158 s in one pair of
 runs that differed in another setting too. It was not kept: a task that holds on to a mapped input costs its process.
+
+## All changes together
+
+At c2572f04, on 32 cores, in turn with 0.4. Every answer was right, and no node passed its cap. The first
+run of all, 0.4's 29.3 s, paid for the machine's new pages.
+
+| Seconds | 0.4 | Now | Gain in the median | Goal |
+|---|---|---|---|---|
+| 4 nodes of 8 slots | 29.3, 16.4, 16.6 | 11.5, 10.2, 10.6 | 1.6x | 2.2x |
+| 64 nodes | 19.4, 16.7, 15.5 | 13.3, 13.0, 14.1 | 1.3x | 1.6x |
+| `blocks` | 12.1, 10.4, 10.5 | 3.6, 3.7, 5.5 | 2.8x | 3.5x |
+| `join` | 21.1, 25.3, 23.1 | 17.1, 16.6, 17.9 | 1.4x | 1.5x |
+
+`join` wrote 13.1 to 14.3 GiB, for a goal of 10. The slow run of `blocks` copied twice as much as the others, and
+we don't know why.
