@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
+- [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
@@ -27,7 +28,6 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
 - [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
-- [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)

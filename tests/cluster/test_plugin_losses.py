@@ -418,3 +418,19 @@ def test_a_fixed_key_keeps_one_teardowns_rows_on_dask_too(tmp_path):
     """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=120)
     assert (tmp_path / "key").read_text() in ("0", "1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its commands are not read")
+def test_a_fixed_key_on_an_unknown_server_loses_no_rows_unseen(fleet):
+    class Setting(Saving):
+        def teardown(self, worker):
+            with socket.create_connection(place) as server:
+                server.sendall(f"SET rows {self.rows}".encode())
+
+    client = fleet.start(1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        place = listener.getsockname()
+        client.register_plugin(Setting(None))
+        gather(client, "a", "b")
+        with pytest.raises(TeardownError):
+            client.unregister_worker_plugin("plugin")
