@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import argparse
 import gc
+import random
 import time
 from collections.abc import Callable
 from operator import add
@@ -59,6 +60,18 @@ def tasks(size: int) -> Start:
 
 def tuples(size: int) -> Start:
     return _night(size, lambda _, *call: call, lambda key: key)
+
+
+def irregular(size: int) -> Start:
+    """Tasks of many shapes, written in no order, of which the outputs need only some."""
+    rng, made = random.Random(0), [Task("root", abs, 1)]
+    for at in range(1, size):
+        back = (int(rng.paretovariate(0.5)) for _ in range(rng.choice([1, 1, 2, 3, 5])))
+        inputs = [TaskRef(made[max(at - each, 0)].key) for each in back]
+        made.append(Task(f"{rng.choice('abcde')}-{at}", rng.choice([min, max]), *inputs, at))
+    outputs = [task.key for task in made[::50]]
+    graph = {task.key: task for task in rng.sample(made, size)}
+    return lambda client: client.get(graph, outputs, sync=False)
 
 
 def delayed(size: int) -> Start:
@@ -141,7 +154,7 @@ JOBS = {
     job.__name__: job
     for job in (
         *(tasks, tuples, delayed, delayed_outputs, delayed_persist, dict_persist, arrays_persist),
-        *(arrays_compute, bag, array, random_array, overlap, frame),
+        *(arrays_compute, bag, array, random_array, overlap, frame, irregular),
         *(mapped, mapped_twice, submitted),
     )
 }

@@ -1,4 +1,4 @@
-"""Draws docs/benchmarks.png from the table in docs/benchmarks.md.
+"""Draws docs/benchmarks.png from the table of rows in docs/benchmarks.md.
 
 python benchmarks/plot.py
 """
@@ -14,7 +14,7 @@ PEERS = ("Dask", "Frisky")
 
 def speed_ups():
     """For each job that a peer finished, each such peer's figure over Slackwater's."""
-    lines = [line for line in PAGE.read_text().splitlines() if line.startswith("|")]
+    lines = re.findall(r"^\| Job \|.*(?:\n\|.*)+", PAGE.read_text(), re.MULTILINE)[0].splitlines()
     names, *rows = ([cell.strip(" *") for cell in line[1:-1].split("|")] for line in lines)
     for row in (dict(zip(names, cells, strict=True)) for cells in rows):
         ours, *theirs = (re.match(r"[\d.]+", row[name]) for name in ("Slackwater", *PEERS))

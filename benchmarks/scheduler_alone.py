@@ -108,7 +108,8 @@ def main() -> None:
         if options.tasks and options.users:
             parts = round(options.tasks / TASKS_A_PART / options.users)
             crowd = Crowd(address, cluster.token, options.users, parts, options.all_first)
-            figures |= run_crowd(client, pid, fleet, crowd)
+            with slackwater.Client(cluster, set_as_default=False) as watcher:
+                figures |= run_crowd(client, watcher, pid, fleet, crowd)
         elif options.tasks:
             figures |= run_night(client, pid, options.tasks)
         if options.tasks:
@@ -132,8 +133,13 @@ def run_night(client: slackwater.Client, pid: int, tasks: int) -> dict[str, floa
     return costs(client, len(graph), memory, (seconds, own, helpers))
 
 
-def run_crowd(client: slackwater.Client, pid: int, fleet: Fleet, crowd: Crowd) -> dict[str, float]:
-    """Each user has a night of their own, and meanwhile one more runs small jobs."""
+def run_crowd(
+    client: slackwater.Client, watcher: slackwater.Client, pid: int, fleet: Fleet, crowd: Crowd
+) -> dict[str, float]:
+    """Each user has a night of their own, and meanwhile one more runs small jobs.
+
+    The `watcher` asks for progress, since a client rests after a question that takes long.
+    """
     memory = read_counters(f"/proc/{pid}/status", "VmRSS")["VmRSS"]
     meter = Meter(pid)
     crowd.start()
@@ -146,7 +152,7 @@ def run_crowd(client: slackwater.Client, pid: int, fleet: Fleet, crowd: Crowd) -
         client.gather(client.map(small_total, range(SMALL_JOB), pure=False))
         waits.append(time.monotonic() - asked)
         if (seconds := time.monotonic() - began) >= shown + PROGRESS_SECONDS:
-            shown, finished = seconds, client.ask("status")["totals"]["tasks_finished"]
+            shown, finished = seconds, watcher.ask("status")["totals"]["tasks_finished"]
             print(f"{seconds:.0f} s: {finished} tasks, {len(waits)} small jobs", flush=True)
     spent, running = meter.read(), time.monotonic() - began
     memory = read_counters(f"/proc/{pid}/status", "VmHWM")["VmHWM"] - memory

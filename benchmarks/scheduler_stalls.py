@@ -10,7 +10,7 @@ from collections import deque
 
 from msgspec.msgpack import encode
 
-from slackwater.client.session import pieces
+from slackwater.client.outgoing import pieces
 from slackwater.config.limits import GIB, MAX_BATCH_TASKS, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke, Written

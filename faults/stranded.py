@@ -1,13 +1,15 @@
-"""When a result that a worker holds may be made again, by the rules in docs/failures.md."""
+"""When a result that a worker holds may be made again, by docs/reference/failures.md."""
 
 from __future__ import annotations
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
 from statistics import median, median_high
 
 from faults.record import Injected, Link, Named, Record, Said
+from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
 
 SICK_DISK = 16  # times as slow as most, by the rates that workers report
@@ -102,6 +104,8 @@ class Stranded:
 
     def may_run_again(self, key: int, holder: Link, order: Said) -> bool:
         """Of a result with no other copy. If so, the record allows one more run of it."""
+        if self._sizes.get(key, math.inf) <= INLINE_BYTES:
+            return False
         host, lately = self._hosts.get(holder.peer, ""), order.at - QUEUED_SECONDS
         has_slow_disk = any(self._faults(host, ["slow-disk"], order.at, LAPSE_SECONDS))
         on_disk = self._on(host, self._on_disk, order.at) if has_slow_disk else set()
@@ -186,30 +190,47 @@ def left_sick_machine(record: Record, started: list[str], finished: list[str]) -
         return False
     hosts = {node.name: node.host for node in record.plan.nodes}
 
-    def in_order(places: list[str]) -> list[tuple[float, str | None]]:
-        parts = (place.split(" at ") for place in places)
-        return sorted((record.began + float(when), hosts.get(name)) for name, when in parts)
-
-    (_, first), (again, second) = in_order(finished)[0], in_order(started)[-1]
+    (made, maker), (again, remaker) = _in_order(record, finished)[0], _in_order(record, started)[-1]
+    if again < made:  # there was no result yet to strand
+        return False
+    first, has_waited = hosts.get(maker), _has_worker_waited(record, again)
     return any(
         named.host == first
         and again - QUEUED_SECONDS < named.at < again + UNSEEN_SECONDS
-        and (first != second or each.fault.kind == "slow-disk")  # whose machine's memory is well
-        and _meets_rule(named, each)
+        # Beside a slow disk, the new copy is in memory. Behind a slow link, it would be no nearer.
+        and (first != hosts.get(remaker) or each.fault.kind == "slow-disk")
+        and _meets_rule(named, each, has_waited)
         for each in record.injected
         if each.fault.kind in ("slow-disk", "slow-link") and hosts[each.fault.victim] == first
         for named in record.named
     )
 
 
-def _meets_rule(named: Named, sickness: Injected) -> bool:
+def _in_order(record: Record, places: Iterable[str]) -> list[tuple[float, str]]:
+    parts = (place.split(" at ") for place in places)
+    return sorted((record.began + float(when), name) for name, when in parts)
+
+
+def _has_worker_waited(record: Record, again: float) -> bool:
+    """Whether, shortly before that time, one had long finished no task."""
+    events = (each for trace in record.executions.values() for each in trace)
+    ends = _in_order(record, (place for event, place in events if event == "finished"))
+    since = again - QUEUED_SECONDS - OVERDUE
+    for node in record.plan.nodes:
+        own = [at for at, name in ends if name == node.name and since < at < again]
+        if any(later - earlier > OVERDUE for earlier, later in pairwise([since, *own, again])):
+            return True
+    return False
+
+
+def _meets_rule(named: Named, sickness: Injected, has_waited: bool) -> bool:
     is_disk = sickness.fault.kind == "slow-disk"
     if not sickness.began < named.at < sickness.ended + is_disk * LAPSE_SECONDS:
         return False
     is_timed = is_disk and named.disk >= SICK_DISK
     has_lasted = is_timed or named.at > sickness.began + STARVED_SECONDS
     has_much = MISMEASURED * named.held > STRANDED_SECONDS * sickness.fault.rate
-    return (is_timed and named.on_disk > 0) or (has_lasted and has_much)
+    return (is_timed and named.on_disk > 0 and has_waited) or (has_lasted and has_much)
 
 
 def _reach(key: int, edges: dict[int, list[int]]) -> set[int]:

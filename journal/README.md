@@ -15,6 +15,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [cost-of-collections](cost-of-collections.md) | Expanding arrays from templates, and building delayed calls | |
 | [cost-of-a-future](cost-of-a-future.md) | What `submit` and `map` cost the client | |
 | [cost-of-the-client](cost-of-the-client.md) | Sending millions of tasks, and persisting many collections | |
+| [sending-large-graphs](sending-large-graphs.md) | Sending a large graph | |
 | [many-small-blocks](many-small-blocks.md) | Arrays of many small blocks | |
 | [repeated-arguments](repeated-arguments.md) | Large arguments in a loop of `submit` | |
 | [slices](slices.md) | Running slices inside the tasks that use them | |
@@ -31,6 +32,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [scheduler-stalls](scheduler-stalls.md) | Keeping each turn of its loop short | Keeping every socket in one process, by [link-processes](link-processes.md) |
 | [link-processes](link-processes.md) | 2,000 workers' links, failing over at the peak, and congestion | |
 | [task-table](task-table.md) | Tasks and their transitions in a native table | |
+| [scheduler-goals](scheduler-goals.md) | The scheduler's goals, and what limits each | |
 | [lingering-reports](lingering-reports.md) | A scheduler for 2,000 workers and 600 users | |
 | [shelved-results](shelved-results.md) | Kept results that stay only in the journal | |
 | [fair-slots](fair-slots.md) | Giving each freed slot to whoever is furthest below their share | |
@@ -41,6 +43,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [history](history.md) | Keeping past jobs through restarts and floods of small ones | |
 | [one-task](one-task.md) | The latency of `submit(...).result()` | |
 | [placement](placement.md) | Where tasks run, and what each rule gains | Its last section revises the earlier ones' windows, runs and guesses at a wait |
+| [tuned-rules](tuned-rules.md) | Tuned rules that the manual leaves out | |
 | [sick-machines](sick-machines.md) | Giving slow machines less work, and finding a slow link in an exchange | |
 | [gangs-and-resources](gangs-and-resources.md) | Tasks that need more than a slot | |
 | [full-cluster](full-cluster.md) | Quotas, and who gets the last of the room | |
@@ -59,6 +62,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [broadcast](broadcast.md) | Passing a hot result on as it arrives | |
 | [compression](compression.md) | Why LZ4 was a setting, and off | By [packed-tier](packed-tier.md) |
 | [packed-tier](packed-tier.md) | Packing what would spill | |
+| [packed-sections](packed-sections.md) | Sections between machines | |
 | [copies-of-a-block](copies-of-a-block.md) | What whole nights spend on a block | |
 | [what-a-task-may-have](what-a-task-may-have.md) | What stands between a task and the cap | |
 | [data-threads](data-threads.md) | Moving data links' bytes on threads | |
@@ -91,6 +95,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [board](board.md) | Handing tasks to processes in shared memory | |
 | [cost-in-a-slot](cost-in-a-slot.md) | Tidying only what a task touched | |
 | [cost-of-an-object](cost-of-an-object.md) | Storing and hashing many small objects | |
+| [what-still-loses](what-still-loses.md) | What still loses to Dask | |
 | [loaded-values](loaded-values.md) | Keeping partitions, caches and sessions loaded | |
 | [waiting-for-storage](waiting-for-storage.md) | Readers that wait for storage | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |
@@ -152,9 +157,12 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [fault-harness](fault-harness.md) | Judging real processes under faults | |
 | [simulated-world](simulated-world.md) | Folders, clears and appends in the simulator | |
 | [night-under-faults](night-under-faults.md) | The nightly job on 200 nodes while workers and the scheduler fail | |
+| [promises-checked](promises-checked.md) | Checking the promises of 0.5 from outside | |
 | [night-by-phase](night-by-phase.md) | Where the night's cores go on one machine | |
 | [night-by-cause](night-by-cause.md) | Why the night's slots were idle | |
+| [night-by-core-second](night-by-core-second.md) | What limits the night on one machine | |
 | [fleet-with-cheap-tasks](fleet-with-cheap-tasks.md) | What limits 14 machines once a task is cheap | |
+| [fleet-under-faults](fleet-under-faults.md) | A fleet that loses a fifth of its machines and its leader at once | |
 | [where-time-goes](where-time-goes.md) | Naming the cause of a job's time | |
 | [advice-and-progress](advice-and-progress.md) | Advice and progress that follow the work | |
 | [looking-into-tasks](looking-into-tasks.md) | Stacks, profiles and logs while every slot is busy | |

@@ -65,7 +65,7 @@ the gain is the journal's.
 
 The aim of 1.2 ms is missed by far. In a trace of a 2.8 ms trip on a busy machine, the client took
 0.5 ms, the worker and its slot 0.65, the scheduler's three turns 0.6, and the commit with its two
-wakings 0.95. So a commit takes twice as long there as in the first table, and we did not find why.
+wakings 0.95. So a commit takes twice as long there as in the first table, and [a log that is still growing](what-still-loses.md#one-task) explains only part of that.
 Even with a free commit the trip would take 1.8 ms.
 
 A restart is not bound by the store. With 2 million futures and an inventory of a million,

@@ -55,8 +55,37 @@ was a smaller `anomalies` that lost a node.
 - **`sessions`** has all its cores busy while it reads and prices. While it sorts, 7 to 11 slots wait for
   sections, and 2 s at the start go on imports and the table.
 
+### A later trace
+
+The goals were 15 s and 10 GiB for `join`, and 37 s for `anomalies`. None is met. This is f106e247 on a slower
+machine, whose host kept its cores waiting, with every task traced. `anomalies`' answer was not checked.
+
+| Job | Seconds | Where they went |
+|---|---|---|
+| `join` | 23.3, 22.5; 13 GiB written | About 3 on imports, 8 making blocks, and 11 merging. Then 17 of 32 slots waited for sections, with over 100 requests queued at a disk that gave 1.2 GiB/s |
+| `anomalies` | 66.2; 0.8 GiB written | 64% of all cores in tasks, 12% in workers and 16% idle. Storing results is a tenth of the tasks |
+
+- **`join`** waits for the disk. Of its tasks' time on four cores, pandas' merge is 31%, imports 20%, storing 9%, and our
+  native cutting and joining 5%. A like disk read 3.1 to 3.5 GiB/s in pieces of 56 KiB, which is a section's size, and
+  4.8 in pieces of 224. So reading four outputs' sections at once might gain up to 3 s. It needs about 36 MiB of cache in
+  each worker, and was not built.
+- **`anomalies`** would gain a sixth with no core ever idle, which would take 45 s to 38. That leaves storing a
+  smoothed tile without its raw one, which needs each neighbour's edge to be made twice. It was not tried.
+
 ## Making only lost sections again
 
-Not built. Every source must still run, and in these jobs cutting and storing its block is a fifth to a
-quarter of its time. The rest of the gain is in writes, which we did not measure. A block with sections
-missing would need [a generation of its own](checkpoints.md).
+Not built. We traced what it could gain, with two of 8 nodes killed and replaced. One run each on that slower machine,
+and every answer was right. Every source must still run, so only cutting and storing unwanted sections is spared.
+
+| Job, and when | Clean, s | With the loss | Sources run again | Their slot-seconds | Of those, cutting and storing | Sections still wanted | Most to gain |
+|---|---|---|---|---|---|---|---|
+| `join`, 11 s | 22.5 | 30.3, or 1.35 times | 86 | 62 | 17 | All | Nothing |
+| `sessions`, 12 s | 24.9 | 28.4, or 1.14 | 101 | 50 | 13 | 82% | 0.1 s, and 0.5 GiB of writes |
+| `sessions`, 18 s | 24.9 | 31.6, or 1.27 | 109 | 71 | 18 | 26% | 0.4 s, and 2.1 GiB |
+
+At 2.2 GiB/s those writes are another second at most, so the last row could come to 1.22. For that, a block with sections
+missing would need [a generation of its own](checkpoints.md), and a second loss could make every source run a third time.
+
+So the goal of 1.2 times is met only at some moments. Running a quarter of the sources again takes 2.5 to 3.4 s, in which
+no output can be gathered, and the job writes 2.6 to 4.3 GiB more. In `join`, no task ran for a further 3 s while the first
+gathers were under way. We suspect the shared disk, whose queue was half as long again over that run, but did not show it.

@@ -143,9 +143,4 @@ from 1.1 to 1.4 s to 0.8 to 1.0.
 
 ## What still loses
 
-| Work | Why | Tried |
-|---|---|---|
-| `inverted-index`, by 1.5 to 2 times | Each search reads two of an index's sets, but loads all of them. Dask loads nothing | Native sets and records took it from 8 times |
-| Five questions of a persisted bag of dataclasses, on a new cluster, by 1.2 times | Our processes import Dask and NumPy in their first task, and Dask's as they start. Each partition is stored once and loaded twice | It was 14 times, 4.3 before records, and 1.7 before bare tables |
-| `scatter` of 1,000 values, by 1.5 times | Each is written to a disk and sent to two workers | [Packs](saving-in-rounds.md#packs) |
-| A first nested job, by 8 to 14 times | Each worker in turn imports Dask and the client, for 0.35 s | Importing ahead would cost every worker's memory, and come before set-up has set its variables |
+[Its own entry](what-still-loses.md) has each such job, its limit, and what was tried.

@@ -1,9 +1,87 @@
 # Figures from earlier commits
 
-[The benchmarks](../docs/benchmarks.md) give one commit's figures. These are older, and are kept as
-most of their jobs are not in that table. All ran on a virtual machine of 32 AMD EPYC cores and
+[The benchmarks](../docs/benchmarks.md) give one commit's figures. These are older, or
+were set aside. All ran on a virtual machine of 32 AMD EPYC cores and
 125 GiB. Rows marked † ran beside other work, at a load of 8 to 65, so trust their bytes more than
 their seconds. Rows marked ‡ ran four at a time, each on 8 cores of its own.
+
+## Version 0.3 beside Dask and Frisky
+
+Version 0.3 at commit `6757c70`, in seconds unless a row says otherwise. Slackwater's figure is the median of three
+runs, with their range (two runs for `nightly`). A peer's is one run, and is **bold** where it wins.
+In this table † marks a run in which a node passed its cap, and an empty cell was not measured. Sent and written
+are Slackwater's, in GiB. The seed was 2027.
+
+| Job | Row | Floor | Slackwater | Dask | Frisky | Sent | Written |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **The nightly graph** | | | | | | | |
+| 64 nodes of 256 MiB | `nightly` | 4.06 | 12.1 (11.5 to 12.8) | no answer in 240 s | | 5.1 | 12.4 |
+| 4 workers of 8 slots and 4 GiB | `nightly-4` | 4.09 | 9.09 (8.67 to 10) | | | 0.7 | 6.3 |
+| Small jobs beside it, among 600 users: 95th percentile | `fairness` | | 0.308 (0.251 to 0.309) | | | 1.6 | 0.0 |
+| **8 workers of 4 slots and 2 GiB** | | | | | | | |
+| Dataframe night, 24 GiB kept | `sessions` | 7.28 | 30.7 (28.7 to 46.3) | KilledWorker | | 10.3 | 28.4 |
+| xarray night, 24 GiB kept | `anomalies` | 17.7 | 68.6 (67.7 to 69.6) | | | 32.4 | 20.3 |
+| Array of 32,768 small blocks | `blocks` | 0.287 | 3.69 (3.65 to 3.74) | | 76.4 | 0.7 | 0.0 |
+| Join of 22.5 GiB | `join` | 3.04 | 21.8 (21.3 to 21.9) | 85.3 | no answer in 120 s | 17.4 | 13.8 |
+| Rechunk of 20 GiB | `transpose` | 0.601 | 13.6 (12.9 to 14.2) | 30.3 | 71.9 † | 19.0 | 12.8 |
+| Join of 10 partitions | `small-join` | | 0.356 (0.284 to 0.358) | 1.68 | 1.21 | 0.0 | 0.0 |
+| Sort of 10 partitions | `small-sort` | | 0.394 (0.394 to 0.471) | 1.81 | 1.3 | 0.0 | 0.0 |
+| TPC-H at scale 10, all 22 queries, caps of 4 GiB | `tpch` | | 24.7 (24.2 to 25.4) | 71.2 | 51.5 | 8.8 | 0.0 |
+| **Hot values** | | | | | | | |
+| Array of 1 GiB, to 8 workers of 4 slots | `broadcast` | 1.17 | 2.61 (2.6 to 2.69) | 4.08 | 18.2 † | 7.0 | 0.0 |
+| Dict of 2 GiB, on a worker of 8 slots | `lookup` | 16.2 | 21.8 (20.8 to 23.3) | **18.3** | **17.2** | | 0.0 |
+| Scoring in pure Python, likewise | `scoring` | 6.31 | 13.6 (12.1 to 13.7) | 45.2 | 43.5 | | 0.0 |
+| Nested dataclasses, likewise | `records` | 2.83 | 31.8 (30.9 to 33.8) | **8.61** | **8.94** | | 0.1 |
+| **4 nodes of one slot and 512 MiB** | | | | | | | |
+| Cumulative sum of 6 GiB | `cumsum` | 1.79 | 5.61 (5.46 to 5.64) | 13.5 | 17.4 | | 0.0 |
+| Stencil over 4.5 GiB | `overlap` | 1.57 | 3.63 (3.57 to 3.72) | 9.54 | 8.28 † | | 0.0 |
+| **The cost of a call** | | | | | | | |
+| One task, submit to result, ms | `latency` | | 1.85 (1.78 to 1.91) | 11 | **0.743** | 0.0 | 0.0 |
+| `map` of 100,000 empty tasks | `tiny-tasks` | | 4.13 (4.02 to 4.39) | 58.4 | 4.15 | 0.1 | 0.0 |
+| `scatter` of 1,000 values of 200 KB | `scatter` | | 1.51 (1.34 to 1.62) | **0.716** | **0.15** | | 0.0 |
+| A lock around a `put` and a `get`, ms | `queueing` | | 6.77 (6.72 to 6.79) | **4.14** | | | 0.0 |
+| A cluster's first nested job, `fib(5)` | `nested` | | 1.08 (1.01 to 1.35) | **0.0907** | | | 0.0 |
+
+## Version 0.4 beside 0.3
+
+The nightly graph on 64 nodes of 256 MiB, on an idle machine of 32 cores, run alternately. Every
+answer was right, and no node passed 247 MiB. The last column is the median of 1,000 calls of
+`submit(abs, i).result()` on one worker.
+
+| Version | Seconds | GiB written | One task, ms |
+|---|---|---|---|
+| 0.3, commit `886ec63` | 20.1, 15.5, 15.9 | 12.4 to 12.5 | 1.3, 1.2, 1.3 |
+| 0.4 | 18.5, 19.6, 17.9 | 14.3 to 15.1 | 2.4, 2.7, 2.1 |
+
+## The peers on a crowded host
+
+For version 0.5's table the peers ran again, with seed 2028. That machine's cores waited 5,450 s for
+their host, and ran for 8,260. The same versions took about twice as long as above, and so did most
+floors, which use no cluster. Slackwater then ran on a machine that waited 320 s and ran for 14,900,
+and whose floors were within about a tenth of those above. Setting the two side by side would have doubled
+its lead, so the table keeps the peers' earlier figures, except where they also ran on the second machine.
+
+Every answer that came was right. Rows and cells that are missing were not run, for lack of time.
+
+| Row | Dask | Frisky |
+|---|---|---|
+| `nightly` | No answer in 240 s | |
+| `join` | No answer in 120 s | |
+| `transpose` | 47.8 | No answer in 120 s |
+| `small-join` | 2.66 | 3.86 |
+| `small-sort` | 3.10 | 3.35 |
+| `tpch` | 129 | 93.7 |
+| `broadcast` | 8.90 | 33.2, over its cap |
+| `lookup` | 40.0 | 27.2 |
+| `scoring` | 90.8 | 79.2 |
+| `records` | 17.4 | 16.8 |
+| `cumsum` | 30.3 | 34.8 |
+| `overlap` | 22.3 | 18.6, over its cap |
+| `latency`, ms | 23.0 | 2.70 |
+| `tiny-tasks` | 111 | 10.1 |
+| `scatter` | 1.01 | 0.235 |
+| `queueing`, ms | 9.86 | |
+| `nested` | 0.145 | |
 
 ## Version 0.2 beside Dask
 

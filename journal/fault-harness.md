@@ -119,6 +119,12 @@ runs with a slow disk skipped `redone` altogether. It was also too narrow, as it
 follows from them. In seed 8005005 that was 34 results, and 136 tasks in all. With the scheduler's
 thresholds lowered to 2 times and 0.01 s, three of four seeds with a slow disk fail both checks.
 
+Runs with no wire at first allowed a second run only on another machine, and seed 8007701 broke that. The
+check was wrong: beside a slow disk the new copy is in memory, and nothing promises another machine. But
+dropping the clause also excused a task that was cut short and started again on the sick machine. The
+check now asks that the first run had finished, and for the documented wait where little is on the disk.
+The wire's check had excused small results, which are never made again for this.
+
 The scheduler was looser than the docs too. It remade a result's inputs from any slow machine, even from
 memory behind a slow link that held up no exchange. Limiting that changed no figure of the five
 scenarios of `benchmarks.placement` that have a slow disk or link.

@@ -102,8 +102,8 @@ machines' time. The last two runs of the first, second and fifth rows were made 
 
 Both designs had been chosen on one machine, where links are neither encrypted nor slow. Each change's gain by itself
 is within the spread. So `sessions` is twice as fast as in 0.4 on one machine, where the disk limits it, and about level
-on these, where each machine moves about 5 GiB over a link of 100 to 250 MiB/s. Packing sections for such links is the
-next thing to try. `join` and `anomalies` were not run here.
+on these, where each machine moves about 5 GiB over a link of 100 to 250 MiB/s. We then
+[packed sections](packed-sections.md), and found that links were not the limit. `join` and `anomalies` were not run here.
 
 **With one machine cut off** after about 17 s, it took 33.5 s, or 1.15 times as long, and the fullest node had 1,962 MiB.
 The second cut came as the job ended, so the cost of two is still not known.

@@ -69,3 +69,5 @@ the kernel's, clearing pages for numpy's temporary arrays. An allocator for nump
 blocks for reuse gained nothing (1.9 s against 1.8, and 4.9 against 4.1), and was dropped. The rest
 is a dozen passes over all tasks or edges. Starting much sooner means sending tasks before the whole
 graph has been read, when their uses and chains aren't yet known.
+
+Later work on both is in [Sending a large graph](sending-large-graphs.md).

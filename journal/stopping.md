@@ -24,7 +24,7 @@ void" from one after which it should save what it has. A kill is what every stor
 
 The worker looks in `/proc` for a file that is open to write and has changed since the task began.
 That costs a running task nothing. The times only choose between two safe ends, so a wrong guess
-costs slot time, or leaves a file as a crash would. The table is in `docs/failures.md`.
+costs slot time, or leaves a file as a crash would. The table is in `docs/reference/failures.md`.
 
 A stopped run that waits for a lock or a queue is not spared for what its process keeps. It would
 take a value, and might then be killed with it.

@@ -104,4 +104,4 @@ Both failures above are gone: 2,700,000 twice, and 200 rows in 29 s, as in versi
 - A task that found the tail of an idle worker's lease called the jury at once, and a short delay
   could have killed it. An idle worker now drops a short lease.
 
-[The manual](../docs/failures.md#leases) lists what truces do not cover.
+[The manual](../docs/reference/failures.md#leases) lists what truces do not cover.

@@ -31,7 +31,7 @@ from slackwater.core.scheduler import tuning as scheduler_tuning
 from slackwater.core.scheduler.again import rescue
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.running import saving, transitions
-from slackwater.core.state import keymap
+from slackwater.core.state import history, keymap
 from slackwater.protocol.clients import Unpublish
 
 MEDDLING_SECONDS = 30.0
@@ -173,6 +173,10 @@ def _thin_slices(seed: int) -> ExitStack:
         (scheduler_tuning, "SHELVING_TASKS", [0, 250_000]),
         (scheduler_tuning, "LEAST_SHELVED_BYTES", [1]),
         (tuning, "SENT_AT_ONCE", [1, 4_000]),
+        (history, "DELETED_AT_ONCE", [1, 2_000]),
+        (tuning, "EXPRESS_SHARE", [1 / 3, 1 / 128]),
+        (tuning, "EXPRESS_LOAD", [0.0]),
+        (tuning, "SLOTS_AT_ONCE", [1, 512]),
     ):
         patches.enter_context(patch.object(module, name, random.choice(values)))
     return patches

@@ -6,10 +6,17 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
+- [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
+- [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
+- [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
+- [A worker's brief reconnection can still end a gang, rarely](reconnection-rarely-ends-a-gang.md)
+- [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
+- [A script's output can be empty after a full state disk](script-output-is-lost-after-a-full-disk.md)
+- [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
+- [Tasks that finish while the state disk is full silently run again](unrecorded-finishes-run-again.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
@@ -36,6 +43,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 
 ## Fixed
 
+- [A teardown without rows, or one that moves or deletes objects, wipes another's rows](a-teardown-without-rows-wipes-a-key.md)
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
@@ -114,6 +122,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
 - [A damaged row of the history stopped a crashed scheduler's start](damaged-history-stops-a-start.md)
+- [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
@@ -126,6 +135,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
+- [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
 - [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
 - [A replaced task process tears down a plugin that is still in use](early-teardown-breaks-live-plugin.md)
@@ -514,6 +524,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
 - [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
+- [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
@@ -527,6 +538,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`Bag.to_delayed()` holds a whole generator in memory, though its one user would stream it](to-delayed-drains-streams.md)
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
 - [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
+- [A finished export is cleared again after a full state disk and a restart](told-work-reruns-after-a-full-disk.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
@@ -542,6 +554,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
+- [Means and shuffled frames that 0.1 had finished could not be made again](upgrade-loses-results-of-0-1.md)
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)

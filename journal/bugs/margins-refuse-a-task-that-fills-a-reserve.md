@@ -8,6 +8,4 @@ Status: fixed
 - **Fix:** The sum that the worker reads narrows it at once. That task can then ask for at most about 216 MiB.
 - **Test:** `tests/runtime/test_gate.py`
 
-The gate's margin still counts against a denied task. One that filled 188 MiB in this way held 202, and
-was refused about once in 50 runs, before the fix and after. That margin fades in 100 ms, so the worker
-could wait for it. But a task that is too large would then go on with no margin, close to the cap.
+The gate's margin [still counts](sudden-growth-is-refused.md) against a denied task.

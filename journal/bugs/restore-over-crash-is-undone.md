@@ -6,7 +6,7 @@ Status: fixed
 - **Showed as:** The scheduler had the later values, or called the backup damaged.
 - **Cause:** SQLite applied the crash's log to the restored journal.
 - **Fix:** A clean stop notes in `written` that there is no log. A log beside that note is refused,
-  before SQLite opens it. A backup that was made while paused brings its own log. docs/backups.md
+  before SQLite opens it. A backup that was made while paused brings its own log. docs/guides/backups.md
   says how to restore. A backup from 0.3 has no such note.
 - **Cost:** none
 - **Test:**

@@ -10,4 +10,4 @@ Status: fixed
   a logger does not count.
 - **Cost:** A task that reads the worker's name makes one more Python call.
 - **Test:**
-  `tests/cluster/test_plugin_losses.py::test_only_a_name_that_was_the_workers_and_not_just_logged_is_shared`
+  `tests/cluster/test_teardown_servers.py::test_an_unknown_server_needs_a_scope_and_no_shared_name`

@@ -9,9 +9,11 @@ Status: fixed
 - **Cause:** The old module left `sys.modules`, but the library still referred to it.
 - **Fix:** A process that has run tasks ends rather than hide a module that it has, so the library is
   imported afresh, as for a job's packages. That can't help with what set-up imported, which every fork
-  inherits. There the old module mirrors the new one, which gives Dask's answer. A real reload could not
-  be undone for another user's task. Folders and the standard library are not mirrored.
-- **Cost:** A fork. A mirrored upload is imported before its user's first task in each process, and fails
+  inherits. There the upload is run in the old module, as in Dask, and its globals are swapped back for another
+  user's task. Folders and the standard library are not reloaded.
+- **Tried first:** the old module passed its attributes on to a new one. But old functions use their globals
+  directly, so what a setter that the library had taken by `from` stored, nothing else saw.
+- **Cost:** A fork. Such an upload is imported before its user's first task in each process, and fails
   that user's tasks by name if it can't be.
 - **Test:** `tests/cluster/test_kits.py::test_an_upload_reaches_a_library_that_an_earlier_task_imported`,
-  and the two after it
+  and the five after it

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 
 from slackwater import bridge, unsupported
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 __all__ = [
     "CancelledError",

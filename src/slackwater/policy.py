@@ -1,4 +1,4 @@
-"""The public interface for writing a memory policy. See docs/memory.md."""
+"""The public interface for writing a memory policy. See docs/reference/memory.md."""
 
 from slackwater.core.replicas.exposure import Exposure
 from slackwater.core.replicas.interface import (

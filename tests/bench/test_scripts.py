@@ -21,6 +21,7 @@ TINY = {
         "slackwater --workers 1 --gb 0.0002 --parts 2 --rounds 1 --libraries lightgbm",
         "",
     ),
+    "bystander": ("", "LARGE = 100"),
     "churn": ("", "SCENARIOS = {'tiny': Churn(partial(shapes.nightly, parts=8), 15.0)}"),
     "client_cost": ("--sizes 100", ""),
     "dashboard_cost": ("--nodes 1 --keep-mib 4 --pairs 1", ""),

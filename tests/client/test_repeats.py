@@ -43,7 +43,7 @@ def test_repeated_arguments(fleet, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(Transfers, "put", lambda it, these: sent.extend(these) or put(it, these))
-        patch.setattr(client.session, "job_for_calls", lambda name: 1_000)
+        patch.setattr(client.session.jobs, "for_calls", lambda name: 1_000)
         patch.setattr(client.session.repeats, "forget", lambda older_than=0: None)
         futures = [client.submit(spoil, {"step": n}, np.full(20_000, 0.5), 0) for n in range(20)]
         assert client.gather(futures) == [(20_000 * (n + 0.5), 0) for n in range(20)]
@@ -72,7 +72,7 @@ def test_an_upload_that_may_be_sent_again_is_as_it_was_at_its_call(linked, monke
 
 def test_no_call_shares_what_was_refused_or_is_another_jobs(linked, monkeypatch):
     (scheduler, client), array = linked, np.zeros(20_000)
-    monkeypatch.setattr(client.session, "job_for_calls", {"add": 1, "neg": 2}.get)
+    monkeypatch.setattr(client.session.jobs, "for_calls", {"add": 1, "neg": 2}.get)
     monkeypatch.setattr(client.session.repeats, "forget", lambda older_than=0: None)
     scheduler.put_error = "no room"
     assert all(client.submit(add, array, n).exception(30) for n in range(2))

@@ -1,11 +1,11 @@
-"""The commands of docs/backups.md, run as they are printed."""
+"""The commands of docs/guides/backups.md, run as they are printed."""
 
 import os
 import re
 import subprocess
 from pathlib import Path
 
-PAGE = Path(__file__).parents[2] / "docs" / "backups.md"
+PAGE = Path(__file__).parents[2] / "docs" / "guides" / "backups.md"
 
 
 def _run(fleet, block, backup, state):

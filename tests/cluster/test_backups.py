@@ -52,7 +52,7 @@ def check(fleet, count):
 
 
 def test_the_documented_commands_back_up_a_busy_scheduler_and_restore_it(fleet):
-    page = (HERE.parents[1] / "docs" / "backups.md").read_text()
+    page = (HERE.parents[1] / "docs" / "guides" / "backups.md").read_text()
     back_up, restore = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     with writing(fleet.start(workers=0)) as done:
         names = {"STATE": fleet.state, "BACKUP": fleet.folder / "the backup"}

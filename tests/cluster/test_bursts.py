@@ -9,8 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from slackwater import TaskMemoryError
 from slackwater.runtime.measures import anonymous_memory, process_tree
 from tests.cluster.rig import MIB, Rig
+
+POPULATE_WRITE = 23
 
 
 def make_burst():
@@ -47,3 +50,25 @@ def test_nor_does_one_that_takes_more_than_there_is():
             task, deadline = rig.on("0", make_burst(), 20 * MIB), time.monotonic() + 120
             while not task.done():  # the rig's own looks are too far apart
                 assert sum(map(anonymous_memory, pids)) <= rig.cap and time.monotonic() < deadline
+
+
+def make_large_task():
+    def hold(mib, suddenly):
+        """Fills its last part in one call, as many threads may between two of the gate's ticks."""
+        held = [b"x" * MIB for _ in range(mib - suddenly)]
+        reserve = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE)
+        reserve.madvise(POPULATE_WRITE, 0, suddenly * MIB)
+        return len([*held, b"x" * MIB])
+
+    return hold
+
+
+_REFUSED = pytest.mark.xfail(
+    strict=False, raises=TaskMemoryError, reason="journal/bugs/sudden-growth-is-refused.md"
+)
+
+
+@pytest.mark.parametrize("suddenly", [0, pytest.param(20, marks=_REFUSED)])
+def test_a_task_that_fits_is_not_refused_for_how_fast_it_grew(suddenly):
+    with Rig(1) as rig:
+        assert rig.on("0", make_large_task(), 184, suddenly).result(120)

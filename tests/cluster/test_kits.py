@@ -124,10 +124,10 @@ def test_an_installed_library_keeps_no_earlier_version_of_an_uploaded_file(fleet
     assert next(turns("library")) == rates
 
 
-RATES = "RATE = {}\ndef rate(): return RATE"
+RATES = "RATE = {}\ndef rate(): return RATE\ndef put(rate): global RATE; RATE = rate"
 LIBRARY = """
 import rates
-from rates import RATE, rate
+from rates import RATE, put, rate
 def look(): return rates.RATE, rate(), RATE
 """
 
@@ -176,6 +176,55 @@ def test_an_edit_reaches_a_library_that_set_up_imported_with_the_earlier_upload(
     upload_rates(fleet, client, 2)
     assert client.submit(look).result(60) == (2, 2, 1)
     assert [*client.run(look).values()] == [(2, 2, 1)]
+
+
+def test_a_module_that_an_upload_replaces_has_one_set_of_globals_for_each_user(fleet):
+    def change(rate):
+        library, rates = __import__("library"), __import__("rates")
+        library.put(rate)
+        return rates.RATE, rates.rate(), library.rate()
+
+    look = install_library(fleet)
+    fleet.start(1, flags=["--preload=library"])
+    ann, bob = fleet.client(name="ann"), fleet.client(name="bob")
+    upload_rates(fleet, ann, 1)
+    assert ann.submit(change, 5).result(60) == (5, 5, 5)
+    assert [*ann.run(change, 6).values()] == [(6, 6, 6)]
+    assert bob.submit(look).result(60) == (0, 0, 0)
+    assert [*bob.run(look).values()] == [(0, 0, 0)]
+    assert [*ann.run(look).values()] == [(6, 6, 0)]
+
+
+def test_a_plugin_is_set_up_with_the_upload_that_replaced_a_librarys_module(fleet):
+    def note():
+        library = __import__("library")
+        library.seen = library.look()
+        __import__("rates").put(5)
+
+    look, client = install_library(fleet), fleet.start(1, flags=["--preload=library"])
+    assert client.submit(look).result(60) == (0, 0, 0)
+    upload_rates(fleet, client, 1)
+    client.register_worker_callbacks(note)
+    both = client.submit(lambda: (__import__("library").seen, look()))
+    assert both.result(60) == ((1, 1, 0), (5, 5, 0))
+
+
+def test_an_archive_replaces_the_parts_of_a_package_that_set_up_imported(fleet):
+    def look():
+        shop = __import__("library").shop
+        return shop.RATE, shop.rates.RATE, shop.taxes.RATE
+
+    for rate, folder in enumerate([fleet.folder / "shop", fleet.folder / "new" / "shop"]):
+        folder.mkdir(parents=True)
+        (folder / "__init__.py").write_text("from . import rates\nRATE = rates.RATE")
+        for name in "rates.py", "taxes.py":
+            (folder / name).write_text(RATES.format(rate))
+    (fleet.folder / "library.py").write_text("import shop.taxes")
+    ann, bob = fleet.start(1, flags=["--preload=library"]), fleet.client(name="bob")
+    ann.upload_file(shutil.make_archive(str(folder.parent), "zip", folder.parent))
+    for client, rate in (ann, 1), (bob, 0), (ann, 1):
+        assert client.submit(look, pure=False).result(60) == (rate,) * 3
+        assert [*client.run(look).values()] == [(rate,) * 3]
 
 
 def test_a_projects_folder_is_on_the_path_and_keeps_its_programs(cluster, tmp_path):

@@ -2,12 +2,8 @@
 
 import contextlib
 import importlib
-import logging
 import os
 import pickle
-import socket
-import subprocess
-import sys
 import urllib.request
 import uuid
 
@@ -345,92 +341,3 @@ def test_no_teardown_replaces_anothers_rows_in_another_store(fleet):
         with loss_if("ab"):
             client.unregister_worker_plugin("plugin")
         assert list(store.objects.values()) in ([b"a"], [b"b"])
-
-
-@pytest.mark.parametrize("declared", [None, "process"])
-def test_rows_that_an_unknown_server_gets_under_the_workers_name_need_a_scope(fleet, declared):
-    class Setting(Saving):
-        scope = declared
-
-        def teardown(self, worker):
-            with socket.create_connection(place) as server:
-                server.sendall(f"SET {worker.name} {self.rows}".encode())
-
-    client = fleet.start(1)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        place = listener.getsockname()
-        client.register_plugin(Setting(None))
-        gather(client, "a", "b")
-        refused = pytest.raises(TeardownError, match="share that name")
-        with contextlib.nullcontext() if declared else refused:
-            client.unregister_worker_plugin("plugin")
-
-
-@pytest.mark.parametrize("keeps_name", [False, True])
-def test_only_a_name_that_was_the_workers_and_not_just_logged_is_shared(fleet, keeps_name):
-    class Inserting(Saving):
-        def setup(self, worker):
-            super().setup(worker)
-            logging.getLogger("audit").info("set up on %s at %s", worker.name, worker.address)
-            self.id = f"rows-{worker.name}" if keeps_name else "rows"
-
-        def teardown(self, worker):
-            print(f"{worker.name} is leaving", worker)
-            with socket.create_connection(self.address) as server:
-                server.sendall(str({"id": self.id, "name": self.rows}).encode())
-
-    client, plugin = fleet.start(1), Inserting(None)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        plugin.address = listener.getsockname()
-        client.register_plugin(plugin)
-        gather(client, "a", "b")
-        refused = pytest.raises(TeardownError, match="share that name")
-        with refused if keeps_name else contextlib.nullcontext():
-            client.unregister_worker_plugin("plugin")
-
-
-def test_a_teardown_may_print_the_workers_name(fleet):
-    class Printing(Saving):
-        def teardown(self, worker):
-            with path.open("a") as file:
-                print(worker.name, *self.rows, file=file)
-
-    client, path = fleet.start(1), fleet.folder / "rows"
-    client.register_plugin(Printing(None))
-    gather(client, "a", "b")
-    client.unregister_worker_plugin("plugin")
-    assert {"a", "b"} <= set(path.read_text().split())
-
-
-def test_a_fixed_key_keeps_one_teardowns_rows_on_dask_too(tmp_path):
-    script = """if __name__ == "__main__":
-        import distributed as dask
-
-        class Setting(dask.WorkerPlugin):
-            def teardown(self, worker):
-                with open("key", "w") as file:
-                    file.write(str(worker.name))
-
-        local = {"processes": False, "host": "127.0.0.1", "dashboard_address": None}
-        with dask.Client(n_workers=2, protocol="tcp://", **local) as client:
-            client.register_plugin(Setting(), name="plugin")
-            client.unregister_worker_plugin("plugin")
-    """
-    subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True, timeout=120)
-    assert (tmp_path / "key").read_text() in ("0", "1")
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its commands are not read")
-def test_a_fixed_key_on_an_unknown_server_loses_no_rows_unseen(fleet):
-    class Setting(Saving):
-        def teardown(self, worker):
-            with socket.create_connection(place) as server:
-                server.sendall(f"SET rows {self.rows}".encode())
-
-    client = fleet.start(1)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        place = listener.getsockname()
-        client.register_plugin(Setting(None))
-        gather(client, "a", "b")
-        with pytest.raises(TeardownError):
-            client.unregister_worker_plugin("plugin")

@@ -9,11 +9,13 @@ from slackwater.core.scheduler import chores, events
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.scheduler.placement import tuning
 from slackwater.core.scheduler.running import transitions
+from slackwater.core.state import history
 from slackwater.core.state.records import WAITING
 from slackwater.core.worker.lingering import Lingering
 from slackwater.protocol import clients
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.tasks import Done, Erred, Run
+from slackwater.protocol.stamps import Stamps
+from slackwater.protocol.tasks import Done, Erred, Renew, Run
 from slackwater.protocol.workers import Held
 from tests.core.desk import Desk
 
@@ -146,3 +148,108 @@ def test_no_write_has_a_part_of_a_retry_without_its_number(thin):
         later = SchedulerMachine(desk.cluster.settings, 0.0, desk.journal.load(), []).cluster
         seen.add((later.tasks[root.key].failure is None, later.sessions[1].seq))
     assert seen == {(False, 1), (True, 2)}
+
+
+@pytest.mark.parametrize("error", ["", "the disk is full"])
+def test_a_large_job_leaves_the_journal_in_small_writes_unless_the_disk_fails(monkeypatch, error):
+    monkeypatch.setattr(history, "DELETED_AT_ONCE", 16)
+    desk = Desk()
+    ann = desk.client(1)
+    for _ in range(20):
+        ann.batch(*[ann.spec() for _ in range(8)])
+    desk.syncing = False
+    desk.handle(events.DiskState(1 << 40, error))
+    ann.say(clients.Goodbye())
+    desk.wait(1)
+    assert len(desk.cluster.tasks) == (0 if error else 160 - 16)
+    desk.syncing = True
+    desk.wait(1)
+    assert not desk.cluster.tasks and not desk.restarted().cluster.tasks
+
+
+def test_a_busy_scheduler_follows_only_new_work_with_its_stamp(monkeypatch):
+    monkeypatch.setattr(tuning, "LINGER_A_WORKER", 0.25)
+    desk = Desk()
+    desk.worker("old")
+    ann = desk.client(1)
+    ann.batch(*[ann.spec(options=clients.Options(workers=["old"])) for _ in range(500)])
+    desk.worker("new", process=2)
+    desk.handle(events.Tick(busy=1.0))
+    first, desk.syncing = desk.heard("old", Run)[0], False
+    desk.mail.clear()
+    ann.submit()
+    desk.handle(events.WorkerSpoke("old", [Done(first.key, 1, 1, 7, 0, 0.1)]))
+    assert desk.heard("old", Run) and desk.heard("new", Run)
+    desk.mail.clear()
+    desk.syncing = True
+    desk.handle(events.Tick(busy=1.0))
+    assert desk.heard("new", Stamps) and not desk.mail["old"]
+    desk.handle(events.WorkerSpoke("old", [Renew(0.0)]))
+    assert desk.heard("old", Stamps) == desk.heard("new", Stamps)
+
+
+def test_a_worker_is_kept_free_only_while_small_jobs_come(monkeypatch):
+    monkeypatch.setattr(tuning, "EXPRESS_SHARE", 1 / 4)
+    monkeypatch.setattr(tuning, "EXPRESS_SECONDS", 2.0)
+    desk = Desk()
+    for number, name in enumerate("abcd"):
+        desk.worker(name, process=number, slots=2)
+    ann, bob, workers = desk.client(1), desk.client(2, "bob"), desk.cluster.workers
+    ann.batch(*[ann.spec() for _ in range(2_000)])
+
+    def free_after_some_work():
+        for name, worker in [*workers.items()] * 30:
+            done = [Done(key, 1, 1, 7, 0, 0.2) for key in worker.assigned]
+            desk.handle(events.WorkerSpoke(name, done))
+        return [name for name, worker in workers.items() if not worker.assigned]
+
+    desk.wait(0.5)
+    assert free_after_some_work() == []
+    bob.submit()
+    desk.wait(0.5)
+    (free,) = free_after_some_work()
+    assert desk.machine.links.of_express_workers() == [free]
+    assert [bob.submit(), bob.submit()] == list(workers[free].assigned)
+    desk.wait(3)
+    assert free_after_some_work() == desk.machine.links.of_express_workers() == []
+
+
+def test_long_windows_are_sent_a_few_at_a_time_and_all_get_their_turn(monkeypatch):
+    monkeypatch.setattr(tuning, "LINGER_A_WORKER", 0.25)
+    desk = Desk()
+    for number in range(40):
+        desk.worker(str(number), process=number)
+    ann, workers = desk.client(1), desk.cluster.workers
+    for _ in range(10):
+        ann.batch(*[ann.spec() for _ in range(2_000)])
+    for _ in range(3):
+        desk.handle(events.Tick(busy=1.0))
+        done = [(n, [Done(k, 1, 1, 7, 0, 1e-5) for k in w.assigned]) for n, w in workers.items()]
+        desk.machine.handle(events.WorkersSpoke(done), desk.now)
+    desk.machine.ready(desk.now, behind=True)
+    served = [each for each in workers.values() if each.assigned]
+    assert 0 < len(served) < tuning.WORKERS_WHEN_BEHIND / 2
+    desk.handle(events.Tick(busy=1.0))
+    assert all(len(each.assigned) > 100 for each in workers.values())
+
+
+def test_a_job_with_one_task_for_each_slot_gets_them_all_while_small_jobs_come():
+    desk = Desk()
+    for number, slots in enumerate([64, 63, 1]):
+        desk.worker(str(number), process=number, slots=slots)
+    ann, bob, workers = desk.client(1), desk.client(2, "bob"), desk.cluster.workers
+
+    def finish(keys):
+        for name, worker in workers.items():
+            done = [Done(key, 1, 1, 7, 0, 3.0) for key in worker.assigned if key in keys]
+            desk.handle(events.WorkerSpoke(name, done))
+
+    for job in range(1, 4):
+        specs = [ann.spec() for _ in range(128)]
+        ann.batch(*specs, job=job)
+        for _ in range(4):
+            finish({bob.submit()})
+            desk.wait(0.5)
+        assert workers["2"].assigned
+        for _ in range(2):
+            finish({each.key for each in specs})

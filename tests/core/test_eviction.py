@@ -4,6 +4,10 @@ from slackwater.core.worker.eviction import Eviction
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.warming import Warming
+from slackwater.protocol.memory import Holding
+from slackwater.protocol.slots import Result
+from slackwater.protocol.tasks import Run
+from tests.core.test_admission import Busy
 
 
 def part(key, **fields):
@@ -48,3 +52,13 @@ def test_the_spill_file_grows_ahead_of_writes_but_not_past_its_limit():
         ready = max([each.offset + each.size for each in store.effects], default=0)
     assert ready <= 400 * MIB
     assert store.disk.used >= 399 * MIB  # a scrap may be left at the end of the last stretch
+
+
+def test_results_made_before_their_users_arrived_are_not_the_first_to_be_written():
+    node = Busy(slots=1)
+    for key in range(1, 41):
+        next_use, overflow = (1000 + key, 0.25) if key > 20 else (0, 0.0)
+        node.tell(Run(key, 0, b"", [], 1, MIB, 0, False, next_use, overflow=overflow, group=5))
+        node.says(0, Holding(10 * MIB, 0), Result(MIB, 7, 0.1))
+    written = [each.copy.key for each in node.take(Write)]
+    assert len(written) == 5 and min(written) > 20

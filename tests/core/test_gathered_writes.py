@@ -4,7 +4,8 @@ from concurrent.futures import Future
 
 import pytest
 
-from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.session import Session
 from slackwater.protocol.clients import Ack, Release
 from tests.core.desk import Desk
 

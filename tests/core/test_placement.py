@@ -164,6 +164,13 @@ def test_a_window_is_deeper_for_shorter_tasks():
         assert len(sent(scene.workers[0])) == 2 * depth
 
 
+def test_quick_tasks_need_not_drain_before_an_untimed_one_is_sent():
+    scene = Scene(workers=1, slots=2)
+    quick = scene.ready(*(scene.task(seconds=1e-6, size=8) for _ in range(100)))
+    untimed = scene.ready(*(scene.task(group="new") for _ in range(10)))
+    assert sent(scene.workers[0]) == [*quick, *untimed[:3]]
+
+
 def test_a_window_is_shallower_for_larger_results():
     for size, tasks in (MIB, 42), (16 * MIB, 10), (GIB, 8):
         scene = Scene(workers=1, slots=6)

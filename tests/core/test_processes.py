@@ -305,7 +305,7 @@ def test_every_task_ends_and_only_what_is_shared_stays_charged(seed):
 
 
 def test_the_diagram_shows_the_table_of_states():
-    page = (Path(__file__).parents[2] / "docs/architecture.md").read_text()
+    page = (Path(__file__).parents[2] / "src/README.md").read_text()
     diagram = page.partition("### A process's states")[2].split("```")[1]
     drawn = {tuple(line.partition(":")[0].split()[::2]) for line in diagram.splitlines()}
     named = {pair for pair in drawn if len(pair) == 2 and set(pair) <= set(State.__members__)}

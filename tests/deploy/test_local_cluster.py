@@ -116,3 +116,14 @@ def test_more_workers_than_memory_allows_are_refused(monkeypatch):
     monkeypatch.setattr(machine, "memory_limit", lambda: 1 << 30)
     with pytest.raises(ValueError, match="64 workers would get 12 MiB each"):
         LocalCluster(n_workers=64)
+
+
+def test_workers_start_while_the_scheduler_does(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import os, sys, time\nsign = {str(tmp_path / 'a worker has started')!r}\n"
+        "if 'worker' in sys.argv: open(sign, 'w').close()\n"
+        "while 'scheduler' in sys.argv and not os.path.exists(sign): time.sleep(0.01)"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    with LocalCluster(n_workers=1, memory_limit="256MiB") as cluster, Client(cluster) as client:
+        assert client.submit(abs, -1).result() == 1

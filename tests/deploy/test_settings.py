@@ -68,13 +68,13 @@ def test_flags_beat_the_environment_which_beats_the_file(tmp_path, monkeypatch):
     config = tmp_path / "settings.toml"
     config.write_text(
         '\ufeff[worker]\r\nslots = 2\r\nname = "file"\r\nmemory-limit = "1GiB"\r\n'
-        '[scheduler]\npolicies = ["spread", "trim"]\n'
+        'preload = ["a", "b"]\n[scheduler]\npolicies = ["spread", "trim"]\n'
     )
     monkeypatch.setenv("SLACKWATER_CONFIG", str(config))
     monkeypatch.setenv("SLACKWATER_SLOTS", "3")
     monkeypatch.setenv("SLACKWATER_NAME", "environment")
     monkeypatch.setenv("SLACKWATER_SCHEDULER_PORT", "9000")
-    expected = WorkerSettings(name="flag", slots=3, memory_limit=GIB)
+    expected = WorkerSettings(name="flag", slots=3, memory_limit=GIB, preload="a,b")
     assert load(WorkerSettings, {"name": "flag", "slots": None}) == expected
     assert load(SchedulerSettings, {}) == SchedulerSettings(port=9000, policies="spread,trim")
 

@@ -143,14 +143,14 @@ def test_running_what_a_worker_holds():
 class Sick(Story):
     """Worker `a` has a block of 40 MiB for an exchange. Its machine moves 3 MiB/s, for 20 s."""
 
-    def __init__(self, kind):
+    def __init__(self, kind, size=40 * MIB):
         super().__init__("sick")
         self.record.plan.nodes.extend(NodePlan(n, f"host-{n}", 1 << 28, 1, 0) for n in "ab")
         self.fault = Injected(Fault(0, kind, "a", "recovering", 20, 3 * MIB), 0, 20)
         self.record.injected.append(self.fault)
         exchange = clients.TaskSpec(ANSWER + 1, "exchange", 0, [SOURCE], b"", sections=[0])
         self.say(self.client, clients.Submit(2, 2, "job", 1, ["group"], [exchange], []))
-        self.say(self.a, workers.Done(SOURCE, 1, 40 * MIB, 77, 0, 0.1))
+        self.say(self.a, workers.Done(SOURCE, 1, size, 77, 0, 0.1))
 
     def measures(self, own, others=300):
         self.say(self.a, workers.Health(disk_rate=own * MIB))
@@ -186,20 +186,21 @@ def test_what_lies_on_a_very_slow_disk_may_be_run_again(change, is_allowed):
     assert story.broken() == ["needless-run"] * (not is_allowed)
 
 
+@pytest.mark.parametrize("is_small", [False, True])
 @pytest.mark.parametrize(
     ("waited", "others", "is_allowed"), [(6, 300, True), (2, 300, False), (6, 100, False)]
 )
 def test_little_on_a_very_slow_disk_may_be_run_again_once_a_task_has_long_waited(
-    waited, others, is_allowed
+    waited, others, is_allowed, is_small
 ):
-    story = Sick("slow-disk")
+    story = Sick("slow-disk", 512 if is_small else 40 * MIB)
     story.say(story.a, workers.Spilled([SOURCE], []))
     story.measures(9, others)
     story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
     story.now += waited
     story.tell(story.a, workers.Recall([ANSWER]))
     story.remakes(0)
-    assert story.broken() == ["needless-run"] * (not is_allowed)
+    assert story.broken() == ["needless-run"] * (is_small or not is_allowed)
 
 
 @pytest.mark.parametrize(("age", "is_allowed"), [(3, False), (6, True)])
@@ -605,6 +606,11 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
         ({"host": "b"}, False),
         ({"disk": 15}, False),
         ({"held": 0}, False),
+        ({"held": MIB}, True),
+        ({"held": MIB, "busy": "ab"}, False),  # soon read, and no worker waits
+        ({"busy": "ab"}, True),
+        ({"places": ["a at 9.5"], "starts": ["a at 1", "a at 9"]}, False),  # cut short
+        ({"places": ["a at 10", "b at 11"], "starts": ["a at 1", "b at 9"]}, False),
         ({"kind": "slow-link"}, False),
         ({"kind": "slow-link", "began": -11}, True),
         ({"kind": "slow-link", "began": -11, "held": 2 * MIB}, False),
@@ -617,7 +623,10 @@ def test_with_no_wire_a_task_runs_again_only_if_status_showed_a_rule_met(change,
     record = Record(Plan(0, "sick", nodes, []))
     record.injected.append(Injected(Fault(5, case["kind"], "a", "", 0, MIB), case["began"]))
     record.named.append(Named(8, case["host"], case["disk"], case["held"], case["held"]))
-    events = [(event, place) for place in case["places"] for event in ("started", "finished")]
-    record.executions[case["task"]] = events
+    starts = [("started", place) for place in case.get("starts", case["places"])]
+    record.executions[case["task"]] = starts + [("finished", place) for place in case["places"]]
+    for place in (f"{name} at {at}" for name in case.get("busy", "") for at in range(-9, 9)):
+        record.executions[place] = [("started", place), ("finished", place)]
     check(record)
-    assert ("redone" not in [each.check for each in record.violations]) == is_allowed
+    broken = {each.check for each in record.violations}
+    assert broken.isdisjoint({"redone", "restarted"}) == is_allowed

@@ -7,12 +7,14 @@ import dask
 import dask.array as da
 import numpy as np
 import pytest
+from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, Layer
 from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.exchanges import declaring
 from slackwater.dask_compat.expansion.reductions import Reduction
+from slackwater.graph import compile_graph
 from slackwater.system.collector import collector_paused
 
 reads = []
@@ -146,3 +148,19 @@ def test_a_view_is_summed_in_dasks_order_however_long_its_chain():
             for step in range(later_steps):
                 x = x[::-1] if step % 2 else x + 0
             assert x.compute() == x.compute(scheduler="sync")
+
+
+def test_made_tasks_can_be_freed_before_their_job_ends(machine):
+    def tasks():
+        return sum(type(each) is Task for each in gc.get_objects())
+
+    def get(expr, keys, **_):
+        before, compiled = tasks(), compile_graph(expr, list(flatten(keys)), machine.reserve)
+        values = machine.run(compiled.batches())
+        assert tasks() - before > 500
+        compiled.drop_graph()
+        assert tasks() - before < 50
+        return list(values.values())
+
+    with collector_paused():
+        assert da.ones(600, chunks=1).sum().compute(scheduler=get) == 600

@@ -1,5 +1,6 @@
 """A payload that is cast from a mould loads as what the encoder would have written."""
 
+import gc
 import math
 import pickle
 import random
@@ -8,9 +9,11 @@ import uuid
 import numpy as np
 import pytest
 from dask.task_spec import Alias, DataNode, Task, TaskRef
+from msgspec.structs import astuple
 
 from slackwater.dask_compat.private import Dict, List, Tuple
 from slackwater.graph import compile_calls, compile_graph, moulds
+from slackwater.graph.batch import BATCH_BYTES
 from slackwater.graph.encoding import Encoder
 
 PLAIN = [
@@ -98,11 +101,21 @@ def test_random_tasks_are_the_same_without_moulds(machine, monkeypatch, batches)
                 yield ascii((task, batch.groups[task.group]))
         yield values
 
-    casts, add_cast = [], Encoder.add_cast
-    monkeypatch.setattr(Encoder, "add_cast", lambda *given: casts.append(1) or add_cast(*given))
+    written, add_task, casts = [], Encoder.add_task, 0
+    monkeypatch.setattr(Encoder, "add_task", lambda *given: written.append(1) or add_task(*given))
     for seed in range(60):
-        assert list(encoded(seed, 1)) == list(encoded(seed, math.inf)), seed
-    assert len(casts) > 1_000
+        written.clear()
+        with_moulds, uncast = list(encoded(seed, 1)), len(written)
+        assert with_moulds == list(encoded(seed, math.inf)), seed
+        casts += len(written) - 2 * uncast
+    assert casts > 1_000
+
+
+def test_a_run_of_cast_tasks_ends_with_its_batchs_bytes(machine):
+    graph = {("x", at): Task(("x", at), shown, *["text" * 64] * 40) for at in range(1_000)}
+    batches = list(compile_graph(graph, list(graph), machine.reserve).batches())
+    sizes = [sum(len(task.payload) for task in batch.tasks) for batch in batches]
+    assert BATCH_BYTES <= max(sizes) < BATCH_BYTES + moulds.MOST_FILLING
 
 
 @pytest.mark.parametrize("count", [100, 200, 600])
@@ -114,3 +127,11 @@ def test_calls_with_more_than_an_outline_holds(machine, count, kind):
     values = machine.run(compile_calls(lambda *each: each, calls, machine.reserve))
     expected = list(map(str, range(count))) if kind == "futures" else given
     assert list(values.values()) == [(*expected, at) for at in range(5)]
+
+
+def test_cast_tasks_bring_no_full_collection_nearer(machine):
+    """One would walk the user's whole graph."""
+    graph = {("x", at): Task(("x", at), shown, at) for at in range(3_000)}
+    compiled = compile_graph(graph, list(graph), machine.reserve)
+    tasks = [task for batch in compiled.batches() for task in batch.tasks]
+    assert sum(gc.is_tracked(part) for task in tasks for part in (task, *astuple(task))) < 20

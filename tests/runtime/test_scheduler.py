@@ -28,6 +28,7 @@ from slackwater.runtime import StartError
 from slackwater.runtime import scheduler as driver
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.serving import stop_on_error
+from slackwater.runtime.spare_rows import SpareRows
 
 TOKEN = "a token for tests"
 FRAMES = Decoder(list[clients.ToClient])
@@ -58,17 +59,30 @@ async def expect(channel, wanted, seconds=10):
                     return message
 
 
+def leader_without_a_disk():
+    """Its writes reach only its spare rows."""
+
+    def write(number, rows):
+        leading.spare.apply(rows)
+        asyncio.get_running_loop().call_soon(leading.confirm, number)
+
+    leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []), is_certain=True)
+    leading.wants_write, leading.write, leading.spare = False, write, SpareRows()
+    leading.error, leading.standby_joined, leading.stop_marking = "", asyncio.Event(), lambda: None
+    return leading
+
+
 @pytest.fixture
 def play(tmp_path):
-    async def main(journal, story):
-        await (running := Running()).start(tmp_path, journal)
+    async def main(journal, story, leading):
+        await (running := Running()).start(tmp_path, journal, leading)
         await story(running)
         if not running.stopped.done():
             running.stopped.set_result(None)
             await running.life
 
     with contextlib.closing(Journal(tmp_path)) as journal:
-        yield lambda story: uvloop.run(main(journal, story))
+        yield lambda story, leading=None: uvloop.run(main(journal, story, leading))
     gc.unfreeze()
 
 
@@ -174,10 +188,7 @@ def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
 def test_a_leader_that_stops_marks_nothing_after_its_standbys_links_close(tmp_path, monkeypatch):
     order, close = [], Listener.close
     monkeypatch.setattr(Listener, "close", lambda self: (order.append("close"), close(self)))
-    leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []), is_certain=True)
-    leading.wants_write = False
-    leading.write = lambda number, _: asyncio.get_running_loop().call_soon(leading.confirm, number)
-    leading.error, leading.standby_joined = "", asyncio.Event()
+    leading = leader_without_a_disk()
     leading.stop_marking = lambda: order.append("stop marking")
 
     async def main(journal):
@@ -228,8 +239,8 @@ def test_a_bad_upload_closes_only_its_own_link(play):
     play(story)
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_a_shelved_result_is_read_from_the_journal(play, monkeypatch, is_damaged):
+@pytest.mark.parametrize("whole_in", ["journal", "spare rows", None])
+def test_a_shelved_result_is_read_from_any_whole_row(play, monkeypatch, whole_in):
     monkeypatch.setattr(tuning, "SHELVING_TASKS", 0)
     key, data = 1 << COUNTER_BITS, bytes(range(200))
     checksum = as_checksum(xxhash.xxh3_64_intdigest(data))
@@ -253,11 +264,11 @@ def test_a_shelved_result_is_read_from_the_journal(play, monkeypatch, is_damaged
         await until(lambda: tasks[key].result.is_shelved)
         ann.send([clients.Want(2, [key])])
         await until(lambda: tasks[key].result.ready)
-        if is_damaged:
+        if whole_in != "journal":
             await running.journal.flush([(Shelf.FACTS, key, None)])
         reader = await connect(running.address, TOKEN, Purpose.DATA)
         reader.send(Get([(key, checksum)]))
-        if is_damaged:
+        if not whole_in:
             await until(lambda: tasks[key].failure)
             assert "damaged" in tasks[key].failure.text
         else:
@@ -265,4 +276,4 @@ def test_a_shelved_result_is_read_from_the_journal(play, monkeypatch, is_damaged
             await reader.receive_into(memoryview(got := bytearray(len(data))))
             assert got == data
 
-    play(story)
+    play(story, leader_without_a_disk() if whole_in == "spare rows" else None)

@@ -3,36 +3,66 @@
 import asyncio
 import random
 import socket
+from functools import partial
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from msgspec.msgpack import Decoder
 from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import MIB
 from slackwater.config.settings import WorkerSettings
-from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.effects import Copy, Gather
 from slackwater.core.worker.events import Doubted
 from slackwater.core.worker.extents import Extents
 from slackwater.exchange import rows, steps
-from slackwater.net.blobs import announced_size
+from slackwater.net.blobs import announced_size, send_slowly
 from slackwater.net.bulk import Threads
+from slackwater.net.certificate import make_certificate
 from slackwater.net.channel import wrap
+from slackwater.net.links import Pool
+from slackwater.net.listener import listen
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.exchanges import GetSections
+from slackwater.protocol.exchanges import GetSections, Stretch
 from slackwater.runtime import sections
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.gathering import Gathering
+from slackwater.runtime.packed_sections import as_stretch, receive_stretches
+from slackwater.runtime.relay import Relay
 from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.thrift import LinkThrift
+from slackwater.system.packing import NARROWED, Garbled, Series
+
+
+def numbers(rng, size):
+    return np.random.default_rng(rng.getrandbits(32)).integers(999, size=size // 8).tobytes()
+
+
+def text(rng, size):
+    return b"".join(rng.choices([rng.randbytes(29) for _ in range(9)], k=size // 29))
+
+
+def mixed(rng, size):
+    return rng.choice([numbers, text, random.Random.randbytes])(rng, size)
+
+
+async def linked():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        ours = await wrap(socket.create_connection(server.getsockname()))
+        return ours, await wrap(server.accept()[0])
 
 
 class Holder:
-    def __init__(self, folder, seed):
+    def __init__(self, folder, seed, fill=random.Random.randbytes):
         rng, space, self.arena = random.Random(seed), Extents(1 << 30), Arena(256 * MIB)
         spill = SpillFile(WorkerSettings(spill_dir=str(folder)), self.arena)
-        self.blocks, self.copies, self.events = [], [], []
+        self.blocks, self.copies, self.events, self.crossed = [], [], [], []
         self.sections = sections.Sections(
             256 * MIB, self.arena, spill, lambda key, _: self.copies[key], self.events.append, int
         )
         for key in range(30):
-            items = [rng.randbytes(rng.randrange(rng.choice([99, 9_999, 599_999]))) for _ in "abc"]
+            items = [fill(rng, rng.randrange(rng.choice([99, 9_999, 599_999]))) for _ in "abc"]
             data = steps.divide(rows.chunks(rng.sample(range(4), 3), items), key, 4).tobytes()
             at, checksum = space.allocate(len(data)), as_checksum(xxh3_64_intdigest(data))
             copy = Copy(key, len(data), checksum, offset=at, disk=at, ready=True)
@@ -54,17 +84,22 @@ class Holder:
         await self.sections.copy(pieces, memoryview(got := bytearray(size)))
         return got
 
-    async def served(self, section, checked):
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            ours = await wrap(socket.create_connection(server.getsockname()))
-            theirs = await wrap(server.accept()[0])
+    async def served(self, section, checked, worth=0.0):
+        ours, theirs = await linked()
         ours.threads = theirs.threads = Threads(1)
 
         async def receive():
-            await ours.receive_into(memoryview(got := bytearray(await announced_size(ours))))
+            view = memoryview(got := bytearray(await announced_size(ours)))
+            if worth:
+                arriving = sections.blocks.Arriving(view)
+                (thrift := LinkThrift(1)).note = self.crossed.append
+                await receive_stretches(ours, view, arriving.seen, thrift)
+                assert arriving.is_intact
+            else:
+                await ours.receive_into(view)
             return got
 
-        request = GetSections(section, self.wanted, checked=checked)
+        request = GetSections(section, self.wanted, checked=checked, worth=worth)
         try:
             return (await asyncio.gather(receive(), self.sections.serve(theirs, request)))[0]
         finally:
@@ -91,6 +126,154 @@ def test_sections_come_whole_though_blocks_leave_memory_meanwhile(tmp_path, monk
     monkeypatch.setattr("slackwater.net.bulk.THREADED_BYTES", MIB // 8 if seed else 99 * MIB)
     monkeypatch.setattr(sections, "move_ranges", evict_and_move)
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_packed_sections_are_the_plain_ones(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr("slackwater.system.packing.TRIED_EVERY", seed * MIB // 2)
+    holder = Holder(tmp_path, seed, mixed)
+
+    async def main():
+        for section, worth in enumerate([1.0, 1e-8, 1e-9, 1e-15]):
+            expected = steps.section(holder.blocks, section)
+            assert await holder.served(section, section % 2 == 1, worth) == expected
+            assert await holder.served(section, False) == expected
+        holder.wanted = []
+        assert await holder.served(0, False, 1.0) == b""
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(
+    ("fill", "worth", "shrinks"),
+    [(numbers, 1.0, True), (text, 1.0, True), (numbers, 1e-15, False), (text, 1e-15, False)],
+)
+def test_sections_are_packed_only_where_that_pays(tmp_path, fill, worth, shrinks):
+    holder = Holder(tmp_path, 0, fill)
+    size = len(asyncio.run(holder.served(1, False, worth)))
+    assert sum(holder.crossed) < size / 2 if shrinks else sum(holder.crossed) > size * 0.8
+
+
+@pytest.mark.parametrize(
+    "stretch",
+    [
+        Stretch(0, []),
+        Stretch(101, []),
+        Stretch(100, [(99, 99)]),
+        Stretch(100, [(50, 60), (50, 40)]),
+        Stretch(100, [(100, 0)]),
+        Stretch(100, [(100, 50)]),
+        Stretch(100, [(100, NARROWED + 50)]),
+    ],
+)
+def test_a_garbled_stretch_breaks_off_its_request(stretch):
+    async def main():
+        ours, theirs = await linked()
+        theirs.send(stretch)
+        theirs.write(b"\xff" * 101)
+        try:
+            await receive_stretches(ours, memoryview(bytearray(100)), int, LinkThrift(1))
+        finally:
+            ours.abort()
+            theirs.abort()
+
+    with pytest.raises(Garbled):
+        asyncio.run(main())
+
+
+@pytest.mark.parametrize("route", ["near", "far", "broken once", "relayed"])
+def test_only_a_direct_link_to_another_machine_is_packed(tmp_path, monkeypatch, route):
+    monkeypatch.setattr("slackwater.net.handshake.is_local", lambda _: route == "near")
+    holder, arena, worths = Holder(tmp_path, 0, numbers), Arena(64 * MIB), []
+    expected, head = steps.section(holder.blocks, 1), sections.blocks.GATHERED_HEAD
+    breaks, encode = {"broken once": 1, "relayed": 2}.get(route, 0), sections.as_stretch
+    relay = Relay.__new__(Relay)
+    relay._machine, relay._pool = SimpleNamespace(is_worker=bool), Pool("token", 0)
+
+    async def encode_or_break(channel, *arguments):
+        if len(worths) <= breaks and channel.reused:
+            raise ConnectionError("after one stretch")
+        channel.reused = True
+        return await encode(channel, *arguments)
+
+    async def hold(channel, _):
+        channel.threads, request = Threads(1), await channel.receive(Decoder(GetSections))
+        worths.append(request.worth > 0)
+        await holder.sections.serve(channel, request)
+
+    async def pass_on(channel, _):
+        await relay._send_sections(channel, await channel.receive(Decoder(GetSections)))
+
+    async def main():
+        ends = [
+            await listen("127.0.0.1", 0, "token", h, max_connections=9) for h in (hold, pass_on)
+        ]
+        for each in ends:
+            each.use_certificate(make_certificate())
+        address, leader = (f"tcp://127.0.0.1:{each.port}" for each in ends)
+        ended, schedulers = asyncio.Future(), SimpleNamespace(leader=leader)
+        gathering = Gathering(0, 1, arena, None, Threads(1), schedulers, "token", ended.set_result)
+        copy = Copy(99, head + len(expected), 0, offset=0)
+        gathering.start(Gather(copy, 1, [(address, holder.wanted)]))
+        try:
+            assert (await ended).intact
+        finally:
+            for each in ends:
+                each.close()
+
+    monkeypatch.setattr(sections, "as_stretch", encode_or_break)
+    asyncio.run(main())
+    assert arena.view(head, len(expected)) == expected
+    assert worths == [True] * breaks + [route in ("far", "broken once")]
+
+
+def test_a_slow_disk_shows_life_between_stretches_and_is_not_taken_for_a_slow_link():
+    got, thrift, timed = bytearray(2 * MIB), LinkThrift(1), []
+
+    async def main():
+        (ours, theirs), first_came = await linked(), asyncio.Event()
+
+        async def disk():
+            yield memoryview(b"a" * MIB)
+            await first_came.wait()
+            timed.append(thrift.arriving.seconds)
+            heard = ours.last_heard
+            while ours.last_heard == heard and not ours.closed:
+                await asyncio.sleep(0.05)
+            timed.append(thrift.arriving.seconds)
+            yield memoryview(b"b" * MIB)
+
+        async def receive():
+            assert await announced_size(ours) == len(got)
+            await receive_stretches(ours, memoryview(got), lambda _: first_came.set(), thrift)
+
+        encode = partial(as_stretch, theirs, Series(), 1.0)
+        await asyncio.gather(receive(), send_slowly(theirs, len(got), disk(), encode))
+        ours.abort()
+        theirs.abort()
+
+    asyncio.run(main())
+    assert got == b"a" * MIB + b"b" * MIB
+    assert timed[0] == timed[1] > 0
+
+
+def test_the_slower_and_busier_the_links_the_more_a_byte_is_worth(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: clock.now, now=0.0)
+    monkeypatch.setattr("slackwater.runtime.thrift.time", clock)
+    monkeypatch.setattr("slackwater.runtime.rates.time", clock)
+    thrift = LinkThrift(cores=4)
+
+    def worth_of_a_mib(seconds, idle):
+        for _ in range(9_000):
+            with thrift.arriving, thrift.arriving:
+                clock.now += seconds
+                thrift.note(MIB)
+            clock.now += idle
+        return thrift.worth * MIB
+
+    assert worth_of_a_mib(0.01, idle=0) == pytest.approx(0.04, 0.01)
+    assert worth_of_a_mib(0.01, idle=0.09) == pytest.approx(0.01, 0.01)
+    assert worth_of_a_mib(0.002, idle=0) == pytest.approx(0.008, 0.01)
 
 
 def test_a_holder_that_is_asked_to_check_finds_its_damaged_block(tmp_path):

@@ -106,6 +106,24 @@ def test_all_that_is_news_comes_in_order_and_then_the_close(play, monkeypatch, k
     play(story)
 
 
+def test_an_express_workers_report_passes_older_ones(play, monkeypatch):
+    async def story(desk):
+        peers = [await desk.join() for _ in range(3)]
+        first, second, express = (link for _, link in peers)
+        desk.links.read_first, board = [express], desk.links.board
+        await desk.until(lambda: board.first)
+        for count, (channel, _) in enumerate(peers):
+            channel.send([workers.Declined(1)])
+            async with asyncio.timeout(20):
+                while len(board._unread) == count:
+                    await asyncio.sleep(0.001)
+        assert [link for link, _ in board.take().spoke] == [express, first, second]
+
+    monkeypatch.setattr(worker_links, "FEW_WORKERS", 3)
+    monkeypatch.setattr(worker_links, "FEW_ENCRYPTED", 3)
+    play(story)
+
+
 def test_mail_comes_before_the_close_and_a_refused_worker_is_not_heard(play):
     async def story(desk):
         channel, link = await desk.join()

@@ -1,12 +1,14 @@
 """Sets that their own members lead back to, and sets that fill much of a worker."""
 
+import math
+import random
 import subprocess
 import sys
 import tracemalloc
 
 import pytest
 
-from slackwater.serialization import deserialize, serialize
+from slackwater.serialization import deserialize, meanings, native, records, serialize
 
 SCRIPT = """
 import dataclasses, enum, sys, typing
@@ -66,3 +68,33 @@ def test_a_large_set_needs_no_second_table(is_changed):
         tracemalloc.stop()
     assert list(again) == list(members)
     assert storing < table and loading - kept < table
+
+
+def random_sets(seed):
+    draw = random.Random(seed)
+    kinds = [int, str, float, lambda n: n << 70, lambda n: b"%d" % n, lambda n: n % 2 == 0]
+    for _ in range(150):
+        own = draw.sample(kinds, draw.randint(1, 2))
+        size = draw.choice([0, 1, 2, 5, 32, 33, 400])
+        made = {draw.choice(own)(draw.randrange(2000)) for _ in range(size)}
+        for _ in range(draw.choice([0, len(made) // 2])):
+            made.remove(draw.choice([*made])) if draw.random() < 0.8 else made.pop()
+        yield made if draw.random() < 0.7 else frozenset(made)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_sets_in_records_go_on_as_their_originals_would(seed):
+    stored = serialize(originals := [*random_sets(seed)]).tobytes()
+    assert records.write(originals) is not None
+    for pair in zip(originals, deserialize(memoryview(stored)), strict=True):
+        for each in pair if type(pair[0]) is set else ():
+            each.update(range(0, 70, 7))
+            each.pop()
+        assert repr(pair[0]) == repr(pair[1]) and pair[0] == pair[1]
+
+
+def test_a_set_is_listed_for_its_meaning_as_it_is_in_python():
+    listed = native.unless_stable(meanings._members)
+    for each in random_sets(1):
+        for members in each, each | {None}, each | {math.nan}, each | {(None, 1)}:
+            assert listed(members) == meanings._members(members)

@@ -3,7 +3,9 @@
 import pytest
 
 from simulator import Violation, chaos, teams
+from simulator.client import Client
 from slackwater.core.scheduler.scripts.drivers import Drivers
+from slackwater.protocol.scripts import Adopt
 
 
 def run(seed):
@@ -30,3 +32,26 @@ def test_a_restart_that_nobody_asked_for_is_caught(monkeypatch):
     with pytest.raises(Violation, match="restarts"):
         for seed in range(40):
             run(seed)
+
+
+def test_a_driver_that_connects_before_its_script_is_adopted_is_ended_with_its_run(monkeypatch):
+    ask, stop_work, ended = Client.ask, Drivers._stop_work, set()
+
+    def adopt_late(client, verb, **arguments):
+        if isinstance(arguments.get("step"), Adopt):
+            yield from client.sleep(1.0)
+        return (yield from ask(client, verb, **arguments))
+
+    def note_ended(drivers, script):
+        stop_work(drivers, script)
+        ended.update(each for each in script.clients if each not in drivers._cluster.sessions)
+
+    monkeypatch.setattr(Client, "ask", adopt_late)
+    monkeypatch.setattr(Drivers, "_stop_work", note_ended)
+    restarted = 0
+    for seed in range(8):
+        ended.clear()
+        for script in run(seed).scripts:
+            assert {driver.session for driver in script.runs} <= ended
+            restarted += len(script.runs) > 1
+    assert restarted

@@ -1,3 +1,4 @@
+import gc
 import sys
 
 import numpy as np
@@ -175,3 +176,15 @@ def test_a_change_is_not_undone_under_the_step_that_carries_it(worker):
     grow = step(lambda rows: rows.append("new") or rows, 0)
     count = step(lambda grown, rows: (len(grown), len(rows)), CARRIED, 0)
     assert {worker.run(grow, count, inputs=[placed]) for _ in range(3)} == {(9_001, 9_000)}
+
+
+def count_young(rows):
+    return [gc.get_count()[0] for _ in range(3)][-1]
+
+
+def test_loading_many_objects_sets_off_no_collection(worker):
+    usual, inputs = worker.run(gc.get_threshold), [worker.place([[n] for n in range(50_000)])]
+    assert max(worker.run(count_young, inputs=inputs) for _ in range(5)) > 40_000
+    assert worker.run(gc.get_threshold) == usual
+    steps = step(len, 0), step(lambda _: gc.get_threshold(), CARRIED)
+    assert worker.run(*steps, inputs=inputs) == usual

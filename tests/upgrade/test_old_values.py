@@ -10,16 +10,16 @@ import pytest
 
 from slackwater import Client, LocalCluster, ResultDiverged
 
-from . import old_values
+from . import old_values, write_columns
 from .test_old_folders import worker
 
 
 @contextlib.contextmanager
-def upgraded(version, folder, spilled):
-    with tarfile.open(Path(__file__).with_name(f"values-{version}.tar.xz")) as files:
+def upgraded(version, folder, spilled, name="values"):
+    with tarfile.open(Path(__file__).with_name(f"{name}-{version}.tar.xz")) as files:
         files.extractall(folder, filter="data")
     if not spilled:
-        shutil.rmtree(folder / "spill")
+        shutil.rmtree(folder / "spill", ignore_errors=True)
     settings = {"state_dir": str(folder / "state"), "recovery_wait": 60 if spilled else 0.1}
     environment = {"SLACKWATER_TOKEN": "the token of the old values"}
     with (
@@ -55,3 +55,12 @@ def test_rows_that_were_cut_before_an_upgrade_keep_their_index(version, tmp_path
         for kind in old_values.INDEXES:
             expected = pd.concat(old_values.indexed(kind, at) for at in range(3))
             pd.testing.assert_frame_equal(in_order(client.get_dataset(kind).compute()), expected)
+
+
+def test_what_0_1_stored_as_it_lay_in_memory_is_made_again(tmp_path):
+    lazy = write_columns.collections()
+    expected = {name: each.compute(scheduler="sync") for name, each in lazy.items()}
+    with upgraded(1, tmp_path, spilled=False, name="columns") as client:
+        frame, means = (client.get_dataset(name).compute() for name in ("frame", "means"))
+    pd.testing.assert_frame_equal(in_order(frame), in_order(expected["frame"]))
+    assert (means == expected["means"]).all()

@@ -29,6 +29,7 @@ _REFUSED = ("get_task_metadata", "get_task_stream")
 @cache
 def install() -> None:
     after_import("dask.base", _divert_dask)
+    after_import("dask.bag.core", _divert_bags, needed_by="dask.bag")
     for change in _changes_to_distributed():
         after_import("distributed", change, needed_by="distributed")
     after_import("joblib", _register_backends, needed_by="joblib")
@@ -42,6 +43,13 @@ def install() -> None:
         needed_by="dask_ml",
     )
     after_import("optuna_integration.dask", optuna.change_optuna, needed_by="optuna_integration")
+
+
+def _divert_bags(module: Any) -> None:
+    if _in_task_process():
+        from slackwater.dask_compat import bag_maps
+
+        bag_maps.install(module)
 
 
 def _divert_dask(base: Any) -> None:

@@ -8,12 +8,10 @@ from contextlib import suppress
 from contextvars import ContextVar
 from functools import partial
 from importlib import import_module
-from ipaddress import ip_address
 from operator import itemgetter
 from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
 from threading import Thread
 from typing import Any
-from urllib.parse import urlsplit
 
 import slackwater
 from slackwater.bridge.retraining import Attempts
@@ -131,6 +129,8 @@ class _TrackingClient:
     async def run_on_scheduler(
         self, _: Any, ranks: int, _host: Any, chosen: tuple[str, int] | None, timeout: int | None
     ) -> Any:
+        from urllib.parse import urlsplit  # every task process has this module, and few need that
+
         hosts = list(dict.fromkeys(urlsplit(url).hostname for url in await self._client.nthreads()))
         return await self._client.run_on_scheduler(_start_tracker, ranks, hosts, chosen, timeout)
 
@@ -152,6 +152,8 @@ def _start_tracker(
 
 def _own_address_towards(hosts: list[str]) -> str | None:
     """Loopback only if they are all on this machine. None if none of them is known here."""
+    from ipaddress import ip_address
+
     own = None
     for host in hosts:
         with suppress(OSError):

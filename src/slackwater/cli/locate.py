@@ -7,7 +7,6 @@ import asyncio
 import logging
 import os
 import time
-from pathlib import Path
 
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy.sources import load
@@ -43,25 +42,6 @@ def scheduler_address(given: str | None, config: str | None = None) -> str:
 
 def given_token() -> str:
     return os.environ.get(TOKEN_VARIABLE, "").strip()
-
-
-def kept_token(state_dir: str) -> str:
-    """A token of the scheduler's own making, which stays the same across its restarts."""
-    path = Path(state_dir, "token")
-    try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+") as file:
-            facts = os.fstat(file.fileno())
-            if facts.st_uid != os.geteuid() or facts.st_mode & 0o077:
-                raise StartError(f"{path} must be readable by this user only; delete it")
-            token = file.read().strip()
-            if not token:
-                token = new_token()
-                print(token, file=file, flush=True)
-                os.fsync(file.fileno())
-    except OSError as error:
-        raise StartError(f"can't use the state folder {state_dir}: {error.strerror}") from None
-    return token
 
 
 def find_scheduler(options: argparse.Namespace, settings: WorkerSettings) -> tuple[str, str]:

@@ -9,13 +9,14 @@ import os
 import sys
 from dataclasses import replace
 
-from slackwater.cli.locate import find_scheduler, given_token, kept_token
+from slackwater.cli.locate import find_scheduler, given_token
 from slackwater.config.limits import GIB, SCRIPT_PLACES
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.dask_compat.version import check_version
 from slackwater.deploy import machine
 from slackwater.deploy.outcome import RESULTS_LEFT, Outcome
+from slackwater.deploy.rendezvous import kept_token
 from slackwater.deploy.sources import as_flags, load
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import contact_of

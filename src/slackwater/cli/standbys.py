@@ -13,9 +13,10 @@ from dataclasses import replace
 from pathlib import Path
 
 from slackwater.cli import CommandError
-from slackwater.cli.locate import given_token, kept_token
+from slackwater.cli.locate import given_token
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
+from slackwater.deploy.rendezvous import kept_token
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import POLL_SECONDS, Supervisor
 from slackwater.net.addresses import format_address

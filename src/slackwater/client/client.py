@@ -33,9 +33,9 @@ from slackwater.client.debugging import Debugging
 from slackwater.client.futures import Future, await_ends, futures_of, usable
 from slackwater.client.holds import Lease
 from slackwater.client.naming import token_of, unique_token
+from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.results import collect
 from slackwater.client.scheduler_handle import SchedulerHandle
-from slackwater.client.session import UNNUMBERED, pieces
 from slackwater.client.setup import SettingUp
 from slackwater.client.shipping import Shipping
 from slackwater.client.sidecar import RunningOnScheduler

@@ -20,7 +20,8 @@ from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome
 from slackwater.client.futures import futures_of, usable
 from slackwater.client.kits import Kits
 from slackwater.client.link import Link
-from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.client.outgoing import UNNUMBERED, pieces
+from slackwater.client.session import Session
 from slackwater.config.settings import check_environment_name
 from slackwater.config.versions import versions
 from slackwater.dask_compat.result_order import keep_collections_in_order

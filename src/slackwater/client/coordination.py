@@ -27,8 +27,8 @@ from slackwater.client.asynchronous import (
 from slackwater.client.datasets import describe, revive
 from slackwater.client.errors import ClusterError, SessionLost
 from slackwater.client.labels import label_of
+from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.results import Deadline
-from slackwater.client.session import UNNUMBERED
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
 from slackwater.protocol.coordination import Item, Outcome, receipt_number

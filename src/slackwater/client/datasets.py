@@ -15,8 +15,8 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import ClusterError
 from slackwater.client.futures import Future, usable
 from slackwater.client.holds import Lease
+from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.provenance import check_made_with, made_with
-from slackwater.client.session import UNNUMBERED
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
 from slackwater.protocol.environments import LIBRARIES

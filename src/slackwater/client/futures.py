@@ -24,8 +24,9 @@ from slackwater.client.awaited import Awaited
 from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.kits import in_open_blocks
+from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.results import Deadline, collect
-from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.session import Session
 from slackwater.dask_compat.diverting import StandIn
 from slackwater.dask_compat.names import Remote, mark_for
 from slackwater.dask_compat.seeds import normal_form

@@ -17,8 +17,9 @@ import msgspec
 import uvloop
 
 from slackwater.client.errors import ClusterError, SessionLost, SidecarEnded
+from slackwater.client.outgoing import Outgoing
 from slackwater.client.output import Printer
-from slackwater.client.session import Outgoing, Session
+from slackwater.client.session import Session
 from slackwater.client.transfers import Transfers
 from slackwater.config.limits import STALL_SECONDS
 from slackwater.net import scheduler_file

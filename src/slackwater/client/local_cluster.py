@@ -20,13 +20,14 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
-from slackwater.deploy.adaptive import Adaptive, LocalLauncher
+from slackwater.deploy.adaptive import Adaptive, Launcher, LocalLauncher
 from slackwater.deploy.outcome import Outcome
+from slackwater.deploy.rendezvous import kept_token, reserved_port
 from slackwater.deploy.sources import as_flags, load, names_of
 from slackwater.deploy.supervisor import Process, Supervisor
 from slackwater.net.addresses import contact_of, parse_address
 from slackwater.net.interfaces import reachable_name
-from slackwater.net.tokens import TOKEN_VARIABLE, find_token, new_token, ticket_of, token_path
+from slackwater.net.tokens import TOKEN_VARIABLE, new_token, ticket_of, token_path
 from slackwater.observe.access import dashboard_link
 from slackwater.protocol.plugins import plugin_name
 from slackwater.runtime import StartError
@@ -110,8 +111,7 @@ class LocalCluster:
                 scheduler = replace(scheduler, state_dir=str(self._supervisor.folder / "state"))
                 if scheduler.store:
                     self._supervisor.clear_store_afterwards(scheduler.state_dir, self._environment)
-            self._start_scheduler(scheduler)
-            self.scale(count)
+            self._start(scheduler, count)
         except BaseException:
             self.close()
             raise
@@ -148,21 +148,21 @@ class LocalCluster:
 
         By default there are at most as many as this machine's cores and memory allow.
         """
-        from slackwater.client.client import Client
-
         self._stop_adapting()
         if maximum is None:
             maximum = max(nodes.default_count(self.worker_settings), len(self._names()), minimum)
+        most = min(maximum, nodes.MOST_NODES)
+        return self._adapt(minimum, most, seconds(interval) or 0, wait_count)
+
+    def _adapt(self, minimum: int, maximum: float, interval: float, wait_count: int) -> Adaptive:
+        from slackwater.client.client import Client
+
         client = self._adapting_client = Client(self, set_as_default=False)
-        self._adaptive = Adaptive(
-            client,
-            LocalLauncher(self._names, self._grow),
-            minimum,
-            min(maximum, nodes.MOST_NODES),
-            seconds(interval) or 0,
-            wait_count,
-        )
+        self._adaptive = Adaptive(client, self._launcher(), minimum, maximum, interval, wait_count)
         return self._adaptive
+
+    def _launcher(self) -> Launcher:
+        return LocalLauncher(self._names, self._grow)
 
     def _stop_adapting(self) -> None:
         if self._adaptive is not None:
@@ -194,8 +194,9 @@ class LocalCluster:
             "workers to drain",
             self.worker_settings.drain_timeout + nodes.EXIT_SECONDS,
         )
-        added = self._grow(max(n - len(present), 0))
+        self._wait_to_join(self._grow(max(n - len(present), 0)))
 
+    def _wait_to_join(self, added: set[str]) -> None:
         def have_joined(names: set[str]) -> bool:
             if failing := [name for name in added - names if self._supervisor.is_failing(name)]:
                 self._supervisor.check()
@@ -245,21 +246,28 @@ class LocalCluster:
     def __repr__(self) -> str:
         return f"LocalCluster({self.scheduler_address!r}, workers={len(self.workers)})"
 
-    def _start_scheduler(self, settings: SchedulerSettings) -> None:
-        arguments = [SCHEDULER, *as_flags(settings)]
-        child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
-        self._wait_until(lambda: bool(Outcome.read(child.outcome_file).port), "the scheduler")
-        outcome = Outcome.read(child.outcome_file)
-        # If it is started again, it must come back where workers and clients look for it.
-        settled = replace(settings, port=outcome.port, dashboard_port=outcome.dashboard_port)
-        child.arguments, child.restart = [SCHEDULER, *as_flags(settled)], self._restart
-        token = self._environment.get(TOKEN_VARIABLE, "").strip() or find_token(outcome.port)
-        assert token, "a scheduler publishes its token before it reports its port"
-        self.token = token
-        self._supervisor.remove_afterwards(token_path(outcome.port), if_holds=token)
-        host = reachable_name(settings.host)
-        self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, outcome.port)}"
-        self.dashboard_link = dashboard_link(host, outcome.dashboard_port, token)
+    def _start(self, settings: SchedulerSettings, count: int) -> None:
+        """The workers start beside the scheduler, as each takes about as long."""
+        host, given = reachable_name(settings.host), self._environment.get(TOKEN_VARIABLE, "")
+        self.token = given.strip() or kept_token(settings.state_dir)
+        with reserved_port(settings.host, settings.port) as port:
+            settings = replace(settings, port=port)
+            self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
+            self._supervisor.remove_afterwards(token_path(port), if_holds=self.token)
+            arguments = [SCHEDULER, *as_flags(settings)]
+            child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
+            # A scheduler with much to recover could outlast a `death_timeout`.
+            early = self._grow(0 if self.worker_settings.death_timeout else count)
+            self._wait_until(
+                lambda: bool(Outcome.read(child.outcome_file).port),
+                "the scheduler",
+                START_SECONDS + count,
+            )
+        # If it is started again, it must come back where clients look for it.
+        settings = replace(settings, dashboard_port=Outcome.read(child.outcome_file).dashboard_port)
+        child.arguments, child.restart = [SCHEDULER, *as_flags(settings)], self._restart
+        self.dashboard_link = dashboard_link(host, settings.dashboard_port, self.token)
+        self._wait_to_join(early | self._grow(count - len(early)))
 
     def _start_worker(self, index: int) -> str:
         return nodes.start_node(

@@ -9,27 +9,25 @@ session does no I/O, and lasts across connections.
 from __future__ import annotations
 
 import itertools
-import math
 import secrets
 import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import CancelledError
 from concurrent.futures import Future as Reply
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from contextlib import suppress
 from itertools import islice
-from typing import Any, ClassVar, TypeVar
-
-import msgspec
+from typing import Any, ClassVar
 
 from slackwater.client.errors import ClusterError, ClusterFull, LimitExceeded, as_exception
 from slackwater.client.holds import Hold, Holds, Lease
+from slackwater.client.job_numbers import JobNumbers
+from slackwater.client.outgoing import UNNUMBERED, Outgoing, Uploads, pieces, size_of
 from slackwater.client.refusals import Refusals
 from slackwater.client.repeats import Repeats
-from slackwater.config.limits import KIB, MAX_FRAME_BYTES, MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
     Ack,
@@ -55,60 +53,16 @@ from slackwater.protocol.clients import (
     Stalled,
     Submit,
     Unseen,
-    Value,
     Want,
 )
 from slackwater.protocol.coordination import Coordinate, HeldLease, Process, Step, receipt_number
-from slackwater.protocol.parts import PART_BYTES, Part, in_parts
-from slackwater.serialization import Serialized
+from slackwater.protocol.parts import PART_BYTES, in_parts
 
 WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
 FRAME_BYTES = 512 * KIB  # a frame takes no further message past this
-MAX_MESSAGE_BYTES = MAX_FRAME_BYTES - 8 * MIB
-KEYS_PER_MESSAGE = 20_000
 KEY_BYTES = 9
 UPLOADS_AT_ONCE = 64  # messages whose literals are Put together, so that disk syncs are shared
 MOST_LINGERING = 64
-UNNUMBERED = 0
-CALLS_GAP_SECONDS = 2.0
-MOST_CALLED = 1_000  # functions whose jobs are remembered
-
-T = TypeVar("T")
-Uploads = Sequence[tuple[int, Serialized]]
-
-
-@dataclass(slots=True)
-class Outgoing:
-    message: (Change | Collect | Delivered | SeenFinished | Unseen | Ask | Coordinate) | (
-        Confirmed | CloseJob | Part
-    )
-    size: int
-    reply: Reply[Any] | None = None
-    uploads: Uploads = ()
-    uploaded: bool = False  # on the present connection
-    values: list[Value] = field(default_factory=list)
-    seen: list[tuple[int, int]] = field(default_factory=list)  # delivered, and being released
-    finished: list[int] = field(default_factory=list)  # and being released
-    deadline: float | None = None  # of a Coordinate, however often it is sent
-
-    @property
-    def is_sendable(self) -> bool:
-        return self.uploaded or not self.uploads
-
-
-def pieces(keys: list[T]) -> Iterator[list[T]]:
-    return (keys[at : at + KEYS_PER_MESSAGE] for at in range(0, len(keys), KEYS_PER_MESSAGE))
-
-
-def _size_of(message: Message) -> int:
-    """Encoding here also raises any encoding error in the thread that caused it."""
-    size = len(msgspec.msgpack.encode(message))
-    if size > MAX_MESSAGE_BYTES and isinstance(message, Change):  # the others go in parts
-        raise LimitExceeded(
-            f"this {type(message).__name__} message takes {size:,} bytes, "
-            f"and the limit is {MAX_MESSAGE_BYTES:,}"
-        )
-    return size
 
 
 class Session:
@@ -127,6 +81,7 @@ class Session:
         self.unsettled: set[int] = set()  # receipts that are in use; shared with its successors
         self.leases: dict[int, HeldLease] = {}  # those of them that are leases; shared likewise
         self.repeats = Repeats()
+        self.jobs = JobNumbers()
         self._former: list[int] = []
         self._wake = wake
         self._posted: deque[Outgoing | Hold] = deque()
@@ -136,10 +91,6 @@ class Session:
         self._unacknowledged_bytes = 0
         self._stall = ""  # why the scheduler can acknowledge nothing, while it can't
         self._numbers = itertools.count(1)
-        self._job_numbers = itertools.count(1)
-        self._jobs: dict[int, Reply[Failure]] = {}
-        self._calls: dict[str, tuple[int, float]] = {}  # each function's job, and its latest call
-        self._closed_jobs: set[int] = set()
         # Only the link's thread touches the rest.
         self._seq = 0
         self._acknowledged = 0
@@ -162,31 +113,6 @@ class Session:
             self.next_id += count
         return first
 
-    @contextmanager
-    def job(self) -> Iterator[tuple[int, Reply[Failure]]]:
-        """Gives a new job's number, and a reply that is set if any of its tasks fails."""
-        number = next(self._job_numbers)
-        self._jobs[number] = Reply()
-        try:
-            yield number, self._jobs[number]
-        finally:
-            del self._jobs[number]
-
-    def job_for_calls(self, name: str) -> int:
-        """Calls of one function share a job while they keep coming, until one of them fails."""
-        now = time.monotonic()
-        number, latest = self._calls.get(name, (0, -math.inf))
-        if now - latest > CALLS_GAP_SECONDS or number in self._closed_jobs:
-            number = next(self._job_numbers)
-            if len(self._calls) > MOST_CALLED:
-                self._calls = {}
-        self._calls[name] = number, now
-        return number
-
-    def end_calls(self, name: str) -> None:
-        """The next call of this function starts a new job."""
-        self._calls.pop(name, None)
-
     def send(
         self,
         change: Change,
@@ -198,7 +124,7 @@ class Session:
 
         `copied` counts the bytes of its uploads that nothing else keeps alive.
         """
-        size = _size_of(change) + copied
+        size = size_of(change) + copied
         with self._room:
             while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
                 if self._stall:
@@ -240,7 +166,7 @@ class Session:
     def pose(self, verb: str, arguments: dict[str, Any]) -> Reply[Any]:
         question = Ask(next(self._numbers), verb, arguments)
         reply: Reply[Any] = Reply()
-        self._post(Outgoing(question, _size_of(question), reply))
+        self._post(Outgoing(question, size_of(question), reply))
         return reply
 
     def ask(self, verb: str, arguments: dict[str, Any], timeout: float | None = None) -> Any:
@@ -255,7 +181,7 @@ class Session:
         self.unsettled.add(receipt_number(self.number, request.request))
         reply: Reply[Any] = Reply()
         deadline = None if seconds is None else time.monotonic() + seconds
-        self._post(Outgoing(request, _size_of(request), reply, deadline=deadline))
+        self._post(Outgoing(request, size_of(request), reply, deadline=deadline))
         return request.request, reply
 
     def settle(self, receipt: int, undo: bool) -> None:
@@ -266,7 +192,7 @@ class Session:
     def collect(self, ids: list[int], fetched: int) -> tuple[int, Reply[Collected]]:
         request = Collect(next(self._numbers), ids, fetched)
         reply: Reply[Collected] = Reply()
-        self._post(Outgoing(request, _size_of(request), reply))
+        self._post(Outgoing(request, size_of(request), reply))
         return request.request, reply
 
     def abandon(self, request: int) -> None:
@@ -317,10 +243,10 @@ class Session:
             self.holds.revive(self.holds.reported())  # since `Retried` may have been lost
         releasing = [each for item in self._unacknowledged for each in item.seen]
         seen = [Delivered(piece) for piece in pieces(self.holds.delivered() + releasing)]
-        reminders = [Outgoing(message, _size_of(message)) for message in seen]
+        reminders = [Outgoing(message, size_of(message)) for message in seen]
         finished = [*self.holds.finished(), *self._collected]
         finished += [id for item in unheard for id in item.finished]
-        news = [Outgoing(each, _size_of(each)) for each in map(SeenFinished, pieces(finished))]
+        news = [Outgoing(each, size_of(each)) for each in map(SeenFinished, pieces(finished))]
         self._unsent = deque([*news, *unheard, *reminders, *self._requests.values()])
         for item in self._unsent:
             item.uploaded = False
@@ -378,12 +304,12 @@ class Session:
         elif isinstance(message, Lost):
             unseen = pieces(self.holds.take_back(message.keys))
             answers = (Unseen(message.number, piece) for piece in unseen)
-            self._unsent.extendleft(Outgoing(each, _size_of(each)) for each in answers)
+            self._unsent.extendleft(Outgoing(each, size_of(each)) for each in answers)
             self._wake()
         elif isinstance(message, JobFailed):
-            self._fail_job(message.job, message.failure)
+            self.jobs.fail(message.job, message.failure)
         elif isinstance(message, CloseJob):
-            self._closed_jobs.add(message.job)
+            self.jobs.close(message.job)
             self._unsent.appendleft(Outgoing(message, 0))  # its canceller waits for this
             self._wake()
         elif isinstance(message, Refused):
@@ -482,7 +408,7 @@ class Session:
     def _fail_batch(self, change: Message, wanted: list[int], failure: Failure | Exception) -> None:
         self.holds.end(wanted, failure)
         if isinstance(change, Submit) and isinstance(failure, Failure):
-            self._fail_job(change.job, failure)
+            self.jobs.fail(change.job, failure)
 
     def _refuse_if_doomed(self, item: Outgoing) -> None:
         """The scheduler would take a refused task for a released one, and pass over it."""
@@ -494,13 +420,6 @@ class Session:
             item.reply.set_exception(as_exception(reason))
         else:
             self.refuse(item, reason)
-
-    def _fail_job(self, job: int, failure: Failure) -> None:
-        if (failed := self._jobs.get(job)) and not failed.done():
-            failed.set_result(failure)
-        for name, (number, _) in self._calls.copy().items():
-            if number == job:
-                self.end_calls(name)
 
     def _on_stalled(self, stalled: Stalled) -> None:
         """Nothing is left to wait on a disk that may never work again."""

@@ -16,7 +16,8 @@ from slackwater.client.connection import Connection
 from slackwater.client.errors import LimitExceeded, as_exception
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import token_of, unique_token
-from slackwater.client.session import UNNUMBERED, Session
+from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.session import Session
 from slackwater.client.work import Job
 from slackwater.config.limits import KIB, MAX_FILE_BYTES, MAX_VARIABLES_BYTES
 from slackwater.graph import compile_literals
@@ -106,7 +107,7 @@ class Shipping(Connection):
                 stamps.append((literal.size, literal.checksum()))
                 yield (f"package-{token}", index), literal
 
-        with session.job() as (number, _), Job(session, number, f"ship {archive.name}") as job:
+        with session.jobs.new() as (number, _), Job(session, number, f"ship {archive.name}") as job:
             futures = list(job.want(compile_literals(literals(), session.reserve), self).values())
         await_ends(futures)
         for each in futures:

@@ -149,11 +149,9 @@ class SLURMCluster(LocalCluster):
     def __repr__(self) -> str:
         return f"SLURMCluster({self.scheduler_address!r}, workers={len(self.workers)})"
 
-    def _adapt(self, minimum: int, maximum: float, interval: float, wait_count: int) -> Adaptive:
+    def _launcher(self) -> Jobs:
         assert self._jobs is not None
-        client = self._adapting_client = Client(self, set_as_default=False)
-        self._adaptive = Adaptive(client, self._jobs, minimum, maximum, interval, wait_count)
-        return self._adaptive
+        return self._jobs
 
     def _review(self) -> Workers:
         if self._jobs is not None and self.workers:

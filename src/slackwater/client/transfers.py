@@ -12,7 +12,7 @@ from operator import attrgetter
 import msgspec
 import numpy as np
 
-from slackwater.client.session import Uploads
+from slackwater.client.outgoing import Uploads
 from slackwater.config.limits import PUT_RUN_BYTES
 from slackwater.net.blobs import receive_result
 from slackwater.net.channel import framed

@@ -24,8 +24,9 @@ from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
+from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.results import collect
-from slackwater.client.session import UNNUMBERED, Session, pieces
+from slackwater.client.session import Session
 from slackwater.client.spans import checked_name, span_name
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.marks import current_mark
@@ -203,7 +204,7 @@ def submit_calls(
     """Shares a job with the recent calls of this function."""
     session = client.session
     name = SET_UP if options and options.sets_up else name_of_calls(function)
-    job = Job(session, session.job_for_calls(name), name)
+    job = Job(session, session.jobs.for_calls(name), name)
     return _submit_in(job, client, function, calls, options)
 
 
@@ -214,9 +215,9 @@ def submit_map(
 ) -> list[Future[Any]]:
     """The parts have one job to themselves, so cancelling it stops all of them and nothing else."""
     session, name = client.session, name_of_calls(function)
-    session.end_calls(name)
+    session.jobs.end_calls(name)
     futures = []
-    with session.job() as (number, _):
+    with session.jobs.new() as (number, _):
         for calls, options in parts:
             job = Job(session, number, name)
             futures += _submit_in(job, client, function, calls, options)
@@ -276,7 +277,7 @@ def submit_literals(
             yield batch
             session.pose("replicate", {"keys": list(batch.outputs.values()), **copies})
 
-    with Job(session, session.job_for_calls("scatter"), "scatter") as job:
+    with Job(session, session.jobs.for_calls("scatter"), "scatter") as job:
         job.may_copy = 0  # it waits for the disk in any case
         futures |= job.want(batches(), client)
     return [copy(futures[key]) for key in keys]
@@ -308,6 +309,7 @@ def run_graph(
             ids = job.hold(compiled.batches(), failed)
         existing = _existing(compiled, job.session)
         ids |= {key: lease.hold.id for key, lease in existing.items()}
+        compiled.drop_graph()
         with seceded():
             values = collect(client.link, job.session, [*dict.fromkeys(ids.values())], None, failed)
     results = {key: values[id] for key, id in ids.items()}
@@ -325,7 +327,7 @@ def _graph_job(
 ) -> Iterator[tuple[Job, Compiled, Reply[Failure]]]:
     session, options = client.session, _at_depth(client, options)
     name = span_name(graph) if name is None else checked_name(name)
-    with session.job() as (number, failed), Job(session, number) as job:
+    with session.jobs.new() as (number, failed), Job(session, number) as job:
         job.kit = client.kits.current()
         known = KnownKeys(client, session)
         annotations = get_annotations()

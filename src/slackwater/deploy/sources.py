@@ -113,7 +113,7 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
     text = str(value).strip()
     kind: type[Any] = type(setting.default)
     if kind is str:
-        if isinstance(value, list | tuple) and setting.name == "policies":
+        if isinstance(value, list | tuple) and setting.name in ("policies", "preload"):
             return ",".join(map(str, value))
         if isinstance(value, Mapping) and setting.name == "resources":
             return " ".join(f"{name}={amount}" for name, amount in value.items())

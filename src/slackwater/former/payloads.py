@@ -17,16 +17,19 @@ from slackwater import program
 from slackwater.former import meanings
 from slackwater.program import CALL, CARRIED, CONSTANT, INPUT
 from slackwater.serialization import canonical, in_former_way
-from slackwater.serialization.values import former_meaning
+from slackwater.serialization.values import former_meaning, in_first_way
 
 Steps = list[tuple[Any, ...]]
 
 _EXCHANGE_MODULES = ("arrays", "bags", "frames", "steps")
 
 
-def of_task(payload: bytes, exchanges_as_02: bool = False) -> bytes:
-    load = _exchanging_steps if exchanges_as_02 else _steps
-    return pickle.dumps(canonical.Call(load, (payload,)), 5)
+def of_task(payload: bytes) -> bytes:
+    return pickle.dumps(canonical.Call(_steps, (payload,)), 5)
+
+
+def of_02_exchange(payload: bytes) -> bytes:
+    return pickle.dumps(canonical.Call(_exchanging_steps, (payload,)), 5)
 
 
 def of_member(steps: Steps, places: list[int]) -> bytes:
@@ -36,6 +39,16 @@ def of_member(steps: Steps, places: list[int]) -> bytes:
 
 def of_04_task(payload: bytes) -> bytes:
     return pickle.dumps(canonical.Call(_04_steps, (payload,)), 5)
+
+
+def of_01_task(payload: bytes) -> bytes:
+    return pickle.dumps(canonical.Call(_01_steps, (payload,)), 5)
+
+
+def _01_steps(payload: bytes) -> Steps:
+    program.until_unloaded.append(partial(in_first_way.set, False))
+    in_first_way.set(True)
+    return _steps(payload)
 
 
 def _04_steps(payload: bytes) -> Steps:

@@ -29,6 +29,7 @@ from slackwater.protocol.clients import TaskSpec
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 
 Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
+Wrapper = Callable[[bytes], bytes]  # makes a new payload of an old one
 
 LAST_LEASES = 20  # a shelf of format 4, about workers that an upgrade has stopped
 FORMAT_1_DATASETS = 1 << 32  # their rows have lower names
@@ -44,7 +45,7 @@ def upgraded(
 
     A later release left the rows of an earlier one as they were, so `version` says little of each.
     """
-    tiles, exchanged = Tiles(), _exchanged(load()) if version <= 2 else set()
+    tiles, wrappers = Tiles(), _wrappers(version, load)
     effects, plugins = Effects(read), _plugins_of_users(load())
     last: list[Stored] = []
     names: list[str] = []
@@ -52,7 +53,7 @@ def upgraded(
     for shelf, name, blob in load():
         if shelf == Shelf.BATCH:
             batch = decode_batch(blob)
-            blob = encode(batch.with_tasks(_tasks(batch, name, tiles, effects, exchanged)))
+            blob = encode(batch.with_tasks(_tasks(batch, name, tiles, effects, wrappers)))
         elif shelf == Shelf.FACTS:
             told = tiles.translate(decode(shelf, name, blob).value)
             blob = encode(list(effects.completed(told)))
@@ -79,7 +80,7 @@ def upgraded(
 
 
 def _tasks(
-    batch: Batch, name: int, tiles: Tiles, effects: Effects, exchanged: set[int]
+    batch: Batch, name: int, tiles: Tiles, effects: Effects, wrappers: dict[int, Wrapper]
 ) -> Iterator[tuple[TaskSpec, str]]:
     held = {*batch.want, *batch.hold}
     for old in batch.tasks:
@@ -88,7 +89,7 @@ def _tasks(
         else:
             named = [(task := old.plain(), batch.groups[old.group])]
             if batch.format < 4 and old.literal is None and not old.sections:
-                task.payload = payloads.of_task(old.payload, old.key in exchanged)
+                task.payload = wrappers.get(old.key, payloads.of_task)(old.payload)
             elif old.literal is None and not old.sections:
                 task.payload = payloads.of_04_task(old.payload)
         for task, group in named:
@@ -97,12 +98,29 @@ def _tasks(
             yield task, group
 
 
-def _exchanged(rows: Iterable[Stored]) -> set[int]:
-    """The finished tasks that made an exchange's blocks or read them."""
-    beside: set[int] = set()
-    sections: set[int] = set()
+def _wrappers(version: int, load: Callable[[], Iterable[Stored]]) -> dict[int, Wrapper]:
+    """By key, for the tasks that 0.1 or 0.2 finished and stored otherwise than 0.3 would."""
+    if version == 1:
+        return dict.fromkeys(_finished(load()), payloads.of_01_task)
+    if version == 2:
+        return dict.fromkeys(_finished(load()) & _exchanging(load()), payloads.of_02_exchange)
+    return {}
+
+
+def _finished(rows: Iterable[Stored]) -> set[int]:
     checksums: dict[int, object] = {}
     for shelf, name, blob in rows:
+        if shelf == Shelf.FACTS:
+            told = decode(shelf, name, blob).value
+            checksums.update((key, value) for fact, key, value in told if fact == Fact.CHECKSUM)
+    return {key for key, checksum in checksums.items() if checksum}
+
+
+def _exchanging(rows: Iterable[Stored]) -> set[int]:
+    """The tasks that make an exchange's blocks or read them."""
+    beside: set[int] = set()
+    sections: set[int] = set()
+    for shelf, _, blob in rows:
         if shelf == Shelf.BATCH:
             for task in decode_batch(blob).tasks:
                 if task.sections:
@@ -110,10 +128,7 @@ def _exchanged(rows: Iterable[Stored]) -> set[int]:
                     sections.update(range(task.key, task.key + len(task.sections)))
                 elif not sections.isdisjoint(task.deps):
                     beside.add(task.key)
-        elif shelf == Shelf.FACTS:
-            told = decode(shelf, name, blob).value
-            checksums.update((key, value) for fact, key, value in told if fact == Fact.CHECKSUM)
-    return {key for key in beside if checksums.get(key)}
+    return beside
 
 
 def _plugins_of_users(rows: Iterable[Stored]) -> dict[int, str]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from ctypes import addressof
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards, native, slices
+from slackwater.graph import aliases, bags, deals, hazards, slices
 from slackwater.graph.annotations import assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -30,13 +31,14 @@ from slackwater.graph.encoding import (
 )
 from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
 from slackwater.graph.expressions import Annotations, first_output, materialise
+from slackwater.graph.filling import Filler
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
 from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.marks import assign_marks
-from slackwater.graph.moulds import BLANK, blank_node
+from slackwater.graph.moulds import BLANK, OrderedChains, blank_node
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
 from slackwater.graph.procedures import procedures
@@ -206,8 +208,7 @@ class Compiled:
             else:
                 self._outputs.setdefault(places[number], []).append(key)
 
-        of_chain = place[chains.last]
-        edges = Edges(len(sequence), of_chain[chains.edges.owners], of_chain[chains.edges.needed])
+        edges = chains.edges.renumbered(len(sequence), place[chains.last])
         self._uses = compact(edges.uses())
         self._last_user = np.full(edges.size, -1, dtype=np.int32)
         np.maximum.at(self._last_user, edges.needed, edges.owners)
@@ -218,14 +219,15 @@ class Compiled:
         }
         self._are_alike = not (self._kinds or self._writers or self._homes or self._teams)
         self._sources = memoryview(_sources(topology, last_nodes, first))
-        arrays = self._previous, self._starts, self._references, self._sources
-        addresses = (np.asarray(each).ctypes.data for each in arrays)
-        self._for_casting = topology.keys, topology.nodes, *addresses
-        self._cast = native.builtin("cast_chain")
+        by_node = self._previous, self._starts, self._references, self._sources
+        arrays = (np.asarray(each).ctypes.data for each in (self._last_nodes, self._uses, *by_node))
+        self._chains = OrderedChains(topology.keys, topology.nodes, choices[0], first, *arrays)
+        self._address = addressof(self._chains)
 
     def batches(self) -> Iterator[Batch]:
         """If a task can't be pickled, this raises, and the caller must release what it holds."""
-        encoder = Encoder(self._reserve, self._topology.reader)
+        filler = Filler(self._reserve)
+        encoder = Encoder(filler, self._topology.reader)
         resolve = self._resolver(encoder)
         total, first = len(self._last_nodes), self._first_key
         places = np.arange(total, dtype=np.int32)
@@ -234,15 +236,21 @@ class Compiled:
         while start < total:
             with collector_paused():
                 stop = start
-                while stop < total and not encoder.full:
+                while stop < total and not filler.full:
                     stop += self._encode(stop, encoder, resolve)
                 held = np.flatnonzero(self._last_user[start:stop] >= stop)
                 ended = by_last_user.needed[ends[start + 1] : ends[stop + 1]].astype(np.int64)
-                encoder.batch.hold += (held + (first + start)).tolist()
-                encoder.batch.release += (ended[ended < start] + first).tolist()
-                batches = encoder.flush(last=stop == total)
+                filler.batch.hold += (held + (first + start)).tolist()
+                filler.batch.release += (ended[ended < start] + first).tolist()
+                batches = filler.flush(last=stop == total)
             yield from batches
             start = stop
+
+    def drop_graph(self) -> None:
+        """After the last batch, so that its tasks are freed while the cluster works."""
+        topology = self._topology
+        del self._topology
+        topology.clear()
 
     def _resolver(self, encoder: Encoder, is_blank: bool = False) -> Resolve:
         topology, sources, references = self._topology, self._sources, self._references
@@ -263,26 +271,28 @@ class Compiled:
         return resolve
 
     def _encode(self, place: int, encoder: Encoder, resolve: Resolve) -> int:
-        """Returns how many places the task takes."""
-        key, last, uses = self._first_key + place, self._last_nodes[place], self._uses[place]
+        """Encodes a task, or casts a run of them. Returns how many places they take."""
+        last, stop = self._last_nodes[place], len(self._last_nodes)
         # A bag's partition takes a further step, and a shape doesn't show which tasks make one.
-        is_bags = self._is_partition and self._is_partition(self._topology.keys[last])
-        cast = None if is_bags else self._cast(encoder.moulds, self._for_casting, last)
-        task = None
-        if type(cast) is tuple:
-            options = self._choices[0] if self._are_alike else self._options(place, cast[2])
-            task = encoder.add_cast(key, cast, uses, options)
+        if self._is_partition:
+            stop = place if self._is_partition(self._topology.keys[last]) else place + 1
+        cast, shape = encoder.cast(self._address, place, stop) if place < stop else ([], None)
+        tasks: Sequence[TaskSpec | None] = cast
+        if cast and not self._are_alike:
+            for at, each in enumerate(cast, place):
+                each.options = self._options(at, each.deps)
         elif type(self._topology.nodes[last]) is Meeting:
             return 1 + self._encode_exchange(place, encoder, resolve)
-        if task is None:
-            task = self._encode_chain(place, encoder, resolve)
-            if type(cast) is bytes and encoder.moulds.is_due(cast):
-                self._make_mould(place, encoder, cast)
-        if place in self._outputs:
-            encoder.batch.outputs.update(dict.fromkeys(names := self._outputs[place], key))
-            if task is not None:  # so that `explain` knows it by its future's key
+        elif not cast:
+            tasks = [self._encode_chain(place, encoder, resolve)]
+            if shape is not None and encoder.moulds.is_due(shape):
+                self._make_mould(place, encoder, shape)
+        for at in filter(self._outputs.__contains__, range(place, place + len(tasks))):
+            names = self._outputs[at]
+            encoder.filler.batch.outputs.update(dict.fromkeys(names, self._first_key + at))
+            if task := tasks[at - place]:  # so that `explain` knows it by its future's key
                 task.name = name_of(names[0])
-        return 1
+        return len(tasks)
 
     def _encode_chain(self, place: int, encoder: Encoder, resolve: Resolve) -> TaskSpec | None:
         """None if it is a literal."""
@@ -292,8 +302,8 @@ class Compiled:
         if type(node := nodes[members[0]]) is DataNode:
             name = name_of(keys[members[0]])
             try:
-                data = loans.lend(node.value, serialize(node.value), encoder.batch.owners)
-                encoder.add_literal(key, name, group, data, self._uses[place], 1)
+                data = loans.lend(node.value, serialize(node.value), encoder.filler.batch.owners)
+                encoder.filler.add_literal(key, name, group, data, self._uses[place], 1)
                 return None
             except BuriedHandle:
                 pass
@@ -358,7 +368,9 @@ class Compiled:
         sections = [nodes[number].args[1] for number in following]
         key, name = self._first_key + place + 1, name_of(meeting.key)
         team = where.team if (where := self._teams.get(self._first_key + place)) else None
-        encoder.add_exchange(key, name, group_of(meeting.key), scope, sections, team)
+        encoder.filler.add_exchange(
+            key, name, group_of(meeting.key), list(scope.positions), sections, team
+        )
         return len(sections)
 
     @staticmethod

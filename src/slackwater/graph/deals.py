@@ -28,8 +28,9 @@ def homes(
     edges: Edges, order: Numbers, sizes: Sizes, is_section: Flags, survey: Survey, room: Room
 ) -> dict[int, Team]:
     """Where the tasks of parts should run. `order` is the running order."""
-    place = np.argsort(order).astype(np.int32)
-    edges = Edges(edges.size, place[edges.owners], place[edges.needed])
+    place = np.empty_like(order)
+    place[order] = np.arange(len(order), dtype=np.int32)
+    edges = edges.renumbered(edges.size, place)
     if (parts := find(edges, sizes[order], is_section[order])) is None:
         return {}
     (workers, machines), (slots, memory) = survey(), room()

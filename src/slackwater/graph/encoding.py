@@ -19,27 +19,12 @@ from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 from dask.utils import is_namedtuple_instance
 from msgspec.structs import replace
 
-from slackwater.config.limits import (
-    EMBEDDED_LITERAL_BYTES,
-    KIB,
-    MAX_BATCH_TASKS,
-    MAX_PAYLOAD_BYTES,
-    MIB,
-)
+from slackwater.config.limits import KIB, MAX_PAYLOAD_BYTES
 from slackwater.dask_compat.expansion.templates import Template
-from slackwater.graph import hazards
-from slackwater.graph.batch import (
-    BATCH_BYTES,
-    REDUCE_HANDLE,
-    Batch,
-    BuriedHandle,
-    GraphError,
-    Handle,
-    Reserve,
-    Share,
-    split,
-)
-from slackwater.graph.moulds import Cast, Moulds
+from slackwater.graph import hazards, native
+from slackwater.graph.batch import REDUCE_HANDLE, BuriedHandle, GraphError, Handle, Share
+from slackwater.graph.filling import Filler
+from slackwater.graph.moulds import Moulds
 from slackwater.graph.nodes import (
     ATOMS,
     FEW_ITEMS,
@@ -67,20 +52,17 @@ from slackwater.program import (
     UNPACKED,
     Expression,
 )
-from slackwater.protocol.clients import Literal, Options, TaskSpec
-from slackwater.serialization import Serialized, loans, nans, serialize
-from slackwater.serialization.class_news import Bulletin, catch_up
+from slackwater.protocol.clients import Options, TaskSpec
+from slackwater.serialization import loans, nans, serialize
+from slackwater.serialization.class_news import catch_up
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
-FIRST_BATCH_TASKS = 128  # batches double from here, so that the cluster starts at once
-BATCH_UPLOAD_BYTES = 4 * MIB  # so that workers fetch one batch while the next is uploaded
-KEY_BYTES = 9
 MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
 # A worker's records of one input take about 2 KiB, so more than this many come in packs.
 MOST_UNPACKED, PACK_INPUTS = 32_768, 1_024
-LITERAL_GROUP, PACK_GROUP = "literal", "pack-inputs"
+PACK_GROUP = "pack-inputs"
 
 EncodedStep = tuple[str, Sequence[int], Expression]
 Resolve = Callable[["Scope", Hashable], Expression]  # encodes a reference to a key
@@ -125,52 +107,22 @@ class Scope:
 
 
 class Encoder:
-    """Fills the batches of one submission. What its tasks share is pickled only once."""
+    """Encodes the tasks of one submission. What they share is pickled only once."""
 
-    def __init__(self, reserve: Reserve, reader: Reader | None = None) -> None:
-        self.batch = Batch()
+    def __init__(self, filler: Filler, reader: Reader | None = None) -> None:
+        self.filler = filler
         self.moulds = Moulds()
         self.share: Share | None = None
-        self._reserve = reserve
         self._numexpr = uses_numexpr()
         self._reader = reader
         self._naming = Naming()
-        self._bulletin = Bulletin()
-        self._has_bulletin = bool(self._bulletin)
-        self._groups: dict[str, int] = {}
-        self._room = FIRST_BATCH_TASKS
-        self._bytes = self._upload_bytes = 0
+        self.news_for = filler.bulletin.news_for if filler.bulletin else None
+        self._cast_chains = native.builtin("cast_chains")
         # Entries keep their objects alive, so that an identity is never reused.
         self._small: dict[int, tuple[Expression, Any]] = {}
         self._large: dict[int, tuple[int, Any]] = {}
         self._bodies: dict[int, tuple[Any, list[Any], Any]] = {}
         self._futures: dict[int, None] = {}  # in the value that is being pickled
-        self._new_literals: list[int] = []
-        self._held_literals: list[int] = []
-
-    @property
-    def full(self) -> bool:
-        return (
-            len(self.batch.tasks) >= self._room
-            or self._bytes >= BATCH_BYTES
-            or self._upload_bytes >= BATCH_UPLOAD_BYTES
-        )
-
-    def flush(self, last: bool) -> list[Batch]:
-        """Any later task may share a literal, so literals are held until the last batch."""
-        batch, self.batch = self.batch, Batch()
-        batch.groups = list(self._groups)
-        self._bulletin.note_keys(batch.tasks)
-        if last:
-            batch.release += self._held_literals
-        else:
-            batch.hold += self._new_literals
-            self._held_literals += self._new_literals
-        oversized = len(batch.tasks) > MAX_BATCH_TASKS or self._bytes > 2 * BATCH_BYTES
-        self._groups, self._new_literals = {}, []
-        self._room = min(2 * self._room, MAX_BATCH_TASKS)
-        self._bytes = self._upload_bytes = 0
-        return split(batch) if oversized else [batch]
 
     def add_task(
         self,
@@ -181,24 +133,29 @@ class Encoder:
         uses: int,
         options: Options | None,
     ) -> TaskSpec:
-        if self._has_bulletin and scope.positions:
-            steps = self._with_news(steps, scope)
+        if self.news_for and scope.positions and (news := self.news_for(scope.positions)):
+            steps = self._with_news(news, steps, scope)
         refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
         if len(payload := self._payload(steps)) > MAX_PAYLOAD_BYTES:
             payload = self._payload(self._lifted(steps, scope))
-        deps, index = list(scope.positions), self._groups.setdefault(group, len(self._groups))
+        deps, index = list(scope.positions), self.filler.index_of(group)
         spec = TaskSpec(key, steps[-1][0], index, deps, payload, uses, len(steps), options)
-        return self._add(spec)
+        return self.filler.add(spec)
 
-    def add_cast(self, key: int, cast: Cast, uses: int, options: Options | None) -> TaskSpec | None:
-        """None if the task must be encoded after all, since there is news for it."""
-        (_, _, group, steps, _), name, deps, payload = cast
-        if self._has_bulletin and self._bulletin.news_for(deps):
-            return None
-        index = self._groups.setdefault(group, len(self._groups))
-        return self._add(TaskSpec(key, name, index, deps, payload, uses, steps, options))
+    def cast(self, chains: int, start: int, stop: int) -> tuple[list[TaskSpec], bytes | None]:
+        """Adds tasks in order while they have moulds, and gives the shape of one that has none.
+
+        `chains` is the address of an `OrderedChains`.
+        """
+        filler, (count, size) = self.filler, self.filler.room
+        tasks, size, shape = self._cast_chains(
+            self.moulds, filler.groups, self.news_for, chains, start, min(stop, start + count), size
+        )
+        if tasks:
+            filler.add_all(tasks, size)
+        return tasks, shape
 
     def add_mould(
         self, shape: bytes, group: str, blanks: list[EncodedStep], scope: Scope, example: list[Any]
@@ -210,10 +167,8 @@ class Encoder:
         payload = pickle.dumps(as_here, 5)
         return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
 
-    def _with_news(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
+    def _with_news(self, news: Any, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
         """Has them catch up with changes to the classes that their inputs may hold."""
-        if not (news := self._bulletin.news_for(scope.positions)):
-            return steps
         told = self.value(news, scope, "classes")
         first = CALL, (), self.value(catch_up, scope), told
         literal = [told[1]] if told[0] == INPUT else []
@@ -223,62 +178,29 @@ class Encoder:
         self, steps: list[EncodedStep], inputs: list[int], options: Options | None
     ) -> tuple[list[EncodedStep], Scope]:
         """Adds tasks that put the inputs in lists, and has the steps take those instead."""
-        scope, index = Scope(), self._groups.setdefault(PACK_GROUP, len(self._groups))
+        scope, index = Scope(), self.filler.index_of(PACK_GROUP)
         # They open the values, so they run only where their user may.
         options = options and replace(options, gang=None, sets_up=False, once=False, writes=False)
         for start in range(0, len(inputs), PACK_INPUTS):
             name, deps = f"{steps[-1][0]}-inputs-{start}", inputs[start : start + PACK_INPUTS]
             step = name, range(len(deps)), (LIST, *[(INPUT, at) for at in range(len(deps))])
-            scope.take(key := self._reserve(1))
-            self._add(TaskSpec(key, name, index, deps, pickle.dumps([step], 5), 1, 0, options))
+            scope.take(key := self.filler.reserve(1))
+            self.filler.add(
+                TaskSpec(key, name, index, deps, pickle.dumps([step], 5), 1, 0, options)
+            )
         packed: list[EncodedStep] = []
         for name, positions, expression in steps:
             packs = tuple(dict.fromkeys(at // PACK_INPUTS for at in positions))
             packed.append((name, packs, (UNPACKED, packs, PACK_INPUTS, expression)))
         return packed, scope
 
-    def _add(self, spec: TaskSpec) -> TaskSpec:
-        self.batch.tasks.append(spec)
-        self._bytes += len(spec.payload) + KEY_BYTES * len(spec.deps)
-        return spec
-
     def _lifted(self, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
         """The steps with their expressions in literals, when they are too large for a payload."""
         lifted: list[EncodedStep] = []
         for name, inputs, expression in steps:
-            literal = scope.take(self._literal(serialize(expression), f"{name}-arguments"))
+            literal = scope.take(self.filler.lift(serialize(expression), f"{name}-arguments"))
             lifted.append((name, (*inputs, literal[1]), (INDIRECT, literal)))
         return lifted
-
-    def add_exchange(
-        self,
-        key: int,
-        name: str,
-        group: str,
-        blocks: Scope,
-        sections: list[int],
-        team: tuple[int, int] | None,
-    ) -> None:
-        """Its results have the keys from `key` on, one for each section."""
-        index, deps = self._groups.setdefault(group, len(self._groups)), list(blocks.positions)
-        steps, options = 1 + len(sections), team and Options(team=team)
-        spec = TaskSpec(key, name, index, deps, b"", 1, steps, options, sections=sections)
-        self.batch.tasks.append(spec)
-        self._bytes += KEY_BYTES * (len(deps) + len(sections))
-
-    def add_literal(
-        self, key: int, name: str, group: str, data: Serialized, uses: int, steps: int
-    ) -> None:
-        payload = b""
-        if data.size <= EMBEDDED_LITERAL_BYTES:
-            payload = data.tobytes()
-            self._bytes += data.size
-        else:
-            self.batch.uploads.append((key, data))
-            self._upload_bytes += data.size
-        index = self._groups.setdefault(group, len(self._groups))
-        literal = Literal(data.size, data.checksum())
-        self.batch.tasks.append(TaskSpec(key, name, index, [], payload, uses, steps, None, literal))
 
     def step(self, key: Hashable, node: Any, scope: Scope) -> Expression:
         self._naming.step = key
@@ -391,12 +313,12 @@ class Encoder:
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         with self._naming:
             data = serialize(sent := hazards.guarded(value))
-            data = loans.lend(sent, data, self.batch.owners)
+            data = loans.lend(sent, data, self.filler.batch.owners)
         if data.size > EMBEDDED_ARGUMENT_BYTES or self._futures:
-            add = partial(self._literal, data, name or f"{type(value).__name__}-argument", uses)
+            add = partial(self.filler.lift, data, name or f"{type(value).__name__}-argument", uses)
             key = self.share(data, add) if self.share and not self._futures else add()
             if self._futures:
-                self.batch.contents[key], self._futures = list(self._futures), {}
+                self.filler.batch.contents[key], self._futures = list(self._futures), {}
             self._large[id(value)] = key, value
             return scope.take(key)
         expression = CACHED if _is_function(sent) else FRESH, data.tobytes()
@@ -406,12 +328,6 @@ class Encoder:
         if not isinstance(value, GraphNode | TaskRef):  # elsewhere, these mean their results
             self._small[id(value)] = expression, value
         return expression
-
-    def _literal(self, data: Serialized, name: str, uses: int = 0) -> int:
-        key = self._reserve(1)
-        self.add_literal(key, name, LITERAL_GROUP, data, uses, steps=0)
-        self._new_literals.append(key)
-        return key
 
     def _container(self, kind: Any, items: list[Expression], scope: Scope) -> Expression:
         if issubclass(kind, dict):
@@ -460,7 +376,7 @@ class Encoder:
                 if data.size <= EMBEDDED_ARGUMENT_BYTES:
                     body = DEFLATED, zlib.compress(data.tobytes())
                 else:
-                    body = self._literal(data, "subgraph")
+                    body = self.filler.lift(data, "subgraph")
         else:
             body, sources = make()
             if len(self._bodies) >= MEMO_ENTRIES:

@@ -23,6 +23,7 @@ def materialise(expr: Any, wanted: Sequence[Hashable]) -> tuple[dict[Hashable, A
     """Optimising loses annotations, so annotated collections are run as they were written."""
     with declaring(), expanding():
         graph = ensure_dict(expr.__dask_graph__(), copy=True)
+    vars(expr).pop("_optimized_dsk", None)  # or it would keep the tasks until the job has ended
     fuse_columns(expr, graph, wanted)
     annotations: Annotations = {}
     for part in layered_parts(expr):

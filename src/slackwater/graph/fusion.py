@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from slackwater.graph.edges import Edges, Numbers, follow
+from slackwater.graph.edges import Edges, Numbers, follow, pick
 
 WIDELY_SHARED = 16  # uses; such an input will be on most workers wherever its users run
 MAX_CHAIN_STEPS = 8  # bounds the work that a failure repeats, and the wait of other jobs
@@ -38,34 +38,45 @@ def fuse(
     But it is never cut after an array's block that is a step's only input. Dask hands that on as
     it is, and numpy may sum a stored copy of a view in another order.
     """
-    uses = edges.uses()
-    narrow = edges.where(uses[edges.needed] < WIDELY_SHARED)
-    only_user = uses == 1
-    only_user[ends] = False
-    joins = only_user[narrow.needed] & (narrow.reversed().uses()[narrow.owners] == 1)
-    if kinds is not None:
-        joins &= kinds[narrow.owners] == kinds[narrow.needed]
-    links = narrow.where(joins)
-
-    end, distance = _ends(links)
-    stays = distance[links.needed] % MAX_CHAIN_STEPS != 0
-    if alone is not None:
-        stays &= ~alone[links.needed]
-    if not stays.all():
-        linear = np.flatnonzero(~stays & (edges.reversed().uses()[links.owners] == 1))
-        stays[linear] = list(map(is_block, links.needed[linear].tolist()))
-        links = links.where(stays)
-        end, _ = _ends(links)
-
+    links, end = _cut(edges, _links(edges, ends, kinds), is_block, alone)
     previous = np.full(edges.size, -1, dtype=np.int32)
     previous[links.owners] = links.needed
     is_last = live.copy()
     is_last[links.needed] = False
     chain = np.cumsum(is_last, dtype=np.int32) - 1
     last = np.flatnonzero(is_last).astype(np.int32)
-    outer = edges.where(is_last[edges.needed] & is_last[end[edges.owners]])
-    between = Edges(len(last), chain[end[outer.owners]], chain[outer.needed])
+    of_node = pick(chain, end)
+    del links, end
+    between = edges.where(edges.at_needed(is_last)).renumbered(len(last), of_node)
     return Chains(last, chain, previous, between.distinct())
+
+
+def _links(edges: Edges, ends: Numbers, kinds: Numbers | None) -> Edges:
+    uses = edges.uses()
+    narrow = edges.where(edges.at_needed(uses < WIDELY_SHARED))
+    only_user = uses == 1
+    only_user[ends] = False
+    joins = narrow.at_needed(only_user) & narrow.at_owners(narrow.reversed().uses() == 1)
+    if kinds is not None:
+        joins &= narrow.at_owners(kinds) == narrow.at_needed(kinds)
+    return narrow.where(joins)
+
+
+def _cut(
+    edges: Edges, links: Edges, is_block: Callable[[int], bool], alone: NDArray[np.bool_] | None
+) -> tuple[Edges, Numbers]:
+    """The links that stay, and where each node's chain ends."""
+    end, distance = _ends(links)
+    stays = links.at_needed(distance) % MAX_CHAIN_STEPS != 0
+    if alone is not None:
+        stays &= ~links.at_needed(alone)
+    if not stays.all():
+        linear = np.flatnonzero(~stays & links.at_owners(edges.reversed().uses() == 1))
+        stays[linear] = list(map(is_block, links.needed[linear].tolist()))
+        links = links.where(stays)
+        end, _ = _ends(links)
+
+    return links, end
 
 
 def _ends(links: Edges) -> tuple[Numbers, Numbers]:

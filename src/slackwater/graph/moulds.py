@@ -9,6 +9,7 @@ gaps. What a cast loads as is what the encoder would have written for that task.
 from __future__ import annotations
 
 import copy
+import ctypes
 import pickle
 import secrets
 from collections.abc import Iterable
@@ -35,11 +36,19 @@ class Mould(NamedTuple):
     example: Any  # a shape has the addresses of its objects, so they must not be reused
 
 
-Cast = tuple[Mould, str, list[int], bytes]  # with the task's name, inputs and payload
+class OrderedChains(ctypes.Structure):
+    """A compiled graph, for casting. It has its arrays' addresses, and doesn't keep them alive."""
+
+    _fields_ = (
+        *((name, ctypes.py_object) for name in ("keys", "nodes", "options")),
+        ("first_key", ctypes.c_int64),
+        *((name, ctypes.c_void_p) for name in ("last_nodes", "uses")),  # by place
+        *((name, ctypes.c_void_p) for name in ("previous", "starts", "references", "sources")),
+    )
 
 
 class Moulds(dict[bytes, Mould | None]):
-    """By shape. Casting gives a Cast, or else the task's shape, or None if it can have no mould."""
+    """By shape. Casting gives a task, or else its shape, or None if it can have no mould."""
 
     def __init__(self) -> None:
         self._seen: dict[bytes, int] = {}

@@ -11,17 +11,18 @@ import numpy as np
 
 from slackwater.dask_compat import native
 from slackwater.graph.batch import Handle
+from slackwater.protocol.clients import TaskSpec
 
 
 @functools.cache
 def _library() -> ctypes.PyDLL:
     handle = Handle("key", 1)
-    native.library().learn_handle(ctypes.py_object(handle), ctypes.py_object(handle.id))
+    native.library().learn_ours(*map(ctypes.py_object, (TaskSpec, handle, handle.id)))
     return native.library()
 
 
 def call(name: str, *arguments: Any) -> int:
-    """Passes integers as they are, arrays as addresses, and anything else as an object."""
+    """Passes integers as they are, None as NULL, arrays as addresses, and the rest as objects."""
     return int(getattr(_library(), name)(*map(_converted, arguments)))
 
 
@@ -34,6 +35,6 @@ def builtin(name: str) -> Callable[..., Any]:
 
 def _converted(value: Any) -> Any:
     if isinstance(value, np.ndarray):
-        assert value.flags.c_contiguous and value.dtype.char in "i?Bf"
+        assert value.flags.c_contiguous and value.dtype.char in "i?Bfd"
         return ctypes.c_void_p(value.ctypes.data)
-    return value if type(value) is int else ctypes.py_object(value)
+    return value if type(value) is int or value is None else ctypes.py_object(value)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from slackwater.graph import native
-from slackwater.graph.edges import Edges, Numbers
+from slackwater.graph.edges import Edges, Numbers, pick
 from slackwater.graph.fusion import WIDELY_SHARED
 
 DETOUR_TASKS = 12  # the most that is brought forward so that one result can be let go
@@ -34,11 +34,6 @@ def order(edges: Edges, outputs: ArrayLike, sizes: Sizes | None = None) -> Numbe
     `sizes` has the bytes of each node's result, or NaN where that isn't known.
     """
     uses, inputs = edges.uses(), edges.reversed().uses()
-    depth = _depths(edges, inputs.copy())
-    height = depth.max(initial=0) - depth.take(edges.needed)
-    by_height, _ = Edges(edges.size, height, np.arange(len(height), dtype=np.int32)).sorted()
-    deepest_first = edges.where(by_height.needed)
-
     hurried = _worth_hurrying(edges, uses, inputs)
     counts = edges.where(hurried).uses()
     leads = (counts > 1) & (counts < WIDELY_SHARED)
@@ -46,14 +41,24 @@ def order(edges: Edges, outputs: ArrayLike, sizes: Sizes | None = None) -> Numbe
         reducing = _reducing(edges, inputs, sizes)
         hurried |= reducing
         leads[edges.needed[reducing]] = True
-    return walk(deepest_first, edges.where(hurried), leads, np.asarray(outputs, np.int32), sizes)
+    outputs = np.asarray(outputs, np.int32)
+    return walk(_deepest_first(edges, inputs), edges.where(hurried), leads, outputs, sizes)
+
+
+def _deepest_first(edges: Edges, inputs: Numbers) -> Edges:
+    depth = _depths(edges, inputs.copy())
+    highest = int(depth.max(initial=0))
+    by_height = Edges(highest + 1, edges.at_needed(highest - depth), edges.needed).places()
+    return Edges(edges.size, pick(edges.owners, by_height), pick(edges.needed, by_height))
 
 
 def walk(
     edges: Edges, hurried: Edges, leads: NDArray[np.bool_], outputs: Numbers, sizes: Sizes | None
 ) -> Numbers:
     """Takes users along the `hurried` edges, and makes detours to those of a node that `leads`."""
-    (edges, starts), (users, user_starts) = edges.sorted(), hurried.reversed().sorted()
+    edges, starts = edges.sorted()
+    users, user_starts = hurried.reversed().sorted()
+    del hurried  # this is where compiling needs most memory
     stack, result = np.empty((2, edges.size), np.int32)
     pending = np.empty(len(users.needed) + DETOUR_TASKS + 1, np.int32)
     graph = starts, edges.needed, user_starts, users.needed, leads
@@ -69,8 +74,8 @@ def walk(
 
 def just_in_time(edges: Edges, sequence: Numbers, chosen: NDArray[np.bool_]) -> Numbers:
     """Moves each chosen node to just before its first user."""
-    place, edges = 2 * np.argsort(sequence), edges.where(chosen[edges.needed])
-    users = place[edges.owners]
+    place, edges = 2 * np.argsort(sequence), edges.where(edges.at_needed(chosen))
+    users = edges.at_owners(place)
     place[edges.needed] = 2 * edges.size
     np.minimum.at(place, edges.needed, users - 1)
     return sequence[np.argsort(place[sequence], kind="stable")]
@@ -81,22 +86,23 @@ def _reducing(edges: Edges, inputs: Numbers, sizes: Sizes) -> NDArray[np.bool_]:
 
     However many they are, as in `x.T @ x` with many columns of blocks, running them frees memory.
     """
-    made = np.bincount(edges.needed, (sizes / np.maximum(inputs, 1))[edges.owners], edges.size)
-    other_inputs = edges.where(~(made < sizes)[edges.needed]).reversed().uses()
-    return np.equal(other_inputs[edges.owners], 0)
+    made = np.bincount(edges.needed, edges.at_owners(sizes / np.maximum(inputs, 1)), edges.size)
+    other_inputs = edges.where(edges.at_needed(~(made < sizes))).reversed().uses()
+    return edges.at_owners(np.equal(other_inputs, 0))
 
 
 def _worth_hurrying(edges: Edges, uses: Numbers, inputs: Numbers) -> NDArray[np.bool_]:
     """The edges along which finishing the input is a reason to run its user next."""
     wide = uses >= WIDELY_SHARED
-    narrow = ~wide[edges.needed]
+    narrow = ~edges.at_needed(wide)
     # One of many parts that are each split up, as in a shuffle, rather than a table or a seed.
-    splits = (uses <= 2 * wide.sum())[edges.needed] & (inputs == 1)[edges.owners]
+    splits = edges.at_needed(uses <= 2 * wide.sum()) & edges.at_owners(inputs == 1)
     # The user of a mean, say, lets go of the part that was waiting for it.
     narrow_inputs = edges.where(narrow).reversed().uses()
     frees = (narrow_inputs > 0) & (uses <= 1)
-    worthwhile = narrow | splits | frees[edges.owners]
-    return np.where(_crossing(edges, uses, narrow_inputs > 1)[edges.owners], False, worthwhile)
+    worthwhile: NDArray[np.bool_] = narrow | splits | edges.at_owners(frees)
+    worthwhile &= edges.at_owners(~_crossing(edges, uses, narrow_inputs > 1))
+    return worthwhile
 
 
 def _crossing(edges: Edges, uses: Numbers, joins: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -107,7 +113,7 @@ def _crossing(edges: Edges, uses: Numbers, joins: NDArray[np.bool_]) -> NDArray[
     """
 
     def all_have(least: float) -> NDArray[np.bool_]:
-        lesser = edges.where(uses[edges.needed] < least).reversed().uses()
+        lesser = edges.where(edges.at_needed(uses < least)).reversed().uses()
         return np.where(lesser, False, joins)
 
     blocks = np.count_nonzero(edges.where(all_have(CROSSED_USES)[edges.owners]).uses())

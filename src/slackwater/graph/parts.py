@@ -9,6 +9,7 @@ that take a piece of an exchange or of a split. graph/deals.py places them.
 from __future__ import annotations
 
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,10 +50,10 @@ def find(edges: Edges, sizes: Sizes, is_section: Flags) -> Parts | None:
         return None
     sizes, wholes = estimate(edges, sizes)
     is_heavy = _heavy(edges, sizes, wholes)
-    heavy = edges.where(is_heavy[edges.needed])
+    heavy = edges.where(edges.at_needed(is_heavy))
     is_exchange = is_section.copy()
     is_exchange[edges.needed[is_section[edges.owners]]] = True
-    inner = heavy.where(~(is_exchange[heavy.needed] | is_exchange[heavy.owners]))
+    inner = heavy.where(~(heavy.at_needed(is_exchange) | heavy.at_owners(is_exchange)))
     feeder = _feeders(edges, heavy, is_section)
     is_root = (((inner.reversed().uses() == 0) & is_heavy) | (feeder >= 0)) & ~is_exchange
     first, roots = _components(heavy), np.flatnonzero(is_root).astype(np.int32)
@@ -79,13 +80,14 @@ def estimate(edges: Edges, known: Sizes) -> tuple[Sizes, Sizes]:
 
     A task of unknown size is taken to pass on its share of each input, as a rechunk's steps do.
     """
-    sizes, (starts, needed) = np.nan_to_num(known).tolist(), edges.by_owner()
-    wholes, uses = sizes.copy(), compact(edges.uses())
+    sizes: Any = np.nan_to_num(known).data
+    wholes: Any = np.array(sizes).data
+    (starts, needed), uses = edges.by_owner(), compact(edges.uses())
     for node in np.flatnonzero(np.isnan(known)).tolist():
         for other in needed[starts[node] : starts[node + 1]]:
             sizes[node] += sizes[other] / uses[other]
             wholes[node] = max(wholes[node], wholes[other])
-    return np.array(sizes), np.array(wholes)
+    return np.asarray(sizes), np.asarray(wholes)
 
 
 def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags:
@@ -94,10 +96,10 @@ def _heavy(edges: Edges, sizes: Sizes, wholes: Sizes) -> Flags:
     usual = _usual(wholes, sizes)
     is_large = ((classes > LIGHT_SIZE * usual) | (up_to > LIGHT_TOTAL * up_to[-1]))[of_node]
     # Unlike a split's, a table's users make much more of it, or take other large inputs.
-    large = edges.where(is_large[edges.needed])
-    taken = np.bincount(large.owners, sizes[large.needed], edges.size)
-    others = taken[large.owners] - sizes[large.needed]
-    spread = np.bincount(large.needed, sizes[large.owners] + others, edges.size)
+    large = edges.where(edges.at_needed(is_large))
+    taken = np.bincount(large.owners, large.at_needed(sizes), edges.size)
+    others = large.at_owners(taken) - large.at_needed(sizes)
+    spread = np.bincount(large.needed, large.at_owners(sizes) + others, edges.size)
     return np.where((edges.uses() >= WIDELY_SHARED) & (spread >= SPREAD * sizes), False, is_large)
 
 
@@ -110,16 +112,16 @@ def _usual(values: NDArray[np.number], weights: NDArray[np.number]) -> float:
 def _feeders(edges: Edges, heavy: Edges, is_section: Flags) -> Numbers:
     feeder = np.full(edges.size, -1, np.int32)
     splits = heavy.where(heavy.uses()[heavy.needed] >= WIDELY_SHARED)
-    for fed in (splits, edges.where(is_section[edges.owners])):
+    for fed in (splits, edges.where(edges.at_owners(is_section))):
         feeder[fed.owners] = fed.needed
-    fed = edges.where(is_section[edges.needed])
-    feeder[fed.owners] = feeder[fed.needed]
+    fed = edges.where(edges.at_needed(is_section))
+    feeder[fed.owners] = fed.at_needed(feeder)
     return feeder
 
 
 def _depth(edges: Edges, part: Numbers) -> int:
     (edges, starts), order = edges.sorted(), np.arange(edges.size, dtype=np.int32)
-    enters = (part[edges.owners] >= 0) & (part[edges.owners] != part[edges.needed])
+    enters = (edges.at_owners(part) >= 0) & (edges.at_owners(part) != edges.at_needed(part))
     level = np.empty(edges.size, np.int32)
     native.call("find_levels", edges.size, order, starts, edges.needed, enters, level)
     return int(level.max())
@@ -128,8 +130,8 @@ def _depth(edges: Edges, part: Numbers) -> int:
 def _components(edges: Edges) -> Numbers:
     """For each node, the first of those that it is connected to."""
     first = np.arange(edges.size, dtype=np.int32)
-    while len((edges := edges.where(first[edges.owners] != first[edges.needed])).owners):
-        ends = first[edges.owners], first[edges.needed]
+    while len((edges := edges.where(edges.at_owners(first) != edges.at_needed(first))).owners):
+        ends = edges.at_owners(first), edges.at_needed(first)
         np.minimum.at(first, np.maximum(*ends), np.minimum(*ends))
         first, _ = follow(first)
     return first
@@ -137,23 +139,25 @@ def _components(edges: Edges) -> Numbers:
 
 def _crossing(edges: Edges, first: Numbers, sizes: Sizes) -> float:
     """The bytes that components take from others."""
-    between = edges.where(first[edges.owners] != first[edges.needed])
-    taken = Edges(edges.size, first[between.owners], between.needed).distinct()
-    return float(sizes[taken.needed].sum())
+    between = edges.where(edges.at_owners(first) != edges.at_needed(first))
+    taken = Edges(edges.size, between.at_owners(first), between.needed).distinct()
+    return float(taken.at_needed(sizes).sum())
 
 
 def _held(edges: Edges, heavy: Edges, sizes: Sizes, part: Numbers, count: int) -> Sizes:
-    halos = edges.where((part[edges.owners] >= 0) & (part[edges.owners] < part[edges.needed]))
+    halos = edges.where(
+        (edges.at_owners(part) >= 0) & (edges.at_owners(part) < edges.at_needed(part))
+    )
     taker = np.full(edges.size, -1, np.int32)
-    taker[halos.needed] = part[halos.owners]
-    blocks = Edges(edges.size, taker[heavy.owners], heavy.needed)
+    taker[halos.needed] = halos.at_owners(part)
+    blocks = Edges(edges.size, heavy.at_owners(taker), heavy.needed)
     blocks = blocks.where(blocks.owners >= 0).distinct()
-    return np.bincount(blocks.owners, sizes[blocks.needed], count).astype(float)
+    return np.bincount(blocks.owners, blocks.at_needed(sizes), count).astype(float)
 
 
 def _needs(edges: Edges, sizes: Sizes, part: Numbers, count: int) -> Sizes:
     """What each part would keep if it ran alone. What is kept to the end is no reason to spread."""
-    edges = edges.where(part[edges.owners] == part[edges.needed])
+    edges = edges.where(edges.at_owners(part) == edges.at_needed(part))
     last_use = np.arange(edges.size)
     np.maximum.at(last_use, edges.needed, edges.owners)
     growth = sizes - np.bincount(last_use, sizes, edges.size)

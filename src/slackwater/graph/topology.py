@@ -12,7 +12,7 @@ from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
 
 from slackwater.graph import native
 from slackwater.graph.batch import GraphError, Handle, MissingKey
-from slackwater.graph.edges import Edges, Numbers, follow
+from slackwater.graph.edges import Edges, Numbers, follow, pick
 from slackwater.graph.nodes import Reader, modern_argument, modernise
 
 READ_AT_ONCE = 1 << 12  # nodes, after which other threads get the interpreter
@@ -46,13 +46,16 @@ class Topology:
         self.asked = self._numbers(list(wanted))
         aliased = self._numbers(list(self._aliases.values()))
         size, self.aliases = len(self.keys), list(self._aliases)
+        del self._table  # memory that is used again is far cheaper than new pages
 
         self.target = self._look_through_aliases(size, aliased)
         self.outputs: Numbers = self.target[self.asked]
-        self.references: Numbers = self.target[needed]  # of each node, in argument order
-        edges = Edges(size, owners, self.references).distinct()
+        # Of each node, in argument order.
+        self.references = pick(self.target, needed) if self._aliases else needed
+        edges = Edges(size, owners, self.references).distinct(are_together=True)
+        del owners, needed
         self.live = self._reachable(edges)
-        edges = edges.where(self.live[edges.owners])
+        edges = edges.where(edges.at_owners(self.live))
         self.uses = edges.uses()
         self._find_absent(edges, known)
 
@@ -60,7 +63,7 @@ class Topology:
             if not isinstance(self.constants.get(number), Handle):
                 self.constants.pop(number, None)
         self.live[list(self.constants)] = False
-        self.edges = edges.where(self.live[edges.needed])
+        self.edges = edges.where(edges.at_needed(self.live))
 
     @cached_property
     def index(self) -> dict[Hashable, int]:
@@ -72,10 +75,15 @@ class Topology:
         """The distinct ones that the graph calls."""
         return list(self.reader.functions.values())
 
+    def clear(self) -> None:
+        """Freeing a million tasks at once would stop other threads for half a second."""
+        while self.nodes:
+            del self.nodes[-READ_AT_ONCE:], self.keys[-READ_AT_ONCE:]
+
     def _read(self, graph: Mapping[Hashable, Any]) -> tuple[Numbers, Numbers]:
         """Every reference, as its owner and what it names. Plain calls are read natively."""
         size, functions = self._given, list[Any]()
-        counts, parts = np.empty(size, np.int32), []
+        counts, needed = np.empty(size, np.int32), bytearray()
 
         def modern(number: int) -> Any:
             node = modernise(self.nodes[number], graph)
@@ -85,9 +93,10 @@ class Topology:
         for at in range(0, size, READ_AT_ONCE):
             wanted: list[Hashable] = []
             stop = min(at + READ_AT_ONCE, size)
-            given = self.nodes, at, stop, graph, modern_argument, modern
-            native.call("read_calls", *given, counts, wanted, functions)
-            parts.append(self._numbers(wanted))
+            given = self.keys, self.nodes, at, stop, graph, modern_argument, modern
+            count = native.call("read_calls", *given, counts, needed, wanted, functions)
+            if wanted:
+                native.call("fill_in", needed, count, self._numbers(wanted))
         self.reader.functions.update(zip(map(id, functions), functions, strict=True))
         self.others = np.flatnonzero(counts < 0).astype(np.int32)  # nodes that are no plain calls
         counts[self.others] = 0
@@ -95,10 +104,13 @@ class Topology:
         self.starts = np.cumsum(counts, dtype=np.int32) - counts
         self.starts[self.others] = -1
         found = list(map(self._read_node, self.others.tolist()))
-        parts.append(self._numbers(list(chain.from_iterable(found))))
-        plain = np.repeat(np.arange(size, dtype=np.int32), counts)
-        others = np.repeat(self.others, np.fromiter(map(len, found), np.intp, len(found)))
-        return np.concatenate([plain, others]), np.concatenate(parts)
+        plain = len(needed) // 4
+        needed += self._numbers(list(chain.from_iterable(found))).data
+        owners = np.empty(len(needed) // 4, np.int32)
+        native.call("repeat_each", size, counts, owners)
+        lengths = np.fromiter(map(len, found), np.intp, len(found))
+        owners[plain:] = np.repeat(self.others, lengths)
+        return owners, np.frombuffer(needed, np.int32)
 
     def _read_node(self, number: int) -> list[Hashable]:
         node = self.nodes[number]
@@ -140,19 +152,11 @@ class Topology:
         return target
 
     def _reachable(self, edges: Edges) -> np.typing.NDArray[np.bool_]:
-        live = edges.uses() > 0
-        live[self.outputs] = True
-        unused = ~live
-        unused[[*self._aliases, *self.constants, *self._absent]] = False
-        if not unused.any():  # the usual case: Dask has culled the graph already
-            return live
-        starts, needed = edges.by_owner()
-        stack, seen = self.outputs.tolist(), bytearray(edges.size)
-        while stack:
-            if not seen[number := stack.pop()]:
-                seen[number] = 1
-                stack += needed[starts[number] : starts[number + 1]]
-        return np.frombuffer(seen, dtype=np.bool_)
+        count, live = len(edges.owners), np.zeros(edges.size, np.bool_)
+        given = len(self.outputs), self.outputs, count, edges.owners, edges.needed
+        scratch = np.full(edges.size, count, np.int32), np.empty(edges.size, np.int32)
+        native.call("mark_needed", *given, *scratch, live)
+        return live
 
     def _find_absent(self, edges: Edges, known: Mapping[Hashable, Handle]) -> None:
         for number in self._absent:

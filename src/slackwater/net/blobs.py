@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import xxhash
 from msgspec.msgpack import Decoder
@@ -69,18 +69,20 @@ async def send_slowly(
     channel: Channel,
     size: int | Callable[[], int],
     pieces: AsyncIterator[memoryview | list[memoryview]],
+    encode: Callable[[list[memoryview]], Awaitable[list[memoryview]]] | None = None,
 ) -> None:
     """Sends a result from a source that may be slow, without ever looking dead.
 
     A source that yields nothing at all is reported as absent. If `size` is a function, it is
     called once the first piece has come. A source that fails must do so before its last piece.
+    `encode` gives the frames that are sent in each piece's place, and BUSY may come between those.
     """
     loop, held, left = asyncio.get_running_loop(), bytearray(), None
     timer: asyncio.TimerHandle
 
     def show_life() -> None:
         nonlocal timer
-        if left is None:
+        if left is None or (left and encode):
             channel.send(Blob(BUSY))
         elif held:
             channel.write(bytes([held.pop(0)]))
@@ -89,15 +91,16 @@ async def send_slowly(
     timer = loop.call_later(1, show_life)
     try:
         async for piece in pieces:
+            parts = piece if isinstance(piece, list) else [piece]
+            *others, last = await encode(parts) if encode else parts
             timer.cancel()
             with channel.corked():
                 if left is None:
                     channel.send(Blob(left := size() if callable(size) else size, waits=True))
                 elif held:
                     channel.write(bytes(held))
-                *others, last = parts = piece if isinstance(piece, list) else [piece]
                 left -= sum(map(len, parts))
-                held[:] = last[-_HELD_BACK:] if left else b""
+                held[:] = last[-_HELD_BACK:] if left and not encode else b""
                 await channel.send_bytes(*others, last[: len(last) - len(held)])
             timer = loop.call_later(1, show_life)
     finally:

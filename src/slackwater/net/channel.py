@@ -4,11 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import socket
 import struct
-import termios
 import traceback
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -17,7 +15,9 @@ from typing import Any, Protocol, TypeVar, cast
 import msgspec
 
 from slackwater.config.limits import KIB, MAX_FRAME_BYTES, STALL_SECONDS
+from slackwater.net import tcp
 from slackwater.net.bulk import STEP_BYTES, Seen, Threads, Turn
+from slackwater.net.stalls import StallWatch
 from slackwater.net.tls import TlsLayer, TlsSession
 
 T = TypeVar("T")
@@ -27,14 +27,6 @@ log = logging.getLogger(__name__)
 BUFFER_BYTES = 4 * KIB  # a larger frame gets a buffer of its own, freed once it is decoded
 _WAITING_BYTES = 64 * KIB  # of frames that a watcher has yet to take, before reading pauses
 _WAKING_BYTES = 16 * KIB  # that the loop takes of a large transfer, before a thread goes on
-_STALL_CHECKS = 4  # counted, not timed, so that a pause of this process is not blamed on the peer
-
-_INTERACTIVE = 6  # the highest priority that takes no privilege
-_TCP_THIN_LINEAR_TIMEOUTS = 16
-_ROUND_TRIP = struct.Struct("68xII")  # tcpi_rtt and tcpi_rttvar, in microseconds
-_UNANSWERED = struct.Struct("2xBB")  # tcpi_retransmits and tcpi_probes
-_MOST_UNANSWERED = 3
-_LOSSES = struct.Struct("24xI72xI112xI")  # tcpi_unacked, tcpi_total_retrans and tcpi_dsack_dups
 
 _LENGTH = struct.Struct("<I")
 _HEADER = _LENGTH.size
@@ -88,7 +80,7 @@ class Channel(asyncio.BufferedProtocol):
         self._awaiting_frame_since: float | None = None
         self._reader: asyncio.Future[None] | None = None
         self._writers: list[asyncio.Future[None]] = []
-        self._linger: _StallWatch | None = None
+        self._linger: StallWatch | None = None
 
     @property
     def closed(self) -> bool:
@@ -112,33 +104,26 @@ class Channel(asyncio.BufferedProtocol):
     @property
     def round_trip(self) -> float:
         """The longest that the kernel expects one to take, in seconds. 0 once it is closed."""
-        mean, deviation = self._tcp_info(_ROUND_TRIP)
-        return (mean + 4 * deviation) / 1e6
+        return self._tcp_info().round_trip
 
     @property
     def mended_losses(self) -> int:
         """Packets that were lost, and arrived when sent again. 0 while any is on its way."""
-        in_flight, sent_again, needlessly = self._tcp_info(_LOSSES)
-        return 0 if in_flight else sent_again - needlessly
+        return self._tcp_info().mended_losses
 
     @property
     def peer_is_there(self) -> bool:
         """Whether its machine acknowledges what is sent, as it does while the process is busy."""
-        return not self.closed and max(self._tcp_info(_UNANSWERED)) <= _MOST_UNANSWERED
+        return not self.closed and self._tcp_info().is_answered
 
-    def _tcp_info(self, fields: struct.Struct) -> tuple[int, ...]:
-        if self.closed:
-            return fields.unpack(bytes(fields.size))
-        link = self._transport.get_extra_info("socket")
-        return fields.unpack(link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size))
+    def _tcp_info(self) -> tcp.Info:
+        return tcp.Info() if self.closed else tcp.info(self._transport.get_extra_info("socket"))
 
     def favour(self) -> None:
         """For small frames that must get through a busy network: they pass this machine's queue,
         and a lost one is sent again without backing off. See journal/link-processes.md."""
         if not self.closed:
-            link = self._transport.get_extra_info("socket")
-            link.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, _INTERACTIVE)
-            link.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
+            tcp.favour(self._transport.get_extra_info("socket"))
 
     def send(self, message: object) -> None:
         """Encodes and queues one frame. Does nothing once the channel is closed."""
@@ -182,19 +167,19 @@ class Channel(asyncio.BufferedProtocol):
         """What is written meanwhile leaves in full packets, which cost both ends less."""
         self._raise_if_closed()
         link = self._transport.get_extra_info("socket")
-        link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        tcp.cork(link, True)
         try:
             yield
         finally:
             if not self.closed:
-                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+                tcp.cork(link, False)
 
     async def drain(self) -> None:
         """Waits until the kernel has taken all that was sent, under the stall rule."""
         while not self.closed and self.unsent:
             writer = self._loop.create_future()
             self._writers.append(writer)
-            watch = _StallWatch(self._unacknowledged, self._stall)
+            watch = StallWatch(STALL_SECONDS, self._unacknowledged, self._stall)
             try:
                 await writer
             finally:
@@ -205,10 +190,9 @@ class Channel(asyncio.BufferedProtocol):
     def _unacknowledged(self) -> int:
         # The kernel's queue counts: on a slow link it takes seconds to make room for a write.
         try:
-            queued = fcntl.ioctl(self.descriptor, termios.TIOCOUTQ, bytes(_HEADER))
+            return self.unsent + tcp.queued(self.descriptor)
         except OSError:
             return 0
-        return self.unsent + int.from_bytes(queued, "little")
 
     async def receive(self, decoder: Decoder[T], limit: int = MAX_FRAME_BYTES) -> T:
         """Returns the next frame, however long it takes. Cancelling this loses nothing."""
@@ -259,7 +243,7 @@ class Channel(asyncio.BufferedProtocol):
 
     async def receive_into(self, view: memoryview, seen: Seen = _ignore) -> None:
         """Fills `view` with raw bytes. However this ends, nothing refers to it afterwards."""
-        watch = _StallWatch(lambda: self._filled, self._stall)
+        watch = StallWatch(STALL_SECONDS, lambda: self._filled, self._stall)
         try:
             await self._fill(view, seen)
         finally:
@@ -391,7 +375,7 @@ class Channel(asyncio.BufferedProtocol):
         self._fail(failure)
         if not self._transport.is_closing():
             if self.unsent:
-                self._linger = _StallWatch(self._unacknowledged, self.abort)
+                self._linger = StallWatch(STALL_SECONDS, self._unacknowledged, self.abort)
             self._transport.close()
 
     def _abort(self, failure: OSError) -> None:
@@ -474,31 +458,6 @@ class Channel(asyncio.BufferedProtocol):
         if self._linger is not None:
             self._linger.cancel()
         self._fail(ConnectionError(f"the link to {self._peer} was lost: {exc or 'closed'}"))
-
-
-class _StallWatch:
-    """Calls `stalled` once `progress()` has stood still for STALL_SECONDS."""
-
-    def __init__(self, progress: Callable[[], int], stalled: Callable[[], None]) -> None:
-        self._progress = progress
-        self._stalled = stalled
-        self._schedule(progress(), _STALL_CHECKS)
-
-    def _schedule(self, seen: int, checks_left: int) -> None:
-        self._timer = asyncio.get_running_loop().call_later(
-            STALL_SECONDS / _STALL_CHECKS, self._check, seen, checks_left
-        )
-
-    def _check(self, seen: int, checks_left: int) -> None:
-        if (now := self._progress()) != seen:
-            self._schedule(now, _STALL_CHECKS)
-        elif checks_left > 1:
-            self._schedule(seen, checks_left - 1)
-        else:
-            self._stalled()
-
-    def cancel(self) -> None:
-        self._timer.cancel()
 
 
 def _wake(waiter: asyncio.Future[None] | None) -> None:

@@ -7,6 +7,7 @@ import logging
 import math
 import socket
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.handshake import PREAMBLE, Applicant, Purpose, WrongVersion
@@ -175,9 +176,14 @@ async def listen(
     return Listener(bind(host, port), token, handle, max_connections)
 
 
-def bind(host: str, port: int) -> socket.socket:
+def where_to_bind(host: str, port: int) -> tuple[socket.AddressFamily, Any]:
     found = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
     family, _, _, _, address = min(found, key=lambda entry: entry[0] != socket.AF_INET)
+    return family, address
+
+
+def bind(host: str, port: int) -> socket.socket:
+    family, address = where_to_bind(host, port)
     sock = socket.create_server(
         address, family=family, backlog=_BACKLOG, dualstack_ipv6=host == "::"
     )

@@ -64,7 +64,7 @@ def elapsed_by_cause(report: Report) -> dict[str, float]:
             seconds[source] *= 1 - share
     # Tasks that start again end after the others, each beside a slot that it could not share.
     late = seconds["narrow"] * min(
-        2 * _total(report, "restarts") / max(_total(report, "runs"), 1), 1
+        2 * total_of(report, "restarts") / max(total_of(report, "runs"), 1), 1
     )
     seconds["narrow"], seconds["restarts"] = seconds["narrow"] - late, seconds["restarts"] + late
     if seconds["restarts"] > seconds["memory"] / 2:  # those waits led up to the restarts
@@ -98,7 +98,7 @@ def _decisive(report: Report) -> float:
 
 def _is_tiny(report: Report, in_tasks: float, in_slots: float) -> bool:
     """On a slow machine, what tells is that a slot spends longer on the hand-over than the task."""
-    tasks = _total(report, "runs")  # a chain is handed over once
+    tasks = total_of(report, "runs")  # a chain is handed over once
     if tasks < MANY_TASKS or any(each.running for g in report.groups for each in g.slowest):
         return False
     is_over = report.job.state == "finished"  # until then, running tasks pass for hand-overs
@@ -159,7 +159,7 @@ def _most(report: Report, measure: Callable[[GroupReport], float]) -> GroupRepor
     return max(report.groups, key=measure)
 
 
-def _total(report: Report, field: str) -> int:
+def total_of(report: Report, field: str) -> int:
     return sum(getattr(group, field) for group in report.groups)
 
 
@@ -217,7 +217,7 @@ def _memory(report: Report) -> str:
 
 def _disk(report: Report) -> str:
     group = _most(report, lambda group: group.bytes_spilled)
-    what = f"it spilled {size_text(_total(report, 'bytes_spilled'))}, most of all {group.name}"
+    what = f"it spilled {size_text(total_of(report, 'bytes_spilled'))}, most of all {group.name}"
     if not group.bytes_spilled:
         what = "results of other jobs were spilled or read back for it"
     return f": {what}. More memory, or keeping less at once, would help."
@@ -229,21 +229,21 @@ def _copies(report: Report) -> str:
 
 
 def _tiny(report: Report) -> str:
-    tasks = _total(report, "tasks")
+    tasks = total_of(report, "tasks")
     each = seconds_text(fsum(group.seconds for group in report.groups) / tasks)
     return f": {tasks:,} tasks of {each} each. Fewer, larger ones would help."
 
 
 def _restarts(report: Report) -> str:
     times, group = (
-        count_text(_total(report, "restarts"), "time"),
+        count_text(total_of(report, "restarts"), "time"),
         _most(report, lambda g: g.restarts),
     )
     return f" ({times}) because they did not fit in memory together, most of all {group.name}."
 
 
 def _recomputing(report: Report) -> str:
-    return f" ({count_text(_total(report, 'recomputed'), 'task')})."
+    return f" ({count_text(total_of(report, 'recomputed'), 'task')})."
 
 
 def _turn(report: Report) -> str:

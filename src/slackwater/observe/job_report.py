@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, astuple
 
-from slackwater.observe.causes import elapsed_by_cause, main_cause
+from slackwater.observe.causes import elapsed_by_cause, main_cause, total_of
 from slackwater.observe.job_notes import errors, failed_text, progress_text, state_text
 from slackwater.observe.text import (
     count_text,
@@ -56,16 +56,13 @@ class JobReport(dict[str, Any]):
 
 
 def figures(report: Report) -> dict[str, str]:
-    def total(field: str) -> int:
-        return sum(getattr(group, field) for group in report.groups)
-
     return {
         "peak in memory": size_text(report.peak_bytes),
-        "copied": size_text(total("bytes_copied")),
-        "exchanged": size_text(total("bytes_exchanged")),
-        "spilled": size_text(total("bytes_spilled")),
-        "recomputed": count_text(total("recomputed"), "task"),
-        "started again": count_text(total("restarts"), "task"),
+        "copied": size_text(total_of(report, "bytes_copied")),
+        "exchanged": size_text(total_of(report, "bytes_exchanged")),
+        "spilled": size_text(total_of(report, "bytes_spilled")),
+        "recomputed": count_text(total_of(report, "recomputed"), "task"),
+        "started again": count_text(total_of(report, "restarts"), "task"),
     }
 
 

@@ -117,6 +117,8 @@ class Pages:
             await asyncio.sleep(COARSE_SECONDS)
             try:
                 self._current()
+            except TimeoutError:
+                pass  # the scheduler is ending its recovery
             except Exception:
                 log.exception("could not sample the cluster's status")
 

@@ -44,3 +44,11 @@ class GetSections(Message):
     blocks: Blocks
     holder: str = ""  # the address that the scheduler should pass this on to
     checked: bool = False  # by the holder too, as the asker has had bytes that were wrong
+    worth: float = 0.0  # as in a Follow; with any, the Blob's bytes come as Stretches
+
+
+class Stretch(Message):
+    """Followed by the next `size` bytes of some sections, or by the pieces that they pack into."""
+
+    size: int
+    pieces: list[tuple[int, int]]  # each one's plain size and its tag: see `system.packing`

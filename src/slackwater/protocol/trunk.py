@@ -22,6 +22,7 @@ class Beat(Message):
     """Shows that the scheduler's loop is turning."""
 
     gather: float  # seconds between frames of reports, or 0 if none is to wait
+    first: Sequence[int] = ()  # links whose reports pass those that queue
 
 
 class Mail(Message):

@@ -21,9 +21,11 @@ from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import Blocks, GetSections, Holders
 from slackwater.protocol.workers import Awaited
 from slackwater.runtime.arena import Arena
+from slackwater.runtime.packed_sections import receive_stretches
 from slackwater.runtime.sections import Sections
 from slackwater.runtime.senders import Senders
 from slackwater.runtime.serving import Errands
+from slackwater.runtime.thrift import LinkThrift
 from slackwater.serialization import buffer_head
 
 REQUESTS_A_SLOT = 6  # under way at once; more only overflow a machine that has many workers
@@ -77,6 +79,7 @@ class Gathering:
         self._threads = threads
         self._schedulers = schedulers
         self.senders = Senders(ended)
+        self._thrift = LinkThrift(threads.each)
         self._ended = ended
         self._pool = Pool(token, count_links(cap), LINK_SECONDS, BUSY_SECONDS)
         self._turns = asyncio.Semaphore(REQUESTS_A_SLOT * slots)
@@ -161,7 +164,9 @@ class Gathering:
             try:
                 async with self._pool.channel(target, fresh=fresh) as channel:
                     channel.threads = self._threads
-                    if channel.encrypted and target == holder:
+                    is_far = channel.encrypted and target == holder
+                    request.worth = self._thrift.worth if is_far else 0.0
+                    if is_far:
                         self.senders.begin(channel, holder)
                     try:
                         channel.send(request)
@@ -170,7 +175,10 @@ class Gathering:
                         if region is None or region[1] != size:
                             region = progress.claim(size), size
                         arriving = blocks.Arriving(view := self._view(progress, *region))
-                        await channel.receive_into(view, arriving.seen)
+                        if is_far:
+                            await receive_stretches(channel, view, arriving.seen, self._thrift)
+                        else:
+                            await channel.receive_into(view, arriving.seen)
                         self.senders.end(channel, arrived=True)
                     finally:
                         self.senders.end(channel, arrived=False)

@@ -28,8 +28,9 @@ from slackwater.runtime.journal_count import COMMITS, COUNT, pack_count, unpack_
 from slackwater.runtime.journal_errors import is_for_good, may_pass
 from slackwater.runtime.journal_rows import begin_reading, file_entries, row_checksum
 from slackwater.runtime.journal_tail import Entry, Tail, read_tail
-from slackwater.runtime.literals import Literals, sync_folder
+from slackwater.runtime.literals import Literals
 from slackwater.runtime.recent import Recent
+from slackwater.system.folders import sync_folder
 
 log = logging.getLogger(__name__)
 

@@ -72,7 +72,7 @@ class Leading:
         self._journal = journal
         self._term = term
         self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
-        self._last_write, self._spare = 0, spare
+        self._last_write, self.spare = 0, spare
         self._lease, self._began, self._revision = lease, began, began
         self._stop = stop
         self._loop = asyncio.get_running_loop()
@@ -126,7 +126,7 @@ class Leading:
     def write(self, number: int, rows: list[Row]) -> None:
         rows, self._last_write = self._term.with_head(number, rows), number
         self._journal.write(rows, partial(self._stored, number))
-        self._spare.apply(rows)
+        self.spare.apply(rows)
         for shipping in self._standbys.values():
             shipping.write(number, rows)
 
@@ -155,7 +155,7 @@ class Leading:
             return channel.send(Parted())
 
         def remembered(shelf: int, name: int) -> list[bytes]:
-            return [blob_of(shelf, name), *self._spare.blobs(shelf, name)]
+            return [blob_of(shelf, name), *self.spare.blobs(shelf, name)]
 
         def rivals() -> list[Peer]:
             return [self._peer, *(p for p in self._heirs.peers if not p.is_same(hello.peer))]

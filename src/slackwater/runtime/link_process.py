@@ -65,7 +65,7 @@ class LinkProcess:
         if isinstance(order, Mail):
             self._board.send(order)
         else:
-            self._gather = order.gather
+            self._gather, self._board.first = order.gather, set(order.first)
 
     async def _serve(self, channel: Channel, purpose: Purpose) -> None:
         if purpose is Purpose.PROBE:

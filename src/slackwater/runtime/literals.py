@@ -28,6 +28,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.runtime import packs
 from slackwater.runtime.disk import Disk
 from slackwater.runtime.packs import Opened, Pack, Place
+from slackwater.system.folders import sync_folder
 
 log = logging.getLogger(__name__)
 
@@ -394,11 +395,3 @@ class _Draft:
         os.fsync(file)
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         self._dirty = 0
-
-
-def sync_folder(folder: Path) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

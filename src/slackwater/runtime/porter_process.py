@@ -25,6 +25,7 @@ from msgspec.msgpack import decode, encode
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.store import Errand, Object, Stamp
+from slackwater.system.folders import sync_folder
 
 FOLDER = "slackwater-store-1"
 PART_BYTES = 4 * MIB
@@ -75,7 +76,7 @@ class _Store:
         """A folder is made only once, so nothing is ever written to a bare mount point."""
         if self._is_local and is_new:
             os.makedirs(self._folder, exist_ok=True)
-            _sync(self._root)
+            sync_folder(self._root)
         self._put(f"{self._folder}/format", b"1\n")
         self._files.cat_file(f"{self._folder}/format")
 
@@ -99,7 +100,7 @@ class _Store:
             self._put(path, data)
             del data
         if self._is_local:
-            _sync(self._folder)
+            sync_folder(self._folder)
 
     def read(self, wanted: Object) -> Iterator[bytes]:
         """Raises before the last part, unless all are right."""
@@ -140,14 +141,6 @@ class _Store:
             file.flush()
             os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # so a check reads it
-
-
-def _sync(folder: str) -> None:
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _describe(error: Exception) -> str:

@@ -52,7 +52,7 @@ class Relay:
         self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
-        self._shelved = Shelved(journal)
+        self._shelved = Shelved(journal, leading.spare if leading else None)
         self._pool = Pool(token, 0)
         self._leading = leading
         self._mending = Mending(journal.literals, self)
@@ -185,7 +185,7 @@ class Relay:
                         yield piece
 
     async def _send_sections(self, channel: Channel, request: GetSections) -> None:
-        size = ABSENT
+        size, request.worth = ABSENT, 0.0  # only plain bytes are relayed
 
         async def parts() -> AsyncGenerator[memoryview, None]:
             nonlocal size

@@ -367,6 +367,7 @@ class Scheduler:
                 self._announce(self._leading)
             self._now = began = now()
             late = max(began - due, self._workers.waited)
+            self._workers.read_first = self._machine.links.of_express_workers()
             heard, is_deaf = self._workers.tick()
             busy = min(self._steps_took / (max(began - due, 0) + TICK_SECONDS), 1.0)
             self._steps_took = 0.0

@@ -10,17 +10,16 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import mmap
-import threading
 from collections import OrderedDict
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from itertools import cycle
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
-from slackwater.config.limits import KIB, MIB, PAGE
+from slackwater.config.limits import GIB, KIB, MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.events import Doubted, Event, ReadBack
 from slackwater.core.worker.extents import whole_pages
@@ -31,19 +30,23 @@ from slackwater.net.channel import Channel
 from slackwater.protocol.exchanges import Blocks, GetSections, MeasureSections, SectionSizes
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.hangs import give_back
+from slackwater.runtime.packed_sections import as_stretch
 from slackwater.runtime.rates import Stopwatch
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.spill import Damaged, SpillFile, Unreadable
+from slackwater.system.packing import Series
 from slackwater.system.pages import HUGE_PAGE, address_of
 from slackwater.system.ranges import move_ranges, read_ranges
 
 # Buffers and cached indexes each take up to this share of the cap, out of the worker's slack.
 CAP_SHARE = 256
+ROOMY_CAP = 2 * GIB  # from which there are all the buffers, though that takes up to twice as much
 BUFFERS = range(4, 17)  # so many reads of the disk can be under way
 BUFFER_BYTES = range(256 * KIB, MIB + 1)
 USUAL_BUFFERS = 8  # there are more only once they are as large as can be
 LEAST_UNMOVED = 64 * KIB  # a span of this size is sent from where the disk put it
 ADMITTED_ONE_IN = 16  # of the indexes that come to a full cache
+MOST_SERIES = 64  # exchanges of which it is remembered how their sections shrink
 
 Section = tuple[Copy, int, int, int]  # a block, its start and end there, and its checksum
 Visit = Callable[[Copy, Bytes], None]  # takes a block and its index
@@ -56,7 +59,7 @@ class Gone(OSError):
 
 @dataclass(slots=True)
 class _Batch:
-    """What a thread does in one go, in this order. The ranges are as `system.ranges` takes them."""
+    """What is done in one go, in this order. The ranges are as `system.ranges` takes them."""
 
     from_disk: list[int] = field(default_factory=list)
     moves: list[int] = field(default_factory=list)
@@ -121,15 +124,18 @@ class Sections:
         self._budget = cap // CAP_SHARE
         self._buffer_bytes = _within(BUFFER_BYTES, self._budget // USUAL_BUFFERS) & -PAGE
         count = _within(BUFFERS, self._budget // self._buffer_bytes)
+        count = BUFFERS[-1] if cap >= ROOMY_CAP else count
         self._readers = ThreadPoolExecutor(count, "section-reader")
         self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
         space = _unbroken(count * self._buffer_bytes)
         for at in range(0, len(space), self._buffer_bytes):
             self._buffers.put_nowait(space[at : at + self._buffer_bytes])
-        self._filling: dict[int, Future[Copy | None]] = {}  # the latest read, by a buffer's id
+        self._filling: dict[int, Future[None]] = {}  # the latest read, by a buffer's id
         self._indexes: OrderedDict[int, bytes] = OrderedDict()  # of spilled blocks, by digest
         self._index_bytes = self._latest_index_bytes = 0
         self._admissions = cycle([True] + [False] * (ADMITTED_ONE_IN - 1))
+        # Every reader of an exchange lists the same blocks, so the first of them stands for it.
+        self._series = lru_cache(MOST_SERIES)(lambda _: Series())
 
     def before_write(self, copy: Copy) -> None:
         """Notes a block's index, so that it can be trusted later without reading the rest."""
@@ -164,8 +170,11 @@ class Sections:
                 async for part in read:
                     yield part
 
+        encode = None
+        if request.worth and request.blocks:
+            encode = partial(as_stretch, channel, self._series(request.blocks[0]), request.worth)
         async with contextlib.aclosing(parts()) as source:
-            await send_slowly(channel, lambda: size, source)
+            await send_slowly(channel, lambda: size, source, encode)
 
     async def locate(self, section: int, wanted: Blocks) -> tuple[list[Section], int]:
         """The pieces that are not empty, and their length. Raises OSError."""
@@ -194,8 +203,12 @@ class Sections:
             async with self._buffer() as buffer:
                 into, hashed = buffer if target is None else target, digest.copy()
                 batch, then = self._plan(buffer, into, pieces, *reached)
-                finish = partial(_finish, into, batch.spans, hashed if checked else None)
-                damaged = await self._carry_out(buffer, batch, finish)
+                if batch.from_disk:
+                    await self._read_disk(buffer, batch.from_disk)
+                move_ranges(batch.moves)
+                # Through the map, reading what was freed meanwhile would bring its pages back.
+                read_ranges(self._arena.descriptor, batch.from_arena)
+                damaged = _finish(into, batch.spans, hashed if checked else None)
                 if batch.has_moved():
                     continue
                 if damaged is not None:
@@ -246,38 +259,17 @@ class Sections:
         batch.edges.append(at)
         return batch, (count, done)
 
-    async def _carry_out(
-        self, buffer: memoryview, batch: _Batch, finish: Callable[[], Copy | None]
-    ) -> Copy | None:
-        """A read of the disk may hang. Once this has ended, it only ever fills the buffer."""
-        leave = threading.Lock()  # to write anywhere else
+    async def _read_disk(self, buffer: memoryview, ranges: list[int]) -> None:
+        """A read may hang, and fill the buffer later. If it fails, the checksum will tell.
 
-        def work() -> Copy | None:
-            if batch.from_disk:  # if a read fails, the checksum will tell
-                self._spill.read_ranges(batch.from_disk)
-            if not leave.acquire(blocking=False):
-                return None
-            try:
-                move_ranges(batch.moves)
-                # Through the map, reading what was freed meanwhile would bring its pages back.
-                read_ranges(self._arena.descriptor, batch.from_arena)
-                return finish()
-            finally:
-                leave.release()
-
-        if not batch.from_disk:
-            return work()
-        working = self._filling[id(buffer)] = self._readers.submit(work)
-        try:
-            with self.reading if batch.from_disk else contextlib.nullcontext():
-                async with self._spill.hangs.waiting():
-                    damaged = await asyncio.wrap_future(working)
-        finally:
-            leave.acquire()
-        if size := sum(batch.from_disk[1::3]):
-            self._spill.thrift.note(size)
-            self._report(ReadBack(size))
-        return damaged
+        The thread does nothing else, since on a busy worker each call waits long for the GIL.
+        """
+        work = self._filling[id(buffer)] = self._readers.submit(self._spill.read_ranges, ranges)
+        with self.reading:
+            async with self._spill.hangs.waiting():
+                await asyncio.wrap_future(work)
+        self._spill.thrift.note(size := sum(ranges[1::3]))
+        self._report(ReadBack(size))
 
     async def _visit_indexes(self, wanted: Blocks, visit: Visit) -> None:
         """In any order. `visit` must not keep an index, which may be a view. Raises OSError."""
@@ -308,7 +300,7 @@ class Sections:
             for at, copy in zip(range(0, len(buffer), step), copies, strict=False):
                 starts.append(at + (lead := copy.disk % PAGE))
                 reads += address + at, whole_pages(lead + size), copy.disk - lead
-            await self._carry_out(buffer, _Batch(reads), lambda: None)
+            await self._read_disk(buffer, reads)
             for start, copy in zip(starts, copies, strict=True):
                 index = buffer[start : start + size]
                 if (

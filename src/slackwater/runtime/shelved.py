@@ -12,22 +12,26 @@ from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import as_checksum
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import Journal
+from slackwater.runtime.spare_rows import SpareRows
 
 CACHED_BATCHES = 16  # of 2 MiB at most. Neighbours are wanted together
 
 
 class Shelved:
-    def __init__(self, journal: Journal) -> None:
+    def __init__(self, journal: Journal, spare: SpareRows | None) -> None:
         self._journal = journal
+        self._spare = spare
         self._cached: dict[int, dict[int, bytes]] = {}
         self._turn = asyncio.Lock()
 
     async def read(self, batch: int, key: int, checksum: int) -> bytes | None:
-        """None if its row is damaged. Raises ConnectionError if the journal can't be read now."""
+        """None if its row has no whole copy. Raises ConnectionError if it can't be read now."""
         async with self._turn:
             kept = self._cached.pop(batch, {})
             if not _matches(kept.get(key), checksum):
                 kept = await asyncio.to_thread(self._load, batch)
+            if self._spare and not _matches(kept.get(key), checksum):
+                kept = kept_in(self._spare.blobs(Shelf.FACTS, batch))
             self._cached[batch] = kept
             if len(self._cached) > CACHED_BATCHES:
                 del self._cached[next(iter(self._cached))]

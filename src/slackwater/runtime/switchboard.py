@@ -67,6 +67,7 @@ class Switchboard:
     def __init__(self, first_link: int, wake: Callable[[], None]) -> None:
         """`wake` is called when there is something to take."""
         self.gather = 0.0  # seconds between calls of `wake`
+        self.first: set[int] = set()  # a few links, whose news is taken before older news
         self._wake = wake
         self._is_gathering = False
         self._numbers = count(first_link)
@@ -110,6 +111,9 @@ class Switchboard:
     def _queue(self, line: _Line) -> None:
         if line not in self._unread:
             self._unread[line] = time.monotonic()
+            if line.number in self.first:
+                self._unread[line] = next(iter(self._unread.values()))
+                self._unread.move_to_end(line, last=False)
             if not self._is_gathering:
                 self._announce()
 

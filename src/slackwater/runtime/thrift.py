@@ -1,16 +1,17 @@
-"""Says which results are worth packing as they are spilled. See journal/packed-tier.md."""
+"""Says what packing is worth, for a disk and for links. See journal/packed-tier.md."""
 
 from __future__ import annotations
 
 import time
 from math import exp
 
-from slackwater.config.limits import MIB
-from slackwater.runtime.rates import Rate
+from slackwater.config.limits import GIB, LEAST_TIMED_BYTES, MIB
+from slackwater.runtime.rates import Rate, Stopwatch
 from slackwater.system.packing import PIECE_BYTES, Packer
 
 LATELY_SECONDS = 2.0
 UNSAMPLED_BYTES = 8 * MIB  # of smaller results, after one that did not shrink
+FASTEST_LINK = GIB  # a second: about what one event loop can decrypt
 
 
 class Thrift:
@@ -45,3 +46,31 @@ class Thrift:
         size = self.packer.estimate(data, self.worth)
         self._unsampled = 0 if size else UNSAMPLED_BYTES
         return size
+
+
+class LinkThrift:
+    """Weighs a core's time against that of the links on which a worker gathers sections.
+
+    They share one network card, so they are timed together: while bytes are `arriving` on any.
+    """
+
+    def __init__(self, cores: int) -> None:
+        """`cores` are as a Thrift's."""
+        self.arriving = Stopwatch()
+        self._cores = cores
+        self._bytes = self._seconds = self._counted = self._noted_at = 0.0
+
+    def note(self, size: int) -> None:
+        """Counts bytes as they crossed, so that packing does not make a link seem faster."""
+        earlier, self._noted_at = self._noted_at, time.monotonic()
+        counted, self._counted = self._counted, self.arriving.seconds
+        memory = exp((earlier - self._noted_at) / LATELY_SECONDS)
+        self._bytes = self._bytes * memory + size
+        self._seconds = self._seconds * memory + self._counted - counted
+
+    @property
+    def worth(self) -> float:
+        """The core-seconds that a byte less is worth. It is never 0."""
+        busy = min(self._seconds / LATELY_SECONDS, 1)
+        each = self._seconds / max(self._bytes, LEAST_TIMED_BYTES)
+        return max(each * max(busy * self._cores, 1), 1 / FASTEST_LINK)

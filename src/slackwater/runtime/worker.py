@@ -11,10 +11,7 @@ import os
 import signal
 import socket
 import time
-from collections import deque
-from collections.abc import Callable, Iterable
-from concurrent.futures import Future
-from functools import partial
+from collections.abc import Callable
 from typing import Any
 
 import uvloop
@@ -25,7 +22,6 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.enrolment import most_listed
-from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.machine import LEAST_LINGER, WorkerMachine
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
@@ -39,10 +35,9 @@ from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.environments import NAME
-from slackwater.protocol.exchanges import MeasureSections
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
-from slackwater.protocol.store import IN_STORE, Deposit, Deposited, UseStore
+from slackwater.protocol.store import Deposit, Deposited, UseStore
 from slackwater.protocol.tasks import Erred, Run
 from slackwater.protocol.truces import Farewell
 from slackwater.runtime import StartError
@@ -58,7 +53,7 @@ from slackwater.runtime.serving import cannot_listen, end, listen_or_refuse, sto
 from slackwater.runtime.sightings import Sightings
 from slackwater.runtime.slots import SlotDriver
 from slackwater.runtime.spill import SpillFile
-from slackwater.runtime.spill_runs import batches
+from slackwater.runtime.worker_effects import Performer
 from slackwater.system.heap import limit_arenas
 from slackwater.system.liveness import this_process
 from slackwater.system.requirements import Unsupported, check_machine
@@ -77,7 +72,6 @@ MOST_UNSENT = 2 * MIB  # past which tasks' prints are dropped
 _TO_WORKER = Decoder(list[link.ToWorker])
 
 
-EventsOf = Callable[[Any], Iterable[events.Event]]
 OnLosses = Callable[[list[PluginState]], None]
 
 
@@ -157,7 +151,11 @@ class Worker:
             machine.ledger, arena, spill, self._peers.lend, self._act_on, self._answer
         )
         self._slots.porter_memory = self._depositing.memory
-        self._done: deque[tuple[Future[Any], EventsOf]] = deque()  # by threads, and unreported
+        self._performer = Performer(
+            *(arena, spill, self._slots, sections, self._gathering, self._peers, self._pleas),
+            *(self._depositing, self._step, self._exit),
+        )
+        self._done = self._performer.done
         self._slots.has_news = self._done.__len__
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
@@ -226,6 +224,17 @@ class Worker:
     def _terminate(self, how: events.Signal) -> None:
         self._spill.catalogue.note_leaving()
         self._act_on(how)
+
+    def _exit(self, order: effects.Exit) -> None:
+        if self._is_stopping:
+            return
+        if order.unsaved:
+            why = order.error or "the spill disk did not take them"
+            log.error("stopping with %d results unsaved: %s", order.unsaved, why)
+        elif order.left:
+            log.error("stopping with %d results that no other worker took", order.left)
+        self.left = order.left
+        self._stop()
 
     def _stop(self) -> None:
         self._is_stopping = True  # or the last step's Exit would lead back here
@@ -378,7 +387,7 @@ class Worker:
                     page.identity = this_process(page.address.rpartition(":")[0].strip("[]"))
                 self._channel.send([page])
         if ready.effects:
-            self._perform(ready.effects)
+            self._performer.perform(ready.effects)
             if self._arena.unfreed and not self._arena.is_counted.is_set():
                 self._loop.call_soon(self._step)
         self._slots.after_step()
@@ -403,107 +412,9 @@ class Worker:
                 self._channel.send(messages[start:count])
                 start = count
 
-    def _perform(self, asked: list[effects.Effect]) -> None:
-        arena, spill = self._arena, self._spill
-        writes, reads = [], []  # these start last, so every punch still comes before them
-        for effect in asked:
-            match effect:
-                case effects.Tell() | effects.Offer():  # the commonest
-                    self._slots.perform(effect)
-                case effects.Write():
-                    self._sections.before_write(effect.copy)
-                    writes.append(effect.copy)
-                case effects.Pack():
-                    arena.claim(effect.offset, effect.room)
-                    self._when_done(spill.pack(effect), iter)
-                case effects.Flush():
-                    self._when_done(spill.flush(effect.copy), iter)
-                case effects.Read():
-                    if effect.copy.size > MOST_PACKED:
-                        arena.claim(effect.copy.offset, effect.copy.size)
-                    reads.append(effect.copy)
-                case effects.Fetch(copy, str(at)) if at.startswith(IN_STORE) and not copy.source:
-                    self._prepare(copy)
-                    self._depositing.fetch(copy, at)
-                case effects.Fetch():
-                    self._prepare(effect.copy)
-                    self._peers.fetch(effect.copy, effect.address)
-                case effects.Send():
-                    self._peers.lent(effect)
-                case effects.Call():
-                    self._pleas.call(effect)
-                case effects.Punch():
-                    (spill if effect.on_disk else arena).punch(effect.offset, effect.size)
-                case effects.Warm():
-                    (spill if effect.on_disk else arena).make_ahead(effect.offset, effect.size)
-                case effects.Detach():
-                    arena.separate(effect.start, effect.end)
-                case effects.Check():
-                    self._when_done(spill.check(effect), partial(_checked, effect.copy))
-                case effects.Fill(source, offset, size):
-                    data = arena.view(source, size) if isinstance(source, int) else source
-                    arena.await_cutting(offset, size)
-                    arena.view(offset, size)[:] = data
-                case effects.Catalogue():
-                    spill.catalogue.add(effect.copy, effect.disk, effect.scheduler)
-                case effects.Uncatalogue():
-                    spill.catalogue.remove(effect.disk)
-                case effects.Stranded(results, seconds):
-                    text = "stopping, and waiting up to %.0f s for a worker to take %d results"
-                    log.warning(text, seconds, results)
-                case effects.Exit() if self._is_stopping:
-                    pass
-                case effects.Exit(unsaved, error, left):
-                    if unsaved:
-                        why = error or "the spill disk did not take them"
-                        log.error("stopping with %d results unsaved: %s", unsaved, why)
-                    elif left:
-                        log.error("stopping with %d results that no other worker took", left)
-                    self.left = left
-                    self._stop()
-                case effects.StopGathering():
-                    self._gathering.stop(effect.holders)
-                case effects.Gather():
-                    self._prepare(effect.copy)
-                    self._gathering.start(effect)
-                case MeasureSections():
-                    self._sections.measure(effect)
-                case _:
-                    self._slots.perform(effect)
-        for batch in batches(writes, writing=True) if writes else ():
-            self._when_done(spill.write(batch), iter)
-        for batch in batches(reads, writing=False) if reads else ():
-            self._when_done(spill.read(batch), partial(map, events.Loaded, batch))
-
-    def _prepare(self, copy: effects.Copy) -> None:
-        """Readies a copy's space to be filled. A packed one shares pages that are in use."""
-        if copy.size > MOST_PACKED:
-            self._arena.warm(copy.offset, copy.size)
-
-    def _when_done(self, work: Future[Any], events_of: EventsOf) -> None:
-        """Reports the outcome of a thread's work, with the next step if one is sure to follow."""
-
-        def step() -> None:
-            if self._done:
-                self._step()
-
-        def wake(_: object) -> None:
-            if work.cancelled():  # the worker is stopping
-                return
-            self._done.append((work, events_of))
-            if not self._slots.is_gathering:
-                with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
-                    self._loop.call_soon_threadsafe(step)
-
-        work.add_done_callback(wake)
-
 
 def _resolve(settings: WorkerSettings) -> ipaddress.IPv4Address | ipaddress.IPv6Address:
     try:
         return ipaddress.ip_address(socket.getaddrinfo(settings.host, None)[0][4][0])
     except OSError as error:
         raise cannot_listen(settings.host, settings.port, error) from None
-
-
-def _checked(copy: effects.Copy, intact: tuple[bool, bool | None]) -> list[events.Event]:
-    return [events.Checked(copy, *intact)]

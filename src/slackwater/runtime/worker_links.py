@@ -120,6 +120,7 @@ class WorkerLinks:
         self.board = Switchboard(1, self._arrived)
         self.open: set[int] = set()
         self.busy_workers = 0
+        self.read_first: list[int] = []  # links whose reports pass those that queue
         self.has_news = False
         self._handle = handle
         self._wake = wake
@@ -247,9 +248,10 @@ class WorkerLinks:
             self._next_beat = now - now % BEAT_SECONDS + BEAT_SECONDS
             gather = min(self.busy_workers // WORKERS_A_MILLISECOND, MOST_GATHER_MILLISECONDS)
             self.board.gather = gather / 1000
+            self.board.first = set(self.read_first)
             self.board.beat()
             for trunk in self._trunks:
-                trunk.send(Beat(self.board.gather))
+                trunk.send(Beat(self.board.gather, self.read_first))
         for trunk in self._trunks:
             trunk.quiet_ticks += not trunk.has_news
             if trunk.quiet_ticks > 1:

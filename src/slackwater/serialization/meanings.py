@@ -241,8 +241,8 @@ _SIMPLE = {
     "builtins.int": Treatment(hex),  # of over 64 bits
     "builtins.str": Treatment(methodcaller("encode", errors="surrogatepass")),
     "builtins.bytearray": Treatment(xxh3_64_digest),
-    "builtins.set": Treatment(_members),
-    "builtins.frozenset": Treatment(_members),
+    "builtins.set": Treatment(native.unless_stable(_members)),
+    "builtins.frozenset": Treatment(native.unless_stable(_members)),
     "builtins.method": Treatment(_method),
     "pickle.PickleBuffer": Treatment(lambda buffer: xxh3_64_digest(buffer.raw())),
     "decimal.Decimal": Treatment(str, flags=IS_LEAF),

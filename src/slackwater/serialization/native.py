@@ -61,6 +61,11 @@ def unless_usual(hook: Hook, usual: dict[type, bool]) -> Hook:
     return _function("unless_usual", (hook, usual, "__module__"))
 
 
+def unless_stable(hook: Hook) -> Hook:
+    """A function of a set, which only lists one of integers, truth values, strings and bytes."""
+    return _function("unless_stable", hook)
+
+
 def for_sets_and_nans(hook: Hook, met: list[Any] | None) -> Hook:
     """A `persistent_id` that gives None for anything else. It adds every object to `met`."""
     return _function("for_sets_and_nans", [hook, met])

@@ -48,6 +48,8 @@ SCALARS = tables.SCALARS
 former_meaning: ContextVar[Callable[[Any, int, bool], int] | None] = ContextVar(
     "former_meaning", default=None
 )
+# Set too for one that 0.1 finished, which stored arrays in full, and left the rest to pickle.
+in_first_way = ContextVar("in_first_way", default=False)
 
 _HEADER = struct.Struct("<BBIQ")
 _SORTED_SETS = 1  # a flag: the pickle holds sets or NaNs as persistent ids
@@ -126,7 +128,7 @@ def serialize(
     is_table = kind is dict and len(value) >= _LONG_TABLE
     if is_table and (pieces := tables.pickled(value)) and not _has_nans(pieces):
         return _assemble(0, pieces, [])
-    if first is None and not _is_of_a_release() and (stored := _as_records(value, dense)):
+    if first is None and not is_of_a_release() and (stored := _as_records(value, dense)):
         return stored
     return _pickled(value, dense, first)
 
@@ -162,7 +164,7 @@ def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = 
         chunks.clear()
         return _Storing(chunks.append, dense, first=first)
 
-    looks_first = _is_of_a_release()
+    looks_first = is_of_a_release()
     output = dump(value, start, not looks_first)
     has_sets = sets.may_be_in(chunks)
     sort = output.has_ids or has_sets or _has_nans(chunks)
@@ -194,7 +196,7 @@ def _of_numbers(value: Any) -> Serialized | None:
     return Serialized([memoryview(whole)], len(whole), True)
 
 
-def _is_of_a_release() -> bool:
+def is_of_a_release() -> bool:
     """Whether the running task is from state folders 1 to 4, which have its result's checksum."""
     return in_former_way.get() or former_meaning.get() is not None
 
@@ -388,6 +390,7 @@ class _Storing(Output):
         self.kinds: set[type] = set()
         self._is_former, self._dense, self._masked = in_former_way.get(), dense, masked
         self.names_nans = not self._is_former
+        self._is_first = self._is_former and in_first_way.get()
         self._arrays: dict[int, list[memoryview]] = {}  # by the id of the buffer that stands in
 
     def write(self, data: Any) -> None:
@@ -410,6 +413,8 @@ class _Storing(Output):
             return sentinels.reduce(value)
         self.kinds.add(kind)
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
+        if self._is_first and not is_array(kind):
+            reducer = None
         if self._is_former and reducer is masks.reduce:
             self.has_former_meaning, reducer = True, self._masked
         if self._is_former and reducer is canonical.reduce_block:
@@ -436,10 +441,10 @@ class _Storing(Output):
         if not (self._is_former or self._dense or array.flags.c_contiguous):
             reduced = views.reduce_view(array, self._spaced)
         if reduced is NotImplemented and array.nbytes > _IN_BAND_BYTES and not all(array.strides):
-            reduced = views.reduce_broadcast(array)
+            reduced = NotImplemented if self._is_first else views.reduce_broadcast(array)
         if reduced is not NotImplemented:
             return reduced
-        if array.dtype.hasobject and not _is_of_a_release():
+        if array.dtype.hasobject and not is_of_a_release():
             return cells.reduce(array)
         if array.dtype.hasobject or not array.dtype.itemsize:
             return NotImplemented

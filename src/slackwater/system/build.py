@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import fcntl
 import os
-import subprocess
 import zlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -22,6 +21,8 @@ def library(name: str, compiler: Sequence[str] = CC) -> Path:
     built = NATIVE / f"{name}-{zlib.crc32(b''.join(map(Path.read_bytes, sources))):08x}.so"
     if built.exists():
         return built
+    import subprocess  # which would otherwise be in every task process
+
     with sources[0].open() as turn:  # many workers may start at once
         fcntl.flock(turn, fcntl.LOCK_EX)
         if not built.exists():

@@ -39,3 +39,38 @@ def _age_new_objects() -> None:
         gc.unfreeze()  # into the oldest generation
     else:
         gc.collect()
+
+
+class Uncounted:
+    """What is made within its blocks brings the next collection no nearer, until `end`.
+
+    A loaded input would set one off at once, which would walk all of it and free nothing.
+    """
+
+    def __init__(self) -> None:
+        self._usual = self._raised = gc.get_threshold()[0]
+
+    def __enter__(self) -> None:
+        self._was_enabled, self._count = gc.isenabled(), gc.get_count()[0]
+        if self._was_enabled:
+            gc.disable()
+
+    def __exit__(self, *_: object) -> None:
+        if not self._was_enabled:
+            return
+        if self._usual and gc.get_threshold()[0] == self._raised:
+            self._raised += max(gc.get_count()[0] - self._count, 0)
+            gc.set_threshold(self._raised)
+            if self._lower not in gc.callbacks:
+                gc.callbacks.append(self._lower)
+        gc.enable()
+
+    def end(self) -> None:
+        self._lower()
+        if self._lower in gc.callbacks:
+            gc.callbacks.remove(self._lower)
+
+    def _lower(self, *_: object) -> None:
+        if gc.get_threshold()[0] == self._raised:  # or else a task has set its own
+            gc.set_threshold(self._usual)
+            self._raised = self._usual

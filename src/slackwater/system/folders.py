@@ -49,3 +49,11 @@ def _keeps_pages(folder: str | Path) -> bool:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         with mmap.mmap(file.fileno(), size) as mapped, memoryview(mapped) as view:
             return pages.is_present(pages.address_of(view), size)
+
+
+def sync_folder(folder: str | Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -55,7 +55,7 @@ def _make(name: str, change: Change, module: Any) -> None:
         _misfits.setdefault(
             _changes[name][change],
             f"Slackwater can't work with {library} {version} ({error}). "
-            "docs/moving-from-dask.md lists the versions that it is tested with",
+            "docs/reference/dask-compatibility.md lists the versions that it is tested with",
         )
 
 

@@ -28,6 +28,8 @@ SAMPLES = 32  # of a whole result, at most
 WORTHWHILE = 0.8  # of the plain size
 SHORT_ENOUGH = 0.5  # of the plain size, past which LZ4 is not tried
 TIMED_BYTES = 16 * MIB  # over which a method's speed is averaged
+TRIED_EVERY = 16 * MIB  # of a series, a method that has not been paying is tried again
+JUDGED_BYTES = 8 * MIB  # of a series, over which what a method saves is averaged
 UNDOING = 1.5  # packing and unpacking take this many times as long as packing
 MARK = b"slackwater lz4 1"
 NARROWED = 1 << 31
@@ -140,6 +142,69 @@ class Packer:
             return share
         less = len(self._compress.untimed(sample)) / len(sample)
         return less if self._compress.pays(share - less, worth) else share
+
+
+class _Saving:
+    """The share of its bytes that a method has lately saved."""
+
+    def __init__(self) -> None:
+        self.share = self._bytes = 0.0
+
+    def add(self, size: int, saved: int) -> None:
+        self._bytes = weight = min(self._bytes + size, JUDGED_BYTES)
+        self.share += (saved - self.share * size) / weight
+
+
+class Series:
+    """Packs bytes that are much alike, such as an exchange's, by how the earlier ones shrank.
+
+    A small sample would not do: it falls in one column of a section, and says nothing of the rest.
+    """
+
+    def __init__(self) -> None:
+        self._narrow, self._compress = _Method(_narrow), _Method(_compress)
+        self._narrowed, self._compressed = _Saving(), _Saving()  # the second beyond the first
+        self._until_trial = 0
+
+    def choose(self, size: int, worth: float) -> tuple[bool, bool]:
+        """Whether the next bytes should be narrowed, and whether they should get LZ4."""
+        self._until_trial -= size
+        if self._until_trial < 0:
+            self._until_trial = TRIED_EVERY
+            return True, self._compress.pays(1, worth)
+        narrows = self._narrow.pays(self._narrowed.share, worth)
+        return narrows, self._compress.pays(self._compressed.share, worth)
+
+    def pack(
+        self, parts: list[memoryview], narrows: bool, compresses: bool
+    ) -> tuple[list[tuple[int, int]], list[memoryview]]:
+        """In place, on any thread. Gives each piece's plain size and tag, and the shorter parts."""
+        pieces, packed = [], []
+        for part in parts:
+            end = 0
+            for start in range(0, len(part), PIECE_BYTES):
+                plain = part[start : start + PIECE_BYTES]
+                tag, short = self._shortest(plain, narrows, compresses)
+                pieces.append((len(plain), tag))
+                part[end : end + len(short)] = short
+                end += len(short)
+            packed.append(part[:end])
+        return pieces, packed
+
+    def _shortest(
+        self, plain: memoryview, narrows: bool, compresses: bool
+    ) -> tuple[int, memoryview]:
+        kind, best = 0, plain
+        if narrows:
+            if len(narrowed := self._narrow(plain)[0]) < len(plain):
+                kind, best = NARROWED, narrowed
+            self._narrowed.add(len(plain), len(plain) - len(best))
+        if compresses:
+            left = len(best)
+            if left > SHORT_ENOUGH * len(plain) and len(less := self._compress(plain)) < left:
+                kind, best = 0, less
+            self._compressed.add(len(plain), left - len(best))
+        return kind + len(best), best
 
 
 def length_of(tag: int) -> int:

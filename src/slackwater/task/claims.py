@@ -1,7 +1,8 @@
 """Keeps the teardowns of a worker's processes from replacing each other's rows unseen.
 
 One with rows claims each file, object or URL that it fills, and later ones are refused there. What
-it tells any other server can't be read, so it then claims the worker's name, if it has read that.
+it tells any other server can't be read, so others that do the same are reported, with rows or
+without, unless the plugin's author has vouched for them with a scope.
 """
 
 from __future__ import annotations
@@ -13,48 +14,64 @@ import functools
 import gc
 import glob
 import os
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from typing import Any
 
-from slackwater.task import descriptors, file_systems
-from slackwater.task.scopes import NameUse
+from slackwater.system.imports import after_import
+from slackwater.task import descriptors, servers
 
 _gate = ctypes.PyDLL(None)
+_REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
 
 
 @dataclass(slots=True)
 class _Teardown:
-    has_known_client: bool = False  # which claims its keys, whatever else it sends
-    has_put: bool = False
+    has_rows: bool
+    clients: set[str] = field(default_factory=set)  # the kinds whose requests were read
+    could_replace: bool = False  # by a request that claims no key
+
+    def meets(self, url: str, claims: bool) -> bool:
+        """Whether another teardown has claimed it."""
+        return bool(_gate.slackwater_is_claimed(url.encode(errors="replace"), claims))
+
+    def meets_unread(self) -> bool:
+        """Whether another's requests were unread too, and either had rows.
+
+        Each leaves its mark before it looks, so the later of two sees the other's.
+        """
+        is_second = self.meets("rows://" if self.has_rows else "empty://", claims=True)
+        if self.has_rows:
+            return is_second or self.meets("empty://", claims=False)
+        return self.meets("rows://", claims=False)
 
 
 _running: list[_Teardown] = []
 
 
-class SharedName(Exception):
-    """A teardown has told a server something, perhaps under a name that another has used."""
+class Unchecked(Exception):
+    """A teardown has told a server something that may have replaced another's rows."""
 
 
 @contextlib.contextmanager
-def claiming(prefix: str, has_rows: bool, name_use: NameUse, own: set[int]) -> Iterator[None]:
+def claiming(
+    prefix: str, has_rows: bool, doubt: Callable[[], str], own: set[int]
+) -> Iterator[None]:
     """For a teardown. Emptying a file that another has written its rows to raises FileExistsError.
 
     Claims are links whose paths begin with `prefix`. The `own` connections lead to no server.
+    `doubt` says why unread requests can't be trusted, if they can't.
     """
+    after_import("sqlite3", _read_sqlite, needed_by="sqlite3")
+    after_import("psycopg2.extensions", _read_psycopg2, needed_by="psycopg2")
     _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
-    _running.append(teardown := _Teardown())
-    connects = descriptors.connects()
-    is_connected = name_use.is_possible and bool(
-        descriptors.connections() - file_systems.connections() - own
-    )
+    _running.append(teardown := _Teardown(has_rows))
     try:
-        with name_use.noting():
+        with servers.watching(descriptors.connections() - own) as ports:
             yield
-        has_server = is_connected or descriptors.connects() > connects
-        is_unread = has_server and not (teardown.has_known_client or teardown.has_put)
-        if is_unread and name_use.is_seen() and _gate.slackwater_is_claimed(b"worker://name"):
-            raise SharedName
+        is_unread = teardown.could_replace or len(ports) > len(teardown.clients)
+        if is_unread and (why := doubt()) and teardown.meets_unread():
+            raise Unchecked(why)
     finally:
         _running.clear()
         _gate.slackwater_claim_files(None, False)
@@ -77,9 +94,14 @@ def claim_objects(validate: Any) -> None:
     @functools.wraps(serialize)
     def claim_and_serialize(self: Any, parameters: Any, operation: Any) -> Any:
         for teardown in _running:
-            teardown.has_known_client = True  # so the PUT that makes a bucket claims nothing
-        if operation.name in ("PutObject", "CreateMultipartUpload"):
+            teardown.clients.add("objects")
+            if operation.service_model.service_name != "s3":
+                teardown.could_replace |= operation.name.startswith(_REPLACING_CALLS)
+        if operation.name in ("PutObject", "CopyObject", "CreateMultipartUpload"):
             claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
+        elif _running and operation.name in ("DeleteObject", "DeleteObjects"):
+            for each in parameters.get("Delete", {}).get("Objects", [parameters]):
+                _claim(f"s3://{parameters.get('Bucket')}/{each.get('Key')}", fills=False)
         return serialize(self, parameters, operation)
 
     validate.ParamValidationDecorator.serialize_to_request = claim_and_serialize
@@ -99,34 +121,70 @@ def claim_remote_files(spec: Any) -> None:
 
 
 def claim_arrows_objects(module: Any) -> None:
-    """Likewise for Arrow's S3 client. Changes `pyarrow._s3fs`, whose class refuses `setattr`."""
+    """Likewise for Arrow's S3 client. Changes `pyarrow._s3fs`."""
     kind = module.S3FileSystem
-    open_stream = kind.open_output_stream
-
-    @functools.wraps(open_stream)
-    def claim_and_open(self: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-        claim(f"s3://{path}")
-        return open_stream(self, path, *args, **kwargs)
-
-    gc.get_referents(vars(kind))[0]["open_output_stream"] = claim_and_open
-    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
+    _precede(kind, "open_output_stream", lambda path, *_, **__: claim(f"s3://{path}"))
+    for name in ("move", "copy_file"):
+        _precede(kind, name, lambda src, dest: claim(f"s3://{dest}"))
+    _precede(kind, "delete_file", lambda path: _claim(f"s3://{path}", fills=False))
+    for name in ("delete_dir", "delete_dir_contents"):
+        _precede(kind, name, lambda path, *_, **__: note_request(None, "DELETE", path))
 
 
-def claim_put(sender: Any, target: object) -> None:
-    """HTTP's PUT replaces what is there, unless a query makes it mean something else."""
-    if _running and not _running[0].has_known_client and "?" not in (url := str(target)):
-        _running[0].has_put = True
-        _claim(url if "://" in url else f"http://{getattr(sender, 'host', '')}{url}")
+def note_request(sender: Any, method: str, target: object) -> None:
+    """One that changes something. HTTP's PUT replaces its URL, unless it has a query."""
+    url, library = str(target), type(sender).__module__
+    for teardown in _running:
+        if "botocore" in library or ("aiohttp" in library and "objects" in teardown.clients):
+            continue  # it has claimed its key, or only asks for credentials
+        if method == "PUT" and "?" not in url:
+            teardown.clients.add("http")
+            _claim(url if "://" in url else f"http://{getattr(sender, 'host', '')}{url}")
+        else:
+            teardown.could_replace = True
+
+
+def note_statement(statement: object, has_server: bool = True) -> None:
+    for teardown in _running:
+        teardown.could_replace |= servers.could_replace(statement)
+        if has_server:
+            teardown.clients.add("sql")
 
 
 def claim(url: str) -> None:
     for teardown in _running:
-        teardown.has_known_client = True
+        teardown.clients.add("objects")
     _claim(url)
 
 
-def _claim(url: str) -> None:
-    if _gate.slackwater_is_claimed(url.encode(errors="replace")):
+def _read_sqlite(module: Any) -> None:
+    for name in ("execute", "executemany", "executescript"):
+        for kind in (module.Cursor, module.Connection):
+            _precede(kind, name, lambda text="", *_: note_statement(text, has_server=False))
+
+
+def _read_psycopg2(module: Any) -> None:
+    for name in ("execute", "executemany", "copy_expert", "copy_from"):
+        _precede(module.cursor, name, lambda query="", *_, **__: note_statement(query))
+    for name in ("commit", "close"):
+        _precede(module.connection, name, lambda: note_statement(""))
+
+
+def _precede(kind: type, name: str, note: Callable[..., None]) -> None:
+    """Has a method of a native class, which refuses `setattr`, call `note` first."""
+    method = getattr(kind, name)
+
+    @functools.wraps(method)
+    def note_and_call(self: Any, *args: Any, **kwargs: Any) -> Any:
+        note(*args, **kwargs)
+        return method(self, *args, **kwargs)
+
+    gc.get_referents(vars(kind))[0][name] = note_and_call
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
+
+
+def _claim(url: str, fills: bool = True) -> None:
+    if any(each.meets(url, claims=fills and each.has_rows) for each in _running):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
 
 

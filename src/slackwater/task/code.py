@@ -17,7 +17,7 @@ from slackwater import program
 from slackwater.protocol.kits import KIT_FILE
 from slackwater.protocol.slots import INSTALLED
 from slackwater.task import s3_models
-from slackwater.task.mirrors import Mirrors
+from slackwater.task.reloads import Reloads
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
@@ -44,7 +44,7 @@ class Code:
         self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
         self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
         self._taken: dict[int, tuple[str, ModuleType]] = {}  # put aside, but libraries have them
-        self._mirrors = Mirrors()
+        self._reloads = Reloads()
         self._has_served = False  # since it was forked
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
@@ -58,7 +58,11 @@ class Code:
         self._has_served = True
         if self._unlinked:
             self._link_files()
-        return self._unlinked or self._mirrors.fill()
+        return self._unlinked or self.reload()
+
+    def reload(self) -> str:
+        """Comes before any user's code, which may use a replaced module. Says why it can't."""
+        return self._reloads.run()
 
     def would_leak(self, files: tuple[str, ...]) -> bool:
         """Whether libraries may have imported a module that is to go, and would keep it."""
@@ -89,7 +93,7 @@ class Code:
     def use(self, files: tuple[str, ...]) -> None:
         if files == self._files:
             return
-        self._mirrors.undo()
+        self._reloads.undo()
         sys.path[:] = [entry for entry in sys.path if entry not in self._path]
         old, new, hiding = self._modules, {}, set()
         for place, file in enumerate(files):
@@ -117,10 +121,10 @@ class Code:
         self._files, self._modules, self._hiding = files, new, hiding
         self._inherited -= set().union(*changed)
         self._link_files()
-        self._mirrors.show(self._replaced())
+        self._reloads.plan(self._replaced())
         program.forget_functions()
 
-    def _replaced(self) -> list[ModuleType]:
+    def _replaced(self) -> list[tuple[str, ModuleType]]:
         """The modules, perhaps still in use, whose place one of the user's own files has taken.
 
         Not by a folder, which may well have another version of what a shared library needs.
@@ -129,7 +133,8 @@ class Code:
         names = set().union(*(self._modules[e] for e in own if e.endswith(MODULES + ARCHIVES)))
         names -= {*sys.stdlib_module_names, "slackwater", "__main__"}
         former = [*self._hidden.items(), *self._taken.values()]
-        return [it for name, it in former if name in names and it is not sys.modules.get(name)]
+        gone = ((name, it) for name, it in former if it is not sys.modules.get(name))
+        return [(name, it) for name, it in gone if name in names]
 
     def import_installed(self, modules: list[str]) -> None:
         """With no upload in sight, as every user's tasks will have these."""

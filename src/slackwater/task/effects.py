@@ -84,8 +84,7 @@ class Effects:
         def note_and_send(sender: Any, method: Any, *args: Any, **kwargs: Any) -> Any:
             if str(method).upper() in _CHANGING:
                 self._allowance.page.effects += 1
-            if str(method).upper() == "PUT" and args:
-                claims.claim_put(sender, args[0])
+                claims.note_request(sender, str(method).upper(), args[0] if args else "?")
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)
@@ -115,7 +114,8 @@ class Effects:
                 os.kill(pid, signal.SIGKILL)
 
     def _watch_statements(self, sqlalchemy: Any) -> None:
-        def note(_connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
+        def note(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
+            claims.note_statement(statement, has_server=connection.dialect.name != "sqlite")
             if _CHANGING_SQL.match(text := str(statement)):
                 self._allowance.page.effects += 1
             if self._allowance.page.spares_files:

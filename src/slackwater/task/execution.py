@@ -11,7 +11,7 @@ from slackwater import program
 from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol import slots
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.live import LARGE_VALUE, Costly
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, Costly
 from slackwater.protocol.memory import Stage
 from slackwater.protocol.observing import PLUMBING
 from slackwater.serialization import (
@@ -26,6 +26,7 @@ from slackwater.serialization import (
     serialize,
     serialize_result,
 )
+from slackwater.system.collector import Uncounted
 from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import arrays, draws, staying, worker
 from slackwater.task.allowance import Allowance
@@ -56,6 +57,7 @@ class Execution:
         self._is_stepwise = order.inputs is None  # each step asks for its own inputs
         self._may_lack = False  # an input that should be loaded here already
         self._has_objects = False  # among its large inputs, and not only plain arrays
+        self._uncounted: Uncounted | None = None  # the running step's inputs
         self._carried: Any = None
         self._progress: Progress | None = None
         self._report = slots.Result(0, 0, 0.0)  # filled in as it goes
@@ -76,6 +78,8 @@ class Execution:
         finally:
             self._carried = None
             self._given.clear()
+            if self._uncounted:
+                self._uncounted.end()
         if not isinstance(result, Serialized):
             return result
         if loans.unsaved:
@@ -119,6 +123,8 @@ class Execution:
                 if self._may_lack and not self._is_stepwise:
                     self._is_stepwise = any(map(self._lacks, step.inputs))
                 self._carried = self._run_step(step, at >= last_taker, given)
+                if self._uncounted:
+                    self._uncounted.end()
                 if given:
                     self._given |= dict.fromkeys(given, step.name)
                     given.clear()
@@ -193,7 +199,12 @@ class Execution:
         may_be_costly = is_large and pickle_bytes(stored) > placed.size // 16
         started = time.perf_counter()
         with draws.Noting(given, placed.key):
-            value = deserialize(stored, copy=copy)
+            if placed.size < COSTLY_BYTES:
+                value = deserialize(stored, copy=copy)
+            else:
+                self._uncounted = self._uncounted or Uncounted()
+                with self._uncounted:
+                    value = deserialize(stored, copy=copy)
         if (
             may_be_costly
             and (seconds := time.perf_counter() - started) > placed.size / SLOWEST_COPY

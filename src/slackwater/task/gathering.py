@@ -100,6 +100,10 @@ class Outline:
         values = (space[name] for name, space, _ in self._places if name in space)
         return not all(_is_inert(each) or self._holds_only_code(each) for each in values)
 
+    def passes_rows_on(self) -> bool:
+        """Whether the teardown does more than release the things that could hold rows."""
+        return any(used and not _is_inert(it.get(name, "")) for name, it, used in self._places)
+
     def _holds_only_code(self, value: Any) -> bool:
         """As a list of what a plugin has patched does."""
         members = [each for each, _ in self._walk(value) if type(each) not in _CONTAINERS]

@@ -1,7 +1,7 @@
 """Sets plugins and preloads up in one process, and tears them down.
 
 Each teardown follows one set-up, in the same process. A base runs both, and its forks either
-inherit what it did or each run both again: docs/tasks.md, "Set-up", has the rule.
+inherit what it did or each run both again: docs/reference/plugins.md has the rule.
 """
 
 from __future__ import annotations
@@ -36,10 +36,15 @@ _OVERWRITES = (
     "Each task process has a teardown, and this one would have overwritten another's rows. Append "
     "to the file, or give it a name of its own, as with uuid4()"
 )
-_MAY_OVERWRITE = (
+_SHARES_NAME = (
     "each task process has a teardown, which reads the worker's name and talks to a server. They "
-    "share that name, so rows that are stored under it replace each other: add uuid4() to it. If "
-    "each only adds its rows, none is lost. Either way, then give the plugin scope = 'process'"
+    "share that name, so rows that are stored under it replace each other. If each only adds its "
+    "rows, none is lost. Either way, add os.getpid() to the name, and declare scope = 'process'"
+)
+_MAY_OVERWRITE = (
+    "each task process has a teardown, and several have sent rows to a server or a database in a "
+    "way that could replace each other's, as under one key. If each only adds its rows, none is "
+    "lost. Make sure of that, as with uuid4() in the key, and then declare scope = 'process'"
 )
 _TOO_LATE = (
     "it is set up once for a worker, and this task must run in an older process, as with an input "
@@ -57,7 +62,7 @@ class _Applied:
     teardown: Any = None  # that hook, once set-up has succeeded
     scope: str = ""  # as declared
     clears_folder: bool = False  # which its repeats would share
-    name_use: scopes.NameUse = field(default_factory=scopes.NameUse)  # unless it has a scope
+    name_use: scopes.NameUse = field(default_factory=scopes.NameUse)
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
@@ -72,6 +77,10 @@ class _Applied:
     # What its outline leaves out. A base watches that, since a fork would have to copy its pages.
     bulk: list[tuple[str, Watch]] = field(default_factory=list)
     changed_bulk: str = ""  # the name of a watch that has seen a change, and can't be asked again
+
+    def doubt(self) -> str:
+        """Why what its teardown tells a server may replace what another told it, or ""."""
+        return _SHARES_NAME if self.name_use.is_seen() else "" if self.scope else _MAY_OVERWRITE
 
 
 class Plugins:
@@ -91,7 +100,7 @@ class Plugins:
         self._taken: list[str] = []
         self._has_served = False
 
-    def use(self, context: Context) -> None:
+    def use(self, context: Context, before_set_up: Callable[[], object]) -> None:
         self._adopt(context.owes)
         for source in [each for each in reversed(self._applied) if each not in context.plugins]:
             self._remove(source, tears_down=source not in context.broken)
@@ -100,6 +109,7 @@ class Plugins:
             applied = self._applied.get(source)
             is_due = self.serves_tasks and applied and applied.is_repeated and not applied.is_own
             if (is_due or not applied) and source not in context.once:
+                before_set_up()
                 self._apply(source, context)
             elif not applied:
                 self._applied[source] = _Applied(source)
@@ -301,7 +311,7 @@ class Plugins:
                 "it starts native threads that can't be forked, so it can't have scope = 'worker'"
             )
         set_up = getattr(plugin, prefix + "setup", None)
-        if not applied.scope:
+        if applied.scope != "worker":
             hooks = set_up, getattr(plugin, prefix + "teardown", None)
             applied.name_use = scopes.NameUse(plugin, *hooks)
         if set_up:
@@ -316,10 +326,10 @@ class Plugins:
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            claiming = claims.claiming(
-                prefix, applied.has_rows, applied.name_use, self.own_connections
-            )
-            with _time_limit(TEARDOWN_SECONDS), claiming:
+            outline = applied.has_rows and Outline(applied.plugin, applied.teardown, self._worker)
+            doubt = str if outline and not outline.passes_rows_on() else applied.doubt
+            claiming = claims.claiming(prefix, applied.has_rows, doubt, self.own_connections)
+            with _time_limit(TEARDOWN_SECONDS), claiming, applied.name_use.noting():
                 applied.loop.tear_down(applied.teardown(self._worker))
             inherited_files.flush()
 
@@ -330,8 +340,8 @@ class Plugins:
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
             why = f"its teardown raised {describe_exception(error)}"
             has_met_claim, has_removed = claims.met_a_claim()
-            if isinstance(error, claims.SharedName):
-                self._failed[source] = _MAY_OVERWRITE
+            if isinstance(error, claims.Unchecked):
+                self._failed[source] = str(error)
             elif not has_met_claim:
                 self._failed[source] = why
             elif applied.has_rows or has_removed:

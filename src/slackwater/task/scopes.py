@@ -107,7 +107,7 @@ class NameUse:
     def __init__(self, plugin: Any = None, *hooks: Any) -> None:
         self._names = {name for hook in hooks for name in named(plugin, hook)[0]}
         self._readers: set[tuple[CodeType, int]] = set()
-        self.is_possible = bool(hooks) and self._names.isdisjoint(_OF_PROCESS)
+        self._is_possible = bool(hooks) and self._names.isdisjoint(_OF_PROCESS)
 
     @contextlib.contextmanager
     def noting(self) -> Iterator[None]:
@@ -119,7 +119,7 @@ class NameUse:
 
     def is_seen(self) -> bool:
         is_read = not all(_is_logged(*each) for each in list(self._readers))
-        return self.is_possible and (is_read or "gethostname" in self._names)
+        return self._is_possible and (is_read or "gethostname" in self._names)
 
 
 def _is_logged(code: CodeType, offset: int) -> bool:

@@ -89,8 +89,9 @@ class SetUp:
         self._worker.describe(context.identity)
         self.variables.lift()
         self.code.use(context.code)
-        self.plugins.use(context)
+        self.plugins.use(context, self.code.reload)
         for repeat in context.repeats[self._repeated :]:
+            self.code.reload()
             attempt("client.run", partial(_repeat, repeat))
         self._repeated = len(context.repeats)
         for name, value in context.environment.items():
@@ -111,6 +112,7 @@ class SetUp:
         """Makes an operator's calls in a user's base. Their variables come with its context."""
         variables = dict(os.environb)
         for each in calls:
+            self.code.reload()
             attempt("client.run", partial(_repeat, each))
         for name in os.environb.keys() - variables.keys():
             del os.environb[name]

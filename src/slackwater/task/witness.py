@@ -114,8 +114,8 @@ class Witness:
 
     def _stack(self) -> str:
         # Before Python 3.11.9, a collection during this call can deadlock (gh-106883).
-        collecting = gc.isenabled()
-        gc.disable()
+        if collecting := gc.isenabled():
+            gc.disable()
         lines, frame = [], sys._current_frames().get(self._thread)
         if collecting:
             gc.enable()

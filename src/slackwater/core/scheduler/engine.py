@@ -77,7 +77,7 @@ class Engine:
     ) -> None:
         self.cluster = cluster
         self.copies_settled = False  # an order may have been waiting for this; the owner resets it
-        self._rested = 0.0
+        self._rested = self._placed = 0.0
         self._saturated = False  # workers were left waiting for their turn to be given work
         self.quota = Quota(cluster)
         self.transfers = transfers = Transfers(cluster)
@@ -272,7 +272,7 @@ class Engine:
 
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
-        if not (self.cluster.recovering or self.recovery.is_ending or self.lifecycle.busy):
+        if self.lifecycle.is_settled and not (self.cluster.recovering or self.recovery.is_ending):
             states = self.states
             owners = states.waits, states.strays, states.reruns, self.second_runs.offspring
             invariants.validate(self.cluster, [wait for each in owners for wait in each.waits()])
@@ -318,7 +318,9 @@ class Engine:
             self.storing.cycle(self.capacity.holds_any_back)
         self.capacity.cycle(elapsed)
         self.environments.tick()
-        self.placement.tick()
+        if cluster.now - self._placed >= cluster.linger:  # it has no news any sooner
+            self._placed = cluster.now
+            self.placement.tick()
         remake_awaited(cluster, self.lifecycle)
         is_at_rest = not (self.accounts.any_running or self.manager.changed)
         if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):

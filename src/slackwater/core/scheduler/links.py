@@ -23,7 +23,7 @@ from slackwater.protocol.store import UseStore
 from slackwater.protocol.viewers import key_for
 
 FREES_AT_ONCE = 20_000  # in one message, which a worker holds outside its ledger
-REVOKED = "its token has been revoked; ask an operator for a new one"
+REVOKED = "its token has been revoked, or is not in the state folder; ask an operator for a new one"
 UNKNOWN_TOKEN = "its token is not in the state folder, which is another or an older one"
 
 
@@ -107,6 +107,10 @@ class Links:
 
     def excuse_silence(self, heard: Iterable[Link]) -> None:
         self._engine.membership.hear_all(filter(None, map(self.workers.get, heard)))
+
+    def of_express_workers(self) -> list[Link]:
+        express = (w for each in self._engine.placement.values() for w in each.express_workers)
+        return [self._link_of[worker] for worker in express if worker in self._link_of]
 
     def cycle(self, elapsed: float) -> None:
         for link, newcomer in list(self._newcomers.items()):

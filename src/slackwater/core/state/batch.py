@@ -9,7 +9,7 @@ from slackwater.core.state.native import laid_out
 from slackwater.core.state.users import User
 
 
-@laid_out("live", "kept", "made_in", "fact_count", "fact_bytes", "place", "files")
+@laid_out("live", "kept", "stored_in", "made_in", "fact_count", "fact_bytes", "place", "files")
 @dataclass(slots=True, eq=False)
 class Batch:
     """Its rows leave the journal when its last task is forgotten."""

@@ -15,6 +15,10 @@ from slackwater.core.state.stored import Shelf as Shelf
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Ack, Answer, ToClient
 
+# Tasks whose rows may await deletion, beyond twice those that are being stored. The disk takes
+# up to 20 µs for each, and every later write waits. See journal/scheduler-goals.md.
+DELETED_AT_ONCE = 2_000
+
 encode = msgspec.msgpack.Encoder().encode
 
 
@@ -23,6 +27,7 @@ class _Waiting:
     """What follows from one write."""
 
     size: int = 0
+    deleted: int = 0  # as DELETED_AT_ONCE counts them
     to_shelve: Sequence[tuple[Result, bytes]] = ()
     callbacks: list[Callable[[], object]] = field(default_factory=list)
     replies: list[tuple[Session, ToClient]] = field(default_factory=list)
@@ -45,6 +50,7 @@ class History:
         self.to_shelve: list[tuple[Result, bytes]] = []  # kept, and released since the last write
         self.dead_literals: list[int] = []
         self.dead_batches: list[Batch] = []
+        self._deleted = 0  # by all the writes that are not yet on disk
         self._batches: dict[int, bytes] = {}
         self._changed: list[Batch] = []
         self._facts = bytearray()  # theirs, packed, in the order in which they came
@@ -59,7 +65,17 @@ class History:
         rows = self._batches or self._changed or self._values or self.dead_batches or self.to_shelve
         return bool(rows or self.dead_literals or self._next.callbacks or self.awaited)
 
-    def submitted(self, key: int, blob: bytes) -> None:
+    @property
+    def takes_deletions(self) -> bool:
+        """A disk that is failing may need them all, for their room."""
+        return self._deleted < DELETED_AT_ONCE or bool(self.error)
+
+    def _count_deleted(self, tasks: int) -> None:
+        self._next.deleted += tasks
+        self._deleted += tasks
+
+    def submitted(self, key: int, blob: bytes, tasks: int) -> None:
+        self._count_deleted(-2 * tasks)
         self._batches[key] = blob
         self.reserve(len(blob))
 
@@ -80,6 +96,8 @@ class History:
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)
+        self._count_deleted(len(batch.keys))
+        self.urgent |= not self.takes_deletions
 
     def replace(self, shelf: int, name: int, value: object) -> None:
         """None deletes."""
@@ -138,6 +156,7 @@ class History:
             self.written += 1
             waiting = self._in_flight.popleft()
             self.unwritten_bytes -= waiting.size
+            self._deleted -= waiting.deleted
             for result, data in waiting.to_shelve:
                 if result.data is data and result.kept and not result.ready:
                     result.data = None

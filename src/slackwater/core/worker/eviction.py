@@ -8,7 +8,7 @@ Failing that, the one that is needed last goes. Age says nothing of one whose us
 
 from __future__ import annotations
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from heapq import heapify, heappop, heappush
@@ -21,6 +21,7 @@ from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 # abandoned. That is longer than the pause between the rounds of an iterative job.
 ABANDONED_SECONDS = 30.0
 REMEMBERED = 1_024  # sessions that keep nothing here
+EARLY_GROUPS, EARLY_RESULTS = 16, 2_048  # the latest of those made with no known user, in each
 
 
 def _distance(copy: Copy) -> int:
@@ -61,8 +62,9 @@ class _Share:
 
     def farthest_unwritten(self) -> Copy | None:
         while self.unwritten:
-            copy = self.copies.get(self.unwritten[0][1])
-            if copy is not None and _needs_writing(copy):
+            nearness, key = self.unwritten[0]
+            copy = self.copies.get(key)
+            if copy is not None and _needs_writing(copy) and nearness == -_distance(copy):
                 return copy
             heappop(self.unwritten)
         return None
@@ -80,6 +82,7 @@ class Eviction:
         self._shares: dict[int, _Share] = {}
         # Each session's user, their weight, and the key of its latest task here.
         self._owners: dict[int, tuple[int, float, int]] = {}
+        self._early: dict[int, deque[int]] = {}  # keys, by group
         self._now = 0.0
 
     def likely_spares(self) -> Iterator[Copy]:
@@ -105,6 +108,24 @@ class Eviction:
         if copy.key not in share.copies:
             share.add(copy)
             self._now = max(self._now, copy.touched)
+
+    def made_early(self, group: int, key: int) -> None:
+        """Notes a result that no task is known to want, perhaps as its graph is still arriving."""
+        keys = self._early[group] = self._early.pop(group, deque(maxlen=EARLY_RESULTS))
+        keys.append(key)
+        if len(self._early) > EARLY_GROUPS:
+            del self._early[next(iter(self._early))]
+
+    def foresee(self, group: int, sibling: Copy, copies: dict[int, Copy]) -> None:
+        """Takes a group's early results to wait as long for their users as a later one does.
+
+        They would otherwise all go to disk before any other, though they are needed first.
+        """
+        for key in self._early.pop(group, ()):
+            if (copy := copies.get(key)) is not None and not copy.next_use:
+                copy.next_use = key + max(sibling.next_use - sibling.key, 1)
+                if (share := self._shares.get(key >> COUNTER_BITS)) and key in share.copies:
+                    heappush(share.unwritten, (-_distance(copy), key))
 
     @native
     def discard(self, copy: Copy, /) -> None:

@@ -84,9 +84,9 @@ class Holdings:
         self.disk = Disk(disk_limit, self.effects)
         self.last_number = 0
 
-    def has(self, copy: Copy) -> bool:
+    @native
+    def has(self, copy: Copy, /) -> bool:
         """False once it has been deleted or replaced."""
-        return self.copies.get(copy.key) is copy
 
     def shrink_tables(self) -> None:
         """A dict keeps the room of all that it once had."""

@@ -268,8 +268,12 @@ class Tasks:
         self._leave(slot, result.tainted, goes_on)
         self._forget(task)
         self._store.add(copy)
+        if not run.next_use and result.data is None:
+            self._store.eviction.made_early(run.group, run.key)
         if run.overflow:
             copy.is_new = run.next_use > 0
+            if copy.is_new:
+                self._store.eviction.foresee(run.group, copy, self._store.copies)
             self._store.write_ahead(run.group, run.overflow, copy.size)
         if result.drew:
             self.drew.append((run.key, result.drew))

@@ -13,6 +13,7 @@ from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import DataNode, GraphNode
 
 from slackwater.dask_compat.expansion.patterns import Expander, expand, name_of_pattern
+from slackwater.dask_compat.expansion.renaming import RenamedTasks
 from slackwater.dask_compat.expansion.templates import Graph
 
 
@@ -35,11 +36,13 @@ class _Culling:
     def __init__(self, graph: HighLevelGraph) -> None:
         self._written: Graph = {}  # the tasks that exist already
         self._patterns: dict[Any, Any] = {}  # by name, each after those that it takes from
+        self._wholes: dict[Any, RenamedTasks] = {}  # by output, until they are reached
+        self._made: Graph = {}
         for layer in graph.layers.values():
             if name := name_of_pattern(layer):
                 self._patterns[name] = layer
             else:
-                self._written.update(layer.mapping if type(layer) is MaterializedLayer else layer)
+                self._add_written(layer.mapping if type(layer) is MaterializedLayer else layer)
         if len(self._patterns) > 1:
             layers = (graph.layers.get(name) for name in graph._toposort_layers())
             ordered = dict.fromkeys(filter(None, map(name_of_pattern, layers)))
@@ -49,6 +52,13 @@ class _Culling:
         self._asked: defaultdict[Any, list[Any]] = defaultdict(list)  # by a pattern's name
         self._shared_names = {key[0] for key in self._written if type(key) is tuple and key}
 
+    def _add_written(self, tasks: Mapping[Any, Any]) -> None:
+        """Renamed tasks have been culled once, so they are taken whole or not at all."""
+        if type(tasks) is RenamedTasks and tasks.outputs:
+            self._wholes.update(dict.fromkeys(tasks.outputs, tasks))
+            tasks = {key: tasks[key] for key in tasks.outputs}
+        self._written.update(tasks)
+
     def __contains__(self, key: Any) -> bool:
         return key in self._written or self._has_pattern(key)
 
@@ -57,8 +67,7 @@ class _Culling:
 
     def run(self, wanted: Iterable[Hashable], expanders: Mapping[Any, Expander]) -> Graph:
         self._waiting += wanted
-        made: Graph = {}
-        done = set()
+        made, done = self._made, set()
         self._follow_written()
         while self._asked:  # once, unless the layers' dependencies are incomplete
             for name, layer in reversed(self._patterns.items()):
@@ -83,9 +92,22 @@ class _Culling:
             if (node := unreached.pop(key, unreached)) is not unreached:
                 if not isinstance(node, GraphNode):
                     node = written[key] = self._modern(key, node)
-                waiting += node.dependencies
-            elif self._has_pattern(key) and key not in written:
+                if (whole := self._wholes.get(key)) and whole[key] is node:
+                    self._take(whole)
+                else:
+                    waiting += node.dependencies
+            elif key in written:
+                continue
+            elif self._has_pattern(key):
                 self._asked[key[0]].append(key)
+            elif whole := next((each for each in self._wholes.values() if key in each), None):
+                self._take(whole)
+
+    def _take(self, whole: RenamedTasks) -> None:
+        self._made.update(whole)
+        self._waiting += whole.outside
+        for key in whole.outputs:
+            self._wholes.pop(key, None)
 
     def _modern(self, key: Any, legacy: Any) -> GraphNode:
         node = convert_legacy_task(key, legacy, self)

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from operator import methodcaller
+from itertools import filterfalse
 from typing import Any
 
 from dask._task_spec import convert_legacy_graph
-from dask.task_spec import Alias, DataNode, Task
+from dask.core import flatten
+from dask.task_spec import Alias, DataNode, Task, TaskRef
 
 from slackwater.dask_compat import native
 from slackwater.dask_compat.expansion.sizes import SizedTasks, chunk_bytes
@@ -14,9 +15,16 @@ from slackwater.dask_compat.expansion.templates import Graph
 from slackwater.exchange.declaring import Meeting, Section
 
 
+class RenamedTasks(SizedTasks):
+    """All that a collection's `outputs` need."""
+
+    outputs: list[Any]
+    outside: set[Any]  # the keys that it uses but lacks
+
+
 def renamed(expr: Any) -> Graph:
     """Dask nests each task in a new one, which hides an exchange, and keeps the old one too."""
-    graph = convert_legacy_graph(expr.expr.__dask_graph__())
+    graph = _modern(expr.expr.__dask_graph__())
     names: dict[Any, Any] = {}
     keys: Graph = {}
     for key in graph:
@@ -26,13 +34,21 @@ def renamed(expr: Any) -> Graph:
         else:
             keys[key] = expr._modify_keys(key)
 
-    rename, nested = native.builtin("rename_task"), methodcaller("substitute", keys)
-    made, sizes = SizedTasks(), chunk_bytes(expr.expr)
+    def nested(node: Any) -> Any:
+        needs = [node.key] if isinstance(node, TaskRef) else node.dependencies
+        made.outside.update(filterfalse(keys.__contains__, needs))
+        return node.substitute(keys)
+
+    rename, made, sizes = native.builtin("rename_task"), RenamedTasks(), chunk_bytes(expr.expr)
+    made.outputs = [keys[key] for key in flatten(expr.expr.__dask_keys__()) if key in keys]
+    made.outside = set()
     made.chunk_bytes = {expr._modify_keys(name): size for name, size in sizes.items()}
     for key, node in zip(keys.values(), graph.values(), strict=True):
         if type(node) is Task and not node.kwargs:
             made[key] = rename(key, node, keys, nested)
-        elif type(node) is Alias and node.target != node.key and node.target in keys:
+            continue
+        made.outside.update(filterfalse(keys.__contains__, node.dependencies))
+        if type(node) is Alias and node.target != node.key and node.target in keys:
             made[key] = Alias(key, keys[node.target])
         elif type(node) is DataNode and type(node.value) is tuple:  # such as a take's index
             made[key] = DataNode(key, node.value)
@@ -41,3 +57,9 @@ def renamed(expr: Any) -> Graph:
         else:
             made[key] = Task(key, expr._identity, node.substitute(keys))
     return made
+
+
+def _modern(graph: Graph) -> Graph:
+    """Converting makes a set and a dict of all keys, even if no task needs it."""
+    is_modern = {Task, DataNode}.issuperset(map(type, graph.values()))
+    return graph if is_modern else convert_legacy_graph(graph)

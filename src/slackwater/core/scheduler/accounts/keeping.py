@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Generator
 from functools import partial
 from itertools import islice, takewhile
@@ -31,7 +31,8 @@ SECONDS_A_GROUP = 1e-3  # that had time to book
 OVERDUE_SECONDS = 1.5 * HEARTBEAT_SECONDS
 FIRST_SAVE_SECONDS = 0.5  # by when most small jobs are gone
 SAVE_SECONDS, SAVE_SHARE = 1.0, 0.01  # between saves: the longer of these, the latter of its age
-SAVES_AT_ONCE = 50
+SAVES_AT_ONCE = 16
+ENTRIES_AT_ONCE = 100  # in accounts, of those that one look has found
 TURNED_AT_ONCE = 200
 RECALLED_JOBS = 20  # for `status` after a restart: the latest, and as many that failed
 STREAM_SECONDS = 30.0  # after a restart, for a client to go on sending a job
@@ -59,6 +60,7 @@ class Accounts:
         self._accounts: dict[Job, Account] = {}
         self._running: list[Account] = []  # at the last look
         self._unbooked: dict[int, GroupTime] = {}  # all workers' since then, by group
+        self._entries: deque[Callable[[], None]] = deque()  # that the last look has yet to make
         self._read_back: dict[int, StoredAccount] = {}
         self._closing = Closing(cluster)
         self._has_resumed = False
@@ -74,8 +76,9 @@ class Accounts:
 
     def tick(self) -> None:
         self._resume()
-        if self._cluster.now >= self._next_look:
+        if self._cluster.now >= self._next_look and not self._entries:
             self._look()
+        self._enter(ENTRIES_AT_ONCE)
         self._closing.tick()
         self.settle()
 
@@ -220,7 +223,10 @@ class Accounts:
             streaming = slots - wanted if job.received < job.declared else 0
             silent = self._on_silent.get(job, 0)
             levels = Levels(slots, wanted, held_back, silent, contested, streaming)
-            account.set_levels(levels, since)
+            if account.levels is None:
+                account.set_levels(levels, since)
+            elif levels != account.levels:
+                self._entries.append(partial(account.set_levels, levels, since))
             if not job.active and job.started <= cluster.started < now - STREAM_SECONDS:
                 unseen = job.declared - job.received  # they came and went after its last save
                 job.received, job.finished = job.received + unseen, job.finished + unseen
@@ -229,7 +235,7 @@ class Accounts:
             for job, wanted in wants.items():
                 self._accounts[job].charge(paused, wanted / max(demand, slots, 1))
         booked = len(self._unbooked)
-        self._book()
+        self._take_unbooked()
         self._looked = now
         self._next_look = now + (
             SECONDS_A_JOB * len(cluster.jobs)
@@ -239,11 +245,22 @@ class Accounts:
         )
 
     def _book(self) -> None:
+        self._take_unbooked()
+        self._enter(len(self._entries))
+
+    def _take_unbooked(self) -> None:
         for number in [number for number in self._unbooked if number]:
-            self._count(spent := self._unbooked.pop(number))
-            if (group := self._cluster.groups.get(number)) is not None:
-                self.account(group.job).charge(spent)
-                add_up(group.report.slot_time, spent, REPORTED)
+            self._entries.append(partial(self._charge, number, self._unbooked.pop(number)))
+
+    def _enter(self, most: int) -> None:
+        for _ in range(min(most, len(self._entries))):
+            self._entries.popleft()()
+
+    def _charge(self, number: int, spent: GroupTime) -> None:
+        self._count(spent)
+        if (group := self._cluster.groups.get(number)) is not None:
+            self.account(group.job).charge(spent)
+            add_up(group.report.slot_time, spent, REPORTED)
 
     def _count(self, spent: GroupTime) -> None:
         totals = self._cluster.totals

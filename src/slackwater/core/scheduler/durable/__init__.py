@@ -61,7 +61,7 @@ class Durable:
 
     def commit_batch(self, specs: Specs, blob: bytes) -> Batch:
         key = specs.keys[0]
-        self._cluster.history.submitted(key, blob)
+        self._cluster.history.submitted(key, blob, len(specs.keys))
         self._add_batch(key, specs, len(blob))
         self.batches[key].stored_in = self._cluster.history.taken + 1
         self.batches[key].is_new = True

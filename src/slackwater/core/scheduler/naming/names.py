@@ -23,13 +23,15 @@ from slackwater.protocol.clients import FORMAT_1_FILES, Publish
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.slots import OUTDATED_PLUGIN
 from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
-from slackwater.protocol.tasks import ForgetFile
+from slackwater.protocol.tasks import ForgetFile, Lease, PackedRun
+from slackwater.protocol.workers import Free, Source
 
 REMEMBERED_INSTANCES = 64
 WITNESS_SECONDS = 0.5  # after a start, in which any live worker has called
 # Items and leases change often, so a few workers hear of each change, and the rest at intervals.
 FIRST_WITNESSES = 4
 RETELL_SECONDS = 2.0
+_ROUTINE = frozenset({PackedRun, Free, Source, Lease})
 OLD_FOLDER = "the scheduler was started from an older copy of its state folder"
 _OUTDATED_MODULE = f"raise ImportError(__name__ + ' must be uploaded again: {OLD_FOLDER}')".encode()
 
@@ -145,14 +147,22 @@ class Names:
 
     def mailing(self, workers: Collection[Worker]) -> None:
         """Any mail may bring a worker that work or its results, so the stamp goes with the first.
-        If that is not yet on disk, it follows as soon as it is."""
-        if self._cluster.history.written < self._work_write:
-            self._mailed_early.update(dict.fromkeys(workers))
+        If that is not yet on disk, it follows as soon as it is. A scheduler that is short of time
+        spares that frame where the mail was only about older work."""
+        cluster = self._cluster
+        if cluster.history.written < self._work_write:
+            early = filter(self._may_get_new_work, workers) if cluster.linger else workers
+            self._mailed_early.update(dict.fromkeys(early))
+        cluster.sent_early.clear()
         if self._work is not None:
             for worker in workers:
                 if worker not in self._told_of_work:
                     self._told_of_work.add(worker)
                     worker.outbox.append(self._work)
+
+    def _may_get_new_work(self, worker: Worker) -> bool:
+        is_routine = _ROUTINE.issuperset(map(type, worker.outbox))
+        return not is_routine or worker in self._cluster.sent_early
 
     def _work_stored(self, news: Stamps) -> None:
         self._work, self._told_of_work = news, set()

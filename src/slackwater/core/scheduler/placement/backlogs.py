@@ -54,6 +54,7 @@ class Backlogs(dict[Worker, Backlog]):
         self.long: dict[Worker, None] = {}  # may have more tasks than slots
         # Open and not slow, with a free slot and nothing to put in it, in the order to use them.
         self.idle: dict[Worker, None] = {}
+        self.express: dict[Worker, None] = {}  # never idle: see Express, which sets it
         self._rotation: deque[Worker] = deque()
 
     def __missing__(self, worker: Worker) -> Backlog:

@@ -7,11 +7,12 @@ from collections.abc import Iterable
 from itertools import islice
 from typing import Literal
 
-from slackwater.core.scheduler.placement import locality
+from slackwater.core.scheduler.placement import locality, tuning
 from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending, longest_unbroken
+from slackwater.core.scheduler.placement.express import Express
 from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.levelling import Levelling
@@ -66,6 +67,7 @@ class Placement:
             cluster, self._shares, self._lanes, self._backlogs, self._stealing, self._serve_tenant
         )
         self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs)
+        self._express = Express(cluster, self._shares, self._backlogs)
         self.pacing = Pacing(cluster)
         self.turns = Turns()
         size_windows(cluster)
@@ -79,6 +81,10 @@ class Placement:
     @property
     def idle_workers(self) -> int:
         return len(self._backlogs.idle)
+
+    @property
+    def express_workers(self) -> Iterable[Worker]:
+        return self._backlogs.express
 
     def count_ready(self) -> int:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
@@ -161,12 +167,14 @@ class Placement:
         workers.update(dict.fromkeys(self.pacing.woken()))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
         self._fill_slots(workers)
-        grown, lanes.grown = lanes.grown, {}
-        for lane in grown if backlogs.idle else ():
-            workers.update(dict.fromkeys(self._offer(lane)))
+        if not lanes.grown or self._offer_grown(workers, behind):
+            self._fill_windows(workers)
+        else:
+            backlogs.changed.update(workers)
         self._stirred |= bool(workers)
-        self._fill_windows(workers)
         assignments, self._assignments = self._assignments, []
+        if self.turns or len(workers) > 1:
+            self.turns.served(len(workers), len(assignments), self._cluster)
         if self._cluster.avoided:
             return [each for each in assignments if not self._diverts(each[0], each[1])]
         return assignments
@@ -191,6 +199,7 @@ class Placement:
         self._lanes.tick()
         self._teams.reset()
         self._backlogs.tick()
+        self._express.tick()
         self._shares.tick(self._cluster.now)
         self._settling.tick()
         self.awards.tick()
@@ -237,7 +246,8 @@ class Placement:
         urgent = task.options is not None and task.options.urgent
         job = task.group.job
         is_one_of_many = share.sent and self._shares.active > SAMPLE
-        if not urgent and is_one_of_many and max(job.active, job.declared) > BURSTING_JOB:
+        is_small = max(job.active, job.declared) <= BURSTING_JOB
+        if not (urgent or is_small) and is_one_of_many:
             return False  # half of all users are below their shares, and small jobs would queue
         if not self.awards.may_go_ahead(task, share):
             return False
@@ -245,6 +255,8 @@ class Placement:
             # A large job is owed a turn too, after a barrier, and its first tasks are neighbours.
             urgent = worker is None or sum(backlogs[worker].urgent.values()) < MOST_URGENT_SECONDS
             urgent = urgent and not self._settling.keeps_in_lane(task)
+        if urgent and worker is None and is_small:
+            worker = self._express.worker_for(task)
         if urgent and worker is None and not backlogs.idle:
             is_burst = len(share.user.urgent) < 4 * MOST_BURST  # or a search costs too much
             worker = self._soonest_free(task, 2 * SAMPLE if is_burst else 2)
@@ -280,6 +292,19 @@ class Placement:
             return ending(self._cluster, task, worker, running) + sum(urgent.values()) + together
 
         return min(self._backlogs.sample(count), key=end, default=None)
+
+    def _offer_grown(self, takers: dict[Worker, None], behind: bool) -> bool:
+        """Adds to `takers`. False if some lanes are left for the next turn."""
+        slots = tuning.SENT_WHEN_BEHIND if behind else tuning.SLOTS_AT_ONCE
+        lanes, most = self._lanes, len(self._assignments) + slots
+        grown, lanes.grown = lanes.grown, {}
+        is_done = True
+        for lane in grown if self._backlogs.idle else ():
+            if is_done := len(self._assignments) < most:
+                takers.update(dict.fromkeys(self._offer(lane)))
+            else:
+                lanes.grown[lane] = None
+        return is_done
 
     def _offer(self, lane: Lane) -> list[Worker]:
         """Deals a lane's runs to idle workers, and returns them."""

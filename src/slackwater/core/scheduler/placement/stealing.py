@@ -172,16 +172,27 @@ class Stealing:
     def move(self, share: Share, victim: Worker, thief: Worker) -> bool:
         """From the far end of a client's queue, so that both workers keep a run of neighbours."""
         queue = self._backlogs[victim].queues[share]
-        part = -(-len(queue) * thief.slots // (thief.slots + victim.slots))
-        ahead, stolen = max(len(victim.assigned), victim.slots) + len(queue) - 1, 0
-        for task in queue.last(min(part, STOLEN_AT_ONCE)):
-            if not self._book(task, victim, thief, ahead - stolen, stolen):
-                break
-            self._backlogs.add(task, share, thief)
-            stolen += 1
-        if stolen:
-            queue.trim()
-        return stolen > 0
+
+        def take(count: int, last: Callable[[int], list[Task]]) -> bool:
+            part = -(-count * thief.slots // (thief.slots + victim.slots))
+            ahead, stolen = max(len(victim.assigned), victim.slots) + count - 1, 0
+            for task in last(min(part, STOLEN_AT_ONCE)):
+                if not self._book(task, victim, thief, ahead - stolen, stolen):
+                    break
+                self._backlogs.add(task, share, thief)
+                stolen += 1
+            if stolen:
+                queue.trim()
+            return stolen > 0
+
+        if take(len(queue), queue.last):
+            return True
+        # Tasks that gather cost nothing to move, but those that use their results queue after them.
+        head = queue.first()
+        if head is None or has_team(head) or len(head.deps) > SAMPLE or not _gathers(head):
+            return False
+        alike = [task for task in queue.last(STOLEN_AT_ONCE) if task.group is head.group]
+        return take(len(alike), lambda count: alike[:count])
 
     def recall(self, task: Task, ahead: int, victim: Worker, thief: Worker) -> bool:
         if victim.open and _gathers(task) and not is_held_up(self._cluster, task, victim):

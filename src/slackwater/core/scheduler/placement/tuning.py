@@ -78,6 +78,10 @@ SPILL_RATE = 50e6  # results that are made more slowly are spilled at no cost [s
 LEAST_BURST, MOST_BURST = 8, 32
 BURSTING_JOB = 1_000  # active tasks. Larger ones have none, or with many users all would be urgent
 MOST_URGENT_SECONDS = 0.2  # of such work at one worker, as others wait behind it [many-users]
+# Workers with up to this share of the slots, and a burst's at most, are kept free for so long after
+# a small job has come while so many tasks were out for each slot.
+EXPRESS_SHARE, EXPRESS_SECONDS, EXPRESS_LOAD = 1 / 128, 30.0, 0.5
+EXPRESS_ROUNDS = 4  # none is, while ready tasks would fill all slots once, or up to so many times
 
 # --- Parties: journal/fair-slots.md
 
@@ -126,5 +130,9 @@ HELD_UP_SECONDS, HELD_UP_TIMES = 2.0, 4
 # --- Turns
 
 WORKERS_AT_ONCE = 512  # filled in one turn of the scheduler
+SLOTS_AT_ONCE = 512  # likewise
 SENT_AT_ONCE = 4_000  # tasks, past which further workers' windows wait for the next turn
 WORKERS_WHEN_BEHIND = 16  # so few that their windows bring fewer reports than were just read
+# Once reports linger, windows are long, and a burst of them comes back as a burst of reports. So a
+# turn then admits the workers for about so many tasks, or so many while reports wait.
+SENT_WHEN_BUSY, SENT_WHEN_BEHIND = 512, 128

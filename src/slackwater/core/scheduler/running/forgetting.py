@@ -29,6 +29,11 @@ class Forgetting:
         self._compacting: set[Result] = set()
         self._may_have_run: set[Task] = set()
 
+    @property
+    def may_advance(self) -> bool:
+        """It keeps to the disk's pace, or others' results would wait behind large deletions."""
+        return bool(self.candidates) and self._cluster.history.takes_deletions
+
     @native
     def advance(self) -> None: ...
 

@@ -46,6 +46,8 @@ class Keeping:
             task.own_files = done.own_files
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
+        if is_marked:
+            task.group.session.marked_in = self._cluster.history.taken + 1
         if is_marked and not task.has_effect:
             self._cluster.history.has_effects |= options is not None and options.opens
             self._mark(task, done.size, data is None and not done.stays)

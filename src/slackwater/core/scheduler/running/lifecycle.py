@@ -54,7 +54,7 @@ def _wanted_users(failed: list[Result]) -> set[Task]:
 
 @laid_out()
 class Lifecycle:
-    """Keeps this true, once it is no longer `busy`: a task is active or finished if and only if
+    """Keeps this true, once it `is_settled`: a task is active or finished if and only if
     one of its results is needed, by a hold or by an active task.
 
     There are four exceptions: a task that failed, a literal, which stays finished, a result that
@@ -82,7 +82,11 @@ class Lifecycle:
             return True
         if states.called_off or self._failures.spreading:
             return True
-        return bool(self._forgetting.candidates or self.chores.pending)
+        return bool(self.chores.pending) or self._forgetting.may_advance
+
+    @property
+    def is_settled(self) -> bool:
+        return not (self.busy or self._forgetting.candidates)
 
     @property
     def activating(self) -> bool:
@@ -104,7 +108,8 @@ class Lifecycle:
             self._failures.spread()  # first, since chores take lists of dependents apart
         else:
             self.chores.advance()
-        self._forgetting.advance()
+        if self._forgetting.may_advance:
+            self._forgetting.advance()
         if states.doomed:
             for task in some_of(states.doomed):
                 if task.made and task.state == WAITING:  # as a client has just told us

@@ -105,6 +105,7 @@ class Scripts:
                 host=worker.host if worker else "a lost machine",
                 process=worker.process if worker else 0,
                 had_notice=False,
+                clients=script.clients | {asker.number: True},  # it may have joined before Adopt
             )
         self._check_runner(key, step.runner)
         runs = self._rows.all[key].runs

@@ -10,6 +10,7 @@
 #include <fcntl.h>
 #include <inttypes.h>
 #include <limits.h>
+#include <netinet/in.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <string.h>
@@ -67,23 +68,23 @@ EXPORT void slackwater_claim_files(const char *prefix, int has_rows) {
     if (prefix) slackwater_met_claim = 0;
 }
 
-static int is_claimed(const char *path) {
+static int is_claimed(const char *path, int fills) {
     char link[PATH_MAX], own[PATH_MAX], owner[PATH_MAX] = "";
     uint64_t hash = 0;
     if (!strncmp(path, "/dev/", 5) && strncmp(path, "/dev/shm/", 9)) return 0;
     for (const char *each = path; *each; each++) hash = (hash ^ *each) * 1099511628211; /* FNV */
     snprintf(link, sizeof link, "%s.claim-%" PRIx64, claims.prefix, hash);
     snprintf(own, sizeof own, "%d:%s", getpid(), path);
-    if (claims.has_rows) syscall(SYS_symlinkat, own, AT_FDCWD, link);
+    if (fills) syscall(SYS_symlinkat, own, AT_FDCWD, link);
     return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
 }
 
-EXPORT int slackwater_is_claimed(const char *url) {
-    return *claims.prefix && is_claimed(url) && (slackwater_met_claim = 1);
+EXPORT int slackwater_is_claimed(const char *url, int fills) {
+    return *claims.prefix && is_claimed(url, fills) && (slackwater_met_claim = 1);
 }
 
 static int meets_claim(int folder, const char *path) {
-    if (!*claims.prefix || strstr(path, "__pycache__/") || !is_claimed(path)) return 0;
+    if (!*claims.prefix || strstr(path, "__pycache__/") || !is_claimed(path, claims.has_rows)) return 0;
     slackwater_met_claim = faccessat(folder, path, F_OK, 0) ? -1 : 1;
     return errno = EEXIST, 1;
 }
@@ -126,9 +127,32 @@ EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));
 /* A call of `client.run` that has connected may have changed a database, so it is not made again. */
 EXPORT _Atomic int64_t slackwater_connections;
 
+EXPORT _Bool slackwater_ports[1 << 16]; /* see task/servers.py */
+
+static uint16_t port_of_path(const struct sockaddr *address, socklen_t size) {
+    const unsigned char *bytes = (const void *)address;
+    uint16_t port = 0;
+    for (size_t at = sizeof address->sa_family; at < size && bytes[at]; at++) port = port * 31 + bytes[at];
+    return port;
+}
+
+/* Servers that only give out names or credentials don't count. */
+static void note_server(int socket, const struct sockaddr *address, socklen_t size) {
+    const struct sockaddr_in *host = (const void *)address; /* IPv6 has its port in the same place */
+    int kind = 0;
+    if (getsockopt(socket, SOL_SOCKET, SO_TYPE, &kind, &(socklen_t){sizeof kind}) || kind != SOCK_STREAM) return;
+    if (address->sa_family == AF_UNIX)
+        slackwater_ports[port_of_path(address, size)] |=
+            !memmem(address, size, "/systemd/", 9) && !memmem(address, size, "/sss/", 5);
+    else if (address->sa_family != AF_INET || ntohl(host->sin_addr.s_addr) >> 16 != (169 << 8 | 254))
+        slackwater_ports[ntohs(host->sin_port)] = 1;
+}
+
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
-    return NEXT(connect)(socket, address, size);
+    int result = NEXT(connect)(socket, address, size);
+    if (!result || errno == EINPROGRESS) note_server(socket, *(const struct sockaddr **)&address, size);
+    return result;
 }
 
 /* A datagram needs no connection. */

@@ -8,9 +8,14 @@
 #define ROOM 16384 /* bytes of a shape, and of its fillings: MOST_FILLING in Python */
 #define MOST_GAPS 512
 #define MOST_INPUTS 128
-#define SHORT_TEXT 256 /* these three are as in Python */
+#define AHEAD 4        /* chains that are on their way into the cache */
+#define SHORT_TEXT 256 /* these four are as in Python */
+#define KEY_BYTES 9
 #define FEW_ITEMS 8
 #define CONSTANT "\x07"
+
+object *PyObject_CallFunctionObjArgs(object *, ...);
+int PyDict_SetItem(object *, object *, object *), PyObject_IsTrue(object *);
 
 struct text {
     size_t length; /* past ROOM once something could not be written */
@@ -24,6 +29,7 @@ struct outline {
     int64_t keys[MOST_INPUTS];
     const int32_t *reference; /* the node that the next reference is to; NULL outside a graph */
     const int64_t *sources;   /* by node: its cluster key or, if negative, part of the shape */
+    long long bytes;          /* of all that has been cast from it */
 };
 
 static void spoil(struct text *text) { text->length = ROOM + 1; }
@@ -271,10 +277,22 @@ static object *payload_of(struct outline *outline, object *pieces) {
     }
 }
 
-enum { PIECES, FIXED }; /* the first fields of a Mould */
+static object *index_of(object *groups, object *group) {
+    object *index = PyDict_GetItem(groups, group);
+    if (index || !(index = PyLong_FromLongLong(PyDict_Size(groups)))) return index;
+    int failed = PyDict_SetItem(groups, group, index);
+    Py_DecRef(index);
+    return failed ? 0 : index;
+}
 
-static object *cast(struct outline *outline, object *moulds) {
-    object *none = &_Py_NoneStruct;
+enum { PIECES, FIXED, GROUP, STEPS }; /* the first fields of a Mould */
+
+enum { MOULDS, GROUPS, NEWS_FOR, OWN }; /* the arguments that both ways of casting begin with */
+
+/* A TaskSpec, whose group is added to the groups. Or else the task's shape, or None if it can have
+   no mould, or there is news for its inputs. NULL leaves an exception set. */
+static object *cast(struct outline *outline, object **given, int64_t key, int uses, object *options) {
+    object *none = &_Py_NoneStruct, *moulds = given[MOULDS], *groups = given[GROUPS];
     if (outline->shape.length > ROOM || outline->fillings.length > ROOM) return Py_NewRef(none);
     object *shape = PyBytes_FromStringAndSize(outline->shape.bytes, outline->shape.length), *mould;
     if (!shape || !(mould = PyDict_GetItem(moulds, shape))) return shape;
@@ -284,45 +302,97 @@ static object *cast(struct outline *outline, object *moulds) {
     if (PyTuple_Size(pieces) != outline->gaps + 1) return Py_NewRef(none);
     object *inputs = inputs_of(outline, PyTuple_GetItem(mould, FIXED));
     if (!inputs || inputs == none) return inputs;
+    if (given[NEWS_FOR] != none) {
+        object *news = PyObject_CallFunctionObjArgs(given[NEWS_FOR], inputs, NULL);
+        int has_news = news ? PyObject_IsTrue(news) : -1;
+        Py_DecRef(news);
+        if (has_news) return Py_DecRef(inputs), has_news < 0 ? 0 : Py_NewRef(none);
+    }
     object *name = PyUnicode_FromStringAndSize(outline->fillings.bytes + outline->name,
                                                outline->name_end - outline->name);
-    return Py_BuildValue("ONNN", mould, name, inputs, name ? payload_of(outline, pieces) : 0);
+    object *payload = name ? payload_of(outline, pieces) : 0;
+    object *group = payload ? index_of(groups, PyTuple_GetItem(mould, GROUP)) : 0;
+    object *own = group ? PyLong_FromLongLong(key) : 0, *used = own ? PyLong_FromLongLong(uses) : 0;
+    object *task = 0, *steps = PyTuple_GetItem(mould, STEPS), *sections = used ? PyList_New(0) : 0;
+    if (sections) {
+        /* These hold only numbers, and millions of them would bring on a full collection. */
+        PyObject_GC_UnTrack(inputs), PyObject_GC_UnTrack(sections);
+        outline->bytes += PyBytes_Size(payload) + KEY_BYTES * PyList_Size(inputs);
+        task = PyObject_CallFunctionObjArgs(known[TASK_SPEC], own, name, group, inputs, payload,
+                                            used, steps, options, none, sections, NULL);
+    }
+    object *made[] = {inputs, name, payload, own, used, sections};
+    for (size_t at = 0; at < sizeof made / sizeof *made; at++) Py_DecRef(made[at]);
+    return task;
 }
 
-/* cast_call(moulds, key, args, kwargs) */
+/* cast_call(..., cluster key, options, name, args, kwargs) */
 static object *cast_call(object *self, object **given, ssize_t count) {
-    if (given[2]->type != &PyTuple_Type || given[3]->type != &PyDict_Type)
+    object **own = given + OWN;
+    if (own[3]->type != &PyTuple_Type || own[4]->type != &PyDict_Type)
         return Py_NewRef(&_Py_NoneStruct);
     struct outline outline;
+    outline.bytes = 0;
     begin(&outline);
-    add_key(&outline, given[1]);
-    add_arguments(&outline, given[2], given[3]);
-    return cast(&outline, given[0]);
+    add_key(&outline, own[2]);
+    add_arguments(&outline, own[3], own[4]);
+    return cast(&outline, given, PyLong_AsLongLong(own[0]), 0, own[1]);
 }
 
-enum { KEYS, NODES, PREVIOUS, STARTS, REFERENCES, SOURCES }; /* two lists, and four addresses */
+struct chains { /* `OrderedChains` in graph/moulds.py */
+    object *keys, *nodes, *options;
+    int64_t first_key;
+    const int32_t *last_nodes, *uses, *previous, *starts, *references;
+    const int64_t *sources;
+};
 
-/* cast_chain(moulds, graph, the number of its last node) */
-static object *cast_chain(object *self, object **given, ssize_t count) {
-    object *graph = given[1];
-    const int32_t *previous = PyLong_AsVoidPtr(PyTuple_GetItem(graph, PREVIOUS)),
-                  *starts = PyLong_AsVoidPtr(PyTuple_GetItem(graph, STARTS)),
-                  *references = PyLong_AsVoidPtr(PyTuple_GetItem(graph, REFERENCES));
+static void fetch_chain(const struct chains *chains, int place, int depth) {
+    for (int number = chains->last_nodes[place]; number >= 0; number = chains->previous[number]) {
+        fetch_key(PyList_GetItem(chains->keys, number), depth);
+        fetch_node(PyList_GetItem(chains->nodes, number), depth);
+    }
+}
+
+static void add_chain(struct outline *outline, const struct chains *chains, int place) {
     int32_t members[MOST_GAPS], length = 0;
-    for (int32_t number = PyLong_AsLongLong(given[2]); number >= 0; number = previous[number]) {
-        if (length == MOST_GAPS || starts[number] < 0) return Py_NewRef(&_Py_NoneStruct);
+    for (int number = chains->last_nodes[place]; number >= 0; number = chains->previous[number]) {
+        if (length == MOST_GAPS || chains->starts[number] < 0) return spoil(&outline->shape);
         members[length++] = number;
     }
-    struct outline outline;
-    begin(&outline);
-    outline.sources = PyLong_AsVoidPtr(PyTuple_GetItem(graph, SOURCES));
     while (length--) {
-        outline.reference = references + starts[members[length]];
-        add_key(&outline, PyList_GetItem(PyTuple_GetItem(graph, KEYS), members[length]));
-        add_node(&outline, PyList_GetItem(PyTuple_GetItem(graph, NODES), members[length]));
+        outline->reference = chains->references + chains->starts[members[length]];
+        add_key(outline, PyList_GetItem(chains->keys, members[length]));
+        add_node(outline, PyList_GetItem(chains->nodes, members[length]));
     }
-    return cast(&outline, given[0]);
+}
+
+/* cast_chains(..., the address of chains, start, stop, bytes) gives the tasks from the
+   place `start` on, until they have those bytes or one has no mould. With them come their bytes,
+   and the shape of the one that had none, or None. */
+static object *cast_chains(object *self, object **given, ssize_t count) {
+    object **own = given + OWN;
+    const struct chains *chains = PyLong_AsVoidPtr(own[0]);
+    int start = PyLong_AsLongLong(own[1]), stop = PyLong_AsLongLong(own[2]);
+    long long room = PyLong_AsLongLong(own[3]);
+    object *tasks = PyList_New(0);
+    if (!tasks) return 0;
+    struct outline outline;
+    outline.sources = chains->sources, outline.bytes = 0;
+    for (int place = start; place < stop && outline.bytes < room; place++) {
+        for (int depth = 0; depth < FETCHED_DEPTH && place > start && place + AHEAD < stop; depth++)
+            fetch_chain(chains, place + (AHEAD >> depth), depth);
+        begin(&outline);
+        add_chain(&outline, chains, place);
+        object *task = cast(&outline, given, chains->first_key + place,
+                            chains->uses[place], chains->options);
+        if (task && task->type != known[TASK_SPEC])
+            return Py_BuildValue("NLN", tasks, outline.bytes, task);
+        int failed = !task || PyList_Append(tasks, task);
+        Py_DecRef(task);
+        if (failed) return Py_DecRef(tasks), NULL;
+    }
+    return Py_BuildValue("NLO", tasks, outline.bytes, &_Py_NoneStruct);
 }
 
 BUILTIN(cast_call);
-BUILTIN(cast_chain);
+BUILTIN(cast_chains);

@@ -33,10 +33,11 @@ const char *PyUnicode_AsUTF8AndSize(object *, ssize_t *);
 char *PyBytes_AsString(object *);
 double PyFloat_AsDouble(object *);
 void Py_DecRef(object *), PyErr_Clear(void), *PyLong_AsVoidPtr(object *);
+void PyObject_GC_UnTrack(void *);
 
-/* Both lists are in the order of dask_compat/native.py, which fills in all but their last. */
+/* Both lists are in the order of dask_compat/native.py. graph/native.py fills in their ends. */
 enum { TASK, LIST, TUPLE, SET, DICT, TASK_REF, ALIAS, DATA_NODE, GRAPH_NODE, FUSED, NO_KEYWORDS,
-       HANDLE, KNOWN };
+       HANDLE, TASK_SPEC, KNOWN };
 enum { KEY, TARGET, VALUE, START, STOP, STEP,
        FUNC, ARGS, KWARGS, NEEDS, PRODUCES, OWN_KEY, TOKEN, SHOWN, IS_COROUTINE, ID, SLOTS };
 extern object *known[KNOWN];
@@ -79,4 +80,26 @@ static inline int is_node(object *value) {
     object *kind = value->type;
     if (kind == &PyLong_Type || kind == &PyUnicode_Type || kind == &PyTuple_Type) return 0;
     return PyType_IsSubtype(kind, known[GRAPH_NODE]) || PyType_IsSubtype(kind, known[TASK_REF]);
+}
+
+/* A graph's objects are all over memory, and each is found through another. So a loop has them
+   brought into the cache by stages: at depth 0 long before it needs them, and deeper as it nears. */
+#define FETCHED_DEPTH 3
+
+static inline void fetch_items(object *tuple) {
+    if (!tuple || tuple->type != &PyTuple_Type) return;
+    for (ssize_t at = 0, length = PyTuple_Size(tuple); at < length && at < 8; at++)
+        __builtin_prefetch(PyTuple_GetItem(tuple, at));
+}
+
+static inline void fetch_key(object *key, int depth) {
+    if (depth == 0) __builtin_prefetch(key), __builtin_prefetch(key + 2);
+    if (depth == 1) fetch_items(key);
+}
+
+static inline void fetch_node(object *node, int depth) {
+    if (depth == 0) __builtin_prefetch(node), __builtin_prefetch((object **)node + slots[KWARGS]);
+    else if (node->type != known[TASK]) return;
+    if (depth == 1) fetch_key(slot(node, ARGS), 0), __builtin_prefetch(slot(node, KWARGS));
+    if (depth == 2) fetch_items(slot(node, ARGS));
 }

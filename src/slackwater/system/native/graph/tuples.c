@@ -9,7 +9,6 @@ int PyTuple_SetItem(object *, ssize_t, object *), PySequence_Contains(object *, 
 int PyCallable_Check(object *), PySet_Add(object *, object *);
 object *PyObject_GetIter(object *), *PyIter_Next(object *);
 object *PyObject_GetAttrString(object *, const char *);
-void PyObject_GC_UnTrack(void *);
 int PyObject_GC_IsTracked(object *);
 extern object _Py_FalseStruct;
 
@@ -114,17 +113,16 @@ static object *make_task(object *self, object **given, ssize_t count) {
     return assemble(given[0], given[1], args, given[4]);
 }
 
-/* rename_task(key, a Task with no keywords, new keys by old, what renames within a nested node) */
+/* rename_task(key, a Task with no keywords, new keys by old, what renames any other node) */
 static object *rename_task(object *self, object **given, ssize_t count) {
     object *task = given[1], *old = slot(task, ARGS), *key;
     ssize_t length = PyTuple_Size(old);
     object *args = PyTuple_New(length);
     for (ssize_t at = 0; args && at < length; at++) {
         object *item = PyTuple_GetItem(old, at);
-        if (item->type != known[TASK_REF])
-            item = is_node(item) ? PyObject_CallFunction(given[3], "(O)", item) : Py_NewRef(item);
-        else if ((key = PyDict_GetItem(given[2], slot(item, KEY)))) item = reference_to(key);
-        else Py_NewRef(item);
+        if (item->type == known[TASK_REF] && (key = PyDict_GetItem(given[2], slot(item, KEY))))
+            item = reference_to(key);
+        else item = is_node(item) ? PyObject_CallFunction(given[3], "(O)", item) : Py_NewRef(item);
         args = with_item(args, at, item);
     }
     return assemble(given[0], slot(task, FUNC), args, slot(task, KWARGS));

@@ -3,6 +3,8 @@
 
 #include <string.h>
 
+#define FEW_MEMBERS 32
+
 enum { TP_DESCR_SET = 55, TP_NEW = 65 }; /* for PyType_GetSlot */
 enum { EMPTIED, SETSTATE, FIELDS, NO_ARGUMENTS }; /* the items of `bound` */
 
@@ -17,7 +19,7 @@ extern Object *PyLong_FromLongLong(long long), *PyFloat_FromDouble(double), *PyF
 extern Object *PyUnicode_DecodeUTF8(const char *, intptr_t, const char *), *PyTuple_Pack(intptr_t, ...);
 extern Object *PyObject_CallObject(Object *, Object *), *PyObject_CallMethodObjArgs(Object *, Object *, ...);
 extern Object *PyErr_Format(Object *, const char *, ...), *PyExc_TypeError;
-extern int PyType_IsSubtype(void *, void *);
+extern int PyType_IsSubtype(void *, void *), PySet_Add(Object *, Object *);
 extern char PyType_Type[];
 
 typedef struct {
@@ -86,17 +88,28 @@ static Object *filled(Reader *reader, Object *holder, intptr_t count, int (*set)
     return holder;
 }
 
+static Object *set_of(Object *(*make)(Object *), Members members) {
+    Object *set = make(NULL);
+    for (intptr_t at = 0; set && at < members.count; at++)
+        if (PySet_Add(set, members.items[at])) return dropped(set);
+    return set;
+}
+
+/* Most sets are small, and a list of their members would cost as much as they do. */
 static Object *take_set(Reader *reader, intptr_t count, Object *(*make)(Object *)) {
-    Object *members = take_list(reader, count, 0), *set = members ? make(members) : NULL;
-    if (set && (count = take_number(reader))) {
-        Object *slots = PyBytes_FromStringAndSize(take_bytes(reader, count), count);
-        Object *given = Py_BuildValue("OONn", set, members, slots, (intptr_t)take_number(reader));
-        Object *is_right = given ? write_table(item_of(reader->bound, EMPTIED), given) : NULL;
-        Py_DecRef(given);
-        if (is_right != &_Py_TrueStruct) Py_DecRef(set), set = is_right ? make(members) : NULL;
-        Py_DecRef(is_right);
+    Object *few[FEW_MEMBERS], *set = NULL;
+    Members members = {count > FEW_MEMBERS ? PyMem_Calloc(count, sizeof *few) : few};
+    if (!members.items) return PyErr_NoMemory();
+    while (members.count < count && (members.items[members.count] = take(reader))) members.count++;
+    if (members.count == count) {
+        intptr_t slots = take_number(reader);
+        const char *kinds = take_bytes(reader, slots);
+        if (slots) set = set_with_table(item_of(reader->bound, EMPTIED), make, members, kinds, slots, take_number(reader));
+        if (!set && !(slots && PyErr_Occurred())) set = set_of(make, members);
     }
-    return Py_DecRef(members), set;
+    while (members.count--) Py_DecRef(members.items[members.count]);
+    if (members.items != few) PyMem_Free(members.items);
+    return set;
 }
 
 /* A class may have gained a `__setstate__` or a field since. It then acts as with pickle. */

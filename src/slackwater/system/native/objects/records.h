@@ -29,4 +29,7 @@ enum {
 extern int PyGC_Disable(void), PyGC_Enable(void);
 extern Object *PyList_New(intptr_t), *PyObject_GenericGetDict(Object *, void *);
 
-Object *read_table(Object *unused, Object *set), *write_table(Object *emptied, Object *given);
+typedef struct { Object **items; intptr_t count; } Members;
+
+Object *read_table(Object *unused, Object *set);
+Object *set_with_table(Object *emptied, Object *(*make)(Object *), Members, const char *kinds, intptr_t slots, intptr_t finger);

@@ -1,5 +1,5 @@
 /* Reads and restores where a set's members lie in its table. See serialization/set_tables.py. */
-#include "objects.h"
+#include "records.h"
 
 #include <string.h>
 
@@ -17,7 +17,7 @@ typedef struct {
     Slot small[SMALL_SLOTS];
 } Set;
 
-extern Object *PyObject_GetIter(Object *);
+extern Object *PyObject_GetIter(Object *), *PySequence_List(Object *);
 extern intptr_t PyObject_Hash(Object *);
 extern int PySet_Contains(Set *, Object *);
 
@@ -53,33 +53,63 @@ static void drop_table(Set *set) {
     set->fill = set->used = 0, set->mask = SMALL_SLOTS - 1;
 }
 
-/* Of (a new set, a list of its members, slots, finger). Gives whether all can still be found.
- * The first slot of the set `emptied` shows how Python marks a removal. */
-Object *write_table(Object *emptied, Object *given) {
+static intptr_t count_of(const char *kinds, intptr_t slots, char kind) {
+    intptr_t count = 0;
+    while (slots--) count += kinds[slots] == kind;
+    return count;
+}
+
+/* Fills an empty set, which takes over a reference to each member. Gives whether all can be found, or
+ * -1 after an error. The first slot of the set `emptied` shows how Python marks a removal. */
+static int fill(Set *set, Object *emptied, Members members, const char *kinds, intptr_t slots, intptr_t finger) {
+    Slot *table = PyMem_Calloc(slots, sizeof(Slot));
+    if (!table) return PyErr_NoMemory(), -1;
+    for (intptr_t at = 0, next = 0; at < slots; at++) {
+        if (kinds[at] == REMOVED) table[at] = ((Set *)emptied)->table[0];
+        if (kinds[at] != MEMBER) continue;
+        table[at].member = members.items[next++];
+        if ((table[at].hash = PyObject_Hash(table[at].member)) == -1) return PyMem_Free(table), -1;
+    }
+    if (slots == SMALL_SLOTS) memcpy(set->small, table, sizeof set->small), PyMem_Free(table);
+    else set->table = table;
+    set->fill = slots - count_of(kinds, slots, EMPTY), set->used = members.count, set->mask = slots - 1;
+    set->finger = finger;
+    int is_found = 1;
+    for (intptr_t at = 0; is_found > 0 && at < members.count; at++) is_found = PySet_Contains(set, members.items[at]);
+    return is_found;
+}
+
+/* NULL after an error, or if its members hash otherwise here. */
+Object *set_with_table(Object *emptied, Object *(*make)(Object *), Members members, const char *kinds, intptr_t slots, intptr_t finger) {
+    Object *set = count_of(kinds, slots, MEMBER) == members.count ? make(NULL) : NULL;
+    if (!set) return NULL;
+    for (intptr_t at = 0; at < members.count; at++) Py_IncRef(members.items[at]);
+    return fill((Set *)set, emptied, members, kinds, slots, finger) > 0 ? set : (Py_DecRef(set), NULL);
+}
+
+/* Of (a new set, a list of its members, slots, finger). Gives whether all can still be found. */
+static Object *write_table(Object *emptied, Object *given) {
     Set *set = (Set *)item_of(given, 0);
     List *members = (List *)item_of(given, 1);
     const char *kinds = PyBytes_AsString(item_of(given, 2));
-    intptr_t count = length_of(item_of(given, 2)), used = 0, fill = 0;
+    intptr_t slots = length_of(item_of(given, 2)), finger = PyLong_AsSsize_t(item_of(given, 3));
     if (!kinds) return NULL;
-    for (intptr_t at = 0; at < count; at++) used += kinds[at] == MEMBER, fill += kinds[at] != EMPTY;
-    if (used != set->used || used != members->length) return PyBool_FromLong(1);
+    if (count_of(kinds, slots, MEMBER) != set->used || set->used != members->length) return PyBool_FromLong(1);
     drop_table(set); /* the new one takes over its references, which are to the same objects */
-    Slot *table = PyMem_Calloc(count, sizeof(Slot));
-    if (!table) return PyErr_NoMemory();
-    for (intptr_t at = 0, next = 0; at < count; at++) {
-        if (kinds[at] == REMOVED) table[at] = ((Set *)emptied)->table[0];
-        if (kinds[at] != MEMBER) continue;
-        table[at].member = members->items[next++];
-        if ((table[at].hash = PyObject_Hash(table[at].member)) == -1) return PyMem_Free(table), NULL;
-    }
-    if (count == SMALL_SLOTS) memcpy(set->small, table, sizeof set->small), PyMem_Free(table);
-    else set->table = table;
-    set->fill = fill, set->used = used, set->mask = count - 1;
-    set->finger = PyLong_AsSsize_t(item_of(given, 3));
-    int is_found = 1;
-    for (intptr_t at = 0; is_found > 0 && at < used; at++) is_found = PySet_Contains(set, members->items[at]);
+    int is_found = fill(set, emptied, (Members){members->items, members->length}, kinds, slots, finger);
     return is_found < 0 ? NULL : PyBool_FromLong(is_found);
 }
 
+static Object *list_or_ask(Object *hook, Object *set) {
+    Object *members = PySequence_List(set);
+    for (intptr_t at = 0; members && at < length_of(members); at++) {
+        Object *each = item_of(members, at);
+        if (!is_scalar(each) || each == &_Py_NoneStruct || each->type == PyFloat_Type)
+            return Py_DecRef(members), PyObject_CallOneArg(hook, set);
+    }
+    return members;
+}
+
+EXPORT Method unless_stable = {"unless_stable", list_or_ask, ONE_ARGUMENT};
 EXPORT Method table_of = {"table_of", read_table, ONE_ARGUMENT};
 EXPORT Method lay_out = {"lay_out", write_table, ONE_ARGUMENT};

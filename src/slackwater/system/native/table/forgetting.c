@@ -68,7 +68,8 @@ static bool was_seen(Any self, Task *task) {
     return task->has_effect || (result->watched && (result->checksum || has(GET(self, _may_have_run), task)));
 }
 
-static void forget(Any self, Task *task) {
+/* False if the journal has enough to delete for now. */
+static bool forget(Any self, Task *task) {
     Any cluster = GET(self, _cluster);
     Result *result = task->result;
     bool is_exchange = RARE(task, EXCHANGE);
@@ -77,7 +78,8 @@ static void forget(Any self, Task *task) {
     if (task->degree && was_seen(self, task) && !(task->options != None && IS(task->options, incidental)))
         EACH_DEP(dep, task) deliver(cluster, dep);
     cut(self, task), remove_forgotten(self, task);
-    if (!INT(task->batch, live)) CALL(GET(cluster, history), emptied, task->batch);
+    if (INT(task->batch, live)) return true;
+    return CALL(GET(cluster, history), emptied, task->batch), IS(GET(cluster, history), takes_deletions);
 }
 
 NATIVE(Forgetting_advance, 0) {
@@ -85,6 +87,7 @@ NATIVE(Forgetting_advance, 0) {
         SCOPE;
         Task *task = next_in(&slice);
         if (!task) return None;
-        if (task->state != RUNNING && task->state != FORGOTTEN && !is_referenced(task)) forget(self, task);
+        bool is_due = task->state != RUNNING && task->state != FORGOTTEN && !is_referenced(task);
+        if (is_due && !forget(self, task)) return None;
     }
 }

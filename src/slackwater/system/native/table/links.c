@@ -93,7 +93,7 @@ NATIVE(Links__collect, 2) {
             Any copies = count <= most ? struck : own(PyList_GetSlice(struck, at, at + most));
             checked(PyList_Insert(messages, at / most, APPLY(FROM(MESSAGES, Free), copies)));
         }
-        if (count) SET(worker, struck, new_list());
+        if (count) SET(worker, struck, new_list()), take(GET(GET(self, _cluster), struck), worker);
         if (length(messages)) SET(worker, outbox, new_list());
         Any link = find(link_of, worker);
         if (link && !IS(worker, alive))

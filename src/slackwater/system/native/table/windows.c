@@ -31,6 +31,20 @@ static i64 window_of(Task *task, Any worker, Any cluster, bool is_alone) {
     return slots + INT(GET(worker, health), lent) + MAX(queued, (i64)least + ((i64)least < least));
 }
 
+/* A task of which none has been timed is taken to be long, so a few quick ones would fill its window.
+ * They would all drain before it, or any behind it, was sent. So each counts as its share of its own. */
+static bool is_full_by_shares(Any worker, Any cluster) {
+    double taken = 0, share = 0;
+    Any group = NULL;
+    ssize_t at = 0;
+    for (Any sent; (sent = next_listed(GET(worker, assigned), &at)); taken += share) {
+        if (as_task(sent)->group == group) continue;
+        SCOPE;
+        group = as_task(sent)->group, share = 1.0 / window_of(as_task(sent), worker, cluster, true);
+    }
+    return taken > 1 - 1e-9;
+}
+
 static void enter_window(Any self, Task *task, Any share, Any worker) {
     Any assigned = GET(worker, assigned);
     store(&task->worker, worker);
@@ -101,7 +115,10 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
         pin(task);
         if (whole_window && task->group != group) most = window_of(task, worker, GET(self, _cluster), no_other_waits);
         group = task->group;
-        if (count_listed(GET(worker, assigned)) >= most) return false;
+        if (count_listed(GET(worker, assigned)) >= most) {
+            bool is_untimed = whole_window && no_other_waits && !INT(group, size);
+            if (!is_untimed || is_full_by_shares(worker, GET(self, _cluster))) return false;
+        }
         if (GET(worker, spared) != None && (rival = CALL(self, _relief, task, share, worker, rival)) != None) {
             add_to_backlog(backlogs, task, share, rival, false);
             continue;
@@ -126,8 +143,11 @@ static bool serve(Any self, Any share, Any backlog, bool whole_window, bool from
 
 static bool has_free_slot(Any worker) { return count_listed(GET(worker, assigned)) < INT(worker, slots); }
 
+static bool is_express(Any backlogs, Any worker) { return find(GET(backlogs, express), worker); }
+
 static void fill(Any self, Any worker, bool whole_window, bool from_lanes) {
     Any backlog = pin(backlog_of(GET(self, _backlogs), worker));
+    from_lanes = from_lanes && !is_express(GET(self, _backlogs), worker);
     while (whole_window || has_free_slot(worker)) {
         SCOPE;
         if (IS(GET(self, _shares), contested) && has_free_slot(worker)) {
@@ -163,6 +183,7 @@ NATIVE(Placement__fill_slots, 1) {
         bool defers = IS(backlogs, idle) && lags(GET(GET(self, _cluster), speeds), worker);
         fill(self, worker, false, !defers);
         bool is_held = GET(worker, spared) != None || find(GET(GET(self, pacing), waits), worker);
+        is_held |= is_express(backlogs, worker);
         if (has_free_slot(worker) && !is_held && !IS(backlog_of(backlogs, worker), awaited))
             put(GET(backlogs, idle), worker, None);
         if (defers) CALL(backlogs, put_last, worker);

@@ -66,14 +66,24 @@ static void discard(Any eviction, Any copy) {
 
 NATIVE(Eviction_discard, 1) { return discard(self, args[0]), None; }
 
+/* --- Ledger */
+
+static void charge(Any ledger, i64 heap, i64 allowances) {
+    Any arena = GET(ledger, arena);
+    i64 promised = ADD(ledger, heap, heap) + ADD(ledger, allowances, allowances) + INT(ledger, overhead);
+    i64 warm = heap + allowances > 0 ? INT(GET(arena, _warm), total) : 0;
+    if (warm && (promised + INT(arena, used) + warm > INT(ledger, cap) || IS(ledger, may_fragment)))
+        CALL(ledger, settle);
+}
+
+NATIVE(Ledger__charge, 2) { return charge(self, as_int(args[0]), as_int(args[1])), None; }
+
 /* --- Holdings and Store */
 
 static void charge_heap(Any store, Any copy, int sign) {
-    Any ledger = GET(store, ledger), data = GET(copy, data), arena = GET(ledger, arena);
+    Any data = GET(copy, data);
     i64 size = WHOLE(HOLDINGS, COPY_BOOKKEEPING) + (data == None ? 0 : length(data));
-    i64 promised = ADD(ledger, heap, sign * size) + INT(ledger, overhead) + INT(ledger, allowances);
-    if (sign > 0 && promised + INT(arena, used) + INT(GET(arena, _warm), total) > INT(ledger, cap))
-        CALL(ledger, settle);
+    charge(GET(store, ledger), sign * size, 0);
 }
 
 static void claim(Any store, Any copy) {
@@ -125,6 +135,7 @@ void unpin_copy(Any store, Any copy, bool used) {
     if (!ADD(copy, pins, -1)) rest(store, copy, used);
 }
 
+NATIVE(Holdings_has, 1) { return boolean(holds(self, args[0])); }
 NATIVE(Holdings_release, 1) { return release_copy(self, args[0]), None; }
 NATIVE(Holdings_delete, 1) { return delete_copy(self, args[0]), None; }
 NATIVE(Holdings__rest, 2) { return rest(self, args[0], truth(args[1])), None; }
