@@ -42,6 +42,7 @@ class Fact(IntEnum):
     BEGUN = 24  # a task that runs once may have, with this `process_mark`; or a `Begun`
     PROGRESS = 25  # where a second run of its chain goes on from: see Done.progress
     RUN = 26  # the number of the one that finished it, if an earlier scheduler had its task too
+    OWN_FILES = 27  # what a second run may change: see Done.own_files
 
 
 class Remaking(IntEnum):
@@ -93,6 +94,9 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             _apply_kept(result, value)
         elif fact == Fact.PROGRESS:
             cluster.progress[task.key] = value
+            _charge(task.batch, len(value))
+        elif fact == Fact.OWN_FILES:
+            task.own_files = value
             _charge(task.batch, len(value))
         else:
             raise TypeError(f"fact {fact} has no bytes")
