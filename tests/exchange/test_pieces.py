@@ -57,3 +57,11 @@ def test_each_source_sends_its_numbers_in_as_few_bytes_as_they_need():
     assert widths == [*np.repeat(range(1, 9), 2), *np.repeat(range(2, 9), 2)]
     (run,) = steps.join(list, steps.section(met, 0))
     assert np.array_equal(run.columns[0].view(np.int64), np.concatenate(columns))
+
+
+@pytest.mark.parametrize("kinds", [("i1", "i2"), ("i2", "i1"), ("i1", "V3"), ("i2", "i4")])
+def test_pieces_of_different_widths_are_refused(kinds):
+    sources = [Rows(4, [Fixed(np.zeros(4, kind))], np.zeros(4, int)) for kind in kinds]
+    (run,) = steps.join(list, steps.section(steps.meet(1, *sources), 0))
+    with pytest.raises(ValueError, match="not as many"):
+        run.columns[0].view(np.uint8)

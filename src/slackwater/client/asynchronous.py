@@ -9,12 +9,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import inspect
+import os
 import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from concurrent.futures import Future as Reply
 from contextvars import ContextVar, copy_context
-from functools import partial, wraps
+from functools import cache, partial, wraps
 from typing import Any, TypeVar
 
 from slackwater.client.arguments import Timeout, seconds
@@ -24,7 +25,14 @@ T = TypeVar("T")
 
 _syncing: ContextVar[object] = ContextVar("syncing", default=None)
 _claimed: ContextVar[Reply[bool] | None] = ContextVar("claimed", default=None)
-_brief_calls = ThreadPoolExecutor(16, "slackwater-fetch")
+
+
+@cache
+def _brief_calls() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(16, "slackwater-fetch")
+
+
+os.register_at_fork(after_in_child=_brief_calls.cache_clear)  # its threads are not in the child
 
 
 class MaybeAsynchronous:
@@ -120,7 +128,7 @@ async def in_thread(call: Callable[[], T]) -> T:
 
 async def in_turn(call: Callable[[], T]) -> T:
     """For calls that wait only for the network, of which there may be thousands at once."""
-    return await outcome(_brief_calls.submit(call))
+    return await outcome(_brief_calls().submit(call))
 
 
 def unless_abandoned(reply: Reply[T], timeout: float | None) -> T:

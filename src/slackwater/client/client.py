@@ -10,7 +10,6 @@ from contextlib import contextmanager, suppress
 from operator import attrgetter
 from typing import TYPE_CHECKING, Any
 
-import dask
 from dask.core import flatten
 from dask.delayed import delayed
 from dask.utils import is_namedtuple_instance
@@ -240,8 +239,8 @@ class Client(Calling, SettingUp, Shipping, Debugging, Sharing, RunningOnSchedule
 
     @contextmanager
     def as_current(self) -> Iterator[None]:
-        """Makes this the default client, for all threads, within the block."""
-        with defaults.using(self), dask.config.set(scheduler=self.get):
+        """Makes this the default client of the calling thread or coroutine, within the block."""
+        with defaults.using(self, insist=True):
             yield
 
     def _start(

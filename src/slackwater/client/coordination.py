@@ -51,10 +51,12 @@ class _Shared:
     def __init__(self, name: Hashable, client: Any) -> None:
         self.name = f"{self._kind}-{uuid.uuid4().hex}" if name is None else name
         self._client = client
+        if client is None:
+            defaults.bind(self)
 
     @property
     def client(self) -> Any:
-        return self._client or defaults.require()
+        return self._client or defaults.bound_to(self) or defaults.bind(self, defaults.require())
 
     @property
     def _label(self) -> str:
@@ -451,7 +453,7 @@ class Queue(_Shared):
 
 
 def _is_asynchronous(shared: _Shared) -> bool:
-    client = shared._client or defaults.current()
+    client = shared._client or defaults.bound_to(shared) or defaults.current()
     return client is not None and bool(client.asynchronous)
 
 

@@ -1,18 +1,23 @@
-"""Makes the newest open default client Dask's scheduler."""
+"""Says which client is meant where none is named, and makes it Dask's scheduler.
+
+That is the one which this thread or coroutine is `using`, or else the newest open default client.
+"""
 
 from __future__ import annotations
 
+import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import dask
 
 from slackwater.dask_compat.delayeds import optimise_delayed
+from slackwater.dask_compat.local_config import overriding
 from slackwater.graph import DASK_CONFIG
 from slackwater.task import worker
 
@@ -21,11 +26,21 @@ _clients: list[Any] = []
 everyone: WeakSet[Any] = WeakSet()  # default or not
 _fetching: ContextVar[object] = ContextVar("fetching", default=None)
 _first_change: list[dask.config.set] = []  # undoing it undoes the later ones too
+_in_use: ContextVar[Any] = ContextVar("in_use", default=None)
+_bound: WeakKeyDictionary[Any, Any] = WeakKeyDictionary()  # the clients of locks, queues and so on
+
+
+def _renew_lock() -> None:
+    global _lock
+    _lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_renew_lock)
 
 
 def current() -> Any:
     with _lock:
-        return _clients[-1] if _clients else None
+        return _in_use.get() or (_clients[-1] if _clients else None)
 
 
 def require() -> Any:
@@ -42,10 +57,32 @@ def for_key(id: int) -> Any:
     """The client for a future that is being unpickled."""
     if worker.task is not None:
         return require()
-    running = [client for client in everyone if client.status != "closed"]
+    running = list(filter(_is_usable, everyone))
     holders = [client for client in running if client.link.session.holds.with_id(id)]
-    fetchers = [client for client in running if client.link is _fetching.get()]
-    return next(filter(None, [*holders, *fetchers, current(), *running]), None) or require()
+    return next(filter(None, [*holders, _fetcher(), current(), *running]), None) or require()
+
+
+def bind(shared: object, client: Any = None) -> Any:
+    """Ties a lock, a queue or the like to a client, until that is closed or the task ends."""
+    if (client := client or _fetcher() or current()) is not None:
+        _bound[shared] = client
+        if (task := worker.task) is not None and _bound.clear not in task.at_end:
+            task.at_end.append(_bound.clear)
+    return client
+
+
+def bound_to(shared: object) -> Any:
+    client = _bound.get(shared)
+    return client if client is not None and _is_usable(client) else None
+
+
+def _is_usable(client: Any) -> bool:
+    return bool(client.status != "closed" and client.link.pid == os.getpid())
+
+
+def _fetcher() -> Any:
+    link = _fetching.get()
+    return link and next((client for client in list(everyone) if client.link is link), None)
 
 
 class fetched_through:
@@ -78,23 +115,40 @@ def remove(client: Any) -> None:
 
 
 @contextmanager
-def using(client: Any) -> Iterator[None]:
-    """For optimising, which picks shuffle methods and may itself compute."""
-    if current() is client:
+def using(client: Any, insist: bool = False) -> Iterator[None]:
+    """Makes it the current client of this thread or coroutine, and of no other.
+
+    If it is that already, the user's own Dask settings stand, but for the scheduler if we `insist`.
+    So do those that are made within the block.
+    """
+    if _in_use.get() is client and not insist:
         yield
         return
-    add(client)
+    settings = _settings(client)
+    replaced = settings if current() is not client else ["scheduler"] * insist
+    before = {key: dask.config.get(key, None) for key in replaced}
+
+    def choose(key: str, value: Any) -> Any:
+        is_a_default = getattr(value, "__self__", None) in _clients
+        is_passed_over = value is None or value is before.get(key) or is_a_default
+        return settings[key] if is_passed_over else value
+
+    token = _in_use.set(client)
     try:
-        yield
+        with overriding({key: partial(choose, key) for key in settings}):
+            yield
     finally:
-        remove(client)
+        _in_use.reset(token)
+
+
+def _settings(client: Any) -> dict[str, Any]:
+    optimise = dask.config.get("delayed_optimize", optimise_delayed)
+    return {**DASK_CONFIG, "scheduler": client.get, "delayed_optimize": optimise}
 
 
 def _apply() -> None:
     if _clients:
-        settings = {**DASK_CONFIG, "scheduler": _clients[-1].get}
-        settings["delayed_optimize"] = dask.config.get("delayed_optimize", optimise_delayed)
-        change = dask.config.set(settings)
+        change = dask.config.set(_settings(_clients[-1]))
         if not _first_change:
             _first_change.append(change)
     else:

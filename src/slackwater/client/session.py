@@ -9,6 +9,7 @@ session does no I/O, and lasts across connections.
 from __future__ import annotations
 
 import itertools
+import os
 import secrets
 import threading
 import time
@@ -83,7 +84,7 @@ class Session:
         self.repeats = Repeats()
         self.jobs = JobNumbers()
         self._former: list[int] = []
-        self._wake = wake
+        self._wake, self._pid = wake, os.getpid()
         self._posted: deque[Outgoing | Hold] = deque()
         self.lingering: deque[Hold] = deque()  # dropped, and not yet posted
         self._numbering = threading.Lock()
@@ -153,7 +154,8 @@ class Session:
             return lease
         for reference in list(self._all):
             if (other := reference()) and (lease := other.holds.with_id(id)) is not None:
-                other.commit(Release(UNNUMBERED, []))  # so that its Submit has arrived
+                if other._pid == self._pid:  # a fork has no thread that would send it
+                    other.commit(Release(UNNUMBERED, []))  # so that its Submit has arrived
                 return self.want([(lease.hold.keys[0], id)])[0]
         raise CancelledError("a future among the inputs has been released")
 

@@ -7,6 +7,7 @@ from slackwater.dask_compat import (
     delayeds,
     expansion,
     hdf5,
+    local_config,
     mapped_files,
     marks,
     names,
@@ -21,6 +22,7 @@ from slackwater.system.imports import after_import
 
 def install() -> None:
     """Changes nothing for graphs that are built for another scheduler."""
+    after_import("dask", local_config.install)
     after_import("dask", names.install)
     after_import("dask", delayeds.install)
     after_import("dask", marks.install)

@@ -19,6 +19,7 @@ from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.task_spec import TaskRef
 from dask.utils import shorten_traceback
 
+from slackwater.dask_compat import local_config
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.expansion import as_layer, culled, is_expanding
 from slackwater.system.collector import collector_paused
@@ -82,7 +83,7 @@ def _repack(graph: dict[Any, Any], key: Any) -> Any:
 
 def _is_on() -> bool:
     """`dask.config.get` would add a quarter to the time of a call."""
-    return dask.config.config.get("delayed_optimize") is optimise_delayed
+    return local_config.top_level("delayed_optimize") is optimise_delayed
 
 
 class _Linked(HighLevelGraph):

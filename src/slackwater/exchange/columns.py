@@ -187,10 +187,15 @@ def _arrow_width(dtype: Any) -> int:
     return kind.bit_width // 8 if is_fixed and not pa.types.is_null(kind) else 0
 
 
+def _type_of_codes(dtype: Any) -> Any:
+    """The usual one. An empty group-by has codes of one byte, however many its categories."""
+    return pd.Categorical.from_codes(np.empty(0, np.int8), dtype=dtype, validate=False).codes.dtype
+
+
 def _flatten(array: Any) -> list[Column]:
     dtype = array.dtype
     if isinstance(dtype, pd.CategoricalDtype):
-        return [Fixed(array.codes)]
+        return [Fixed(array.codes.astype(_type_of_codes(dtype), copy=False))]
     if isinstance(array, _MASKED):
         return [Fixed(array.to_numpy(dtype.numpy_dtype, na_value=0)), Fixed(array.isna())]
     if isinstance(array, _TIMES):
@@ -221,7 +226,8 @@ def _unflatten(columns: Iterator[Any], empty: Any, count: int) -> Any:
     """Takes as many columns as `_flatten` made of an array like `empty`."""
     dtype, first = empty.dtype, next(columns)
     if isinstance(dtype, pd.CategoricalDtype):
-        return pd.Categorical.from_codes(first.view(empty.codes.dtype), dtype=dtype, validate=False)
+        codes = first.view(_type_of_codes(dtype))
+        return pd.Categorical.from_codes(codes, dtype=dtype, validate=False)
     if isinstance(empty, _MASKED):
         return type(empty)(first.view(dtype.numpy_dtype), next(columns).view(bool))
     if isinstance(empty, pd.arrays.PeriodArray):

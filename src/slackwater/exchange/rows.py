@@ -34,6 +34,12 @@ def offsets_of(lengths: Any) -> Words:
     return offsets
 
 
+def _require(fits: Any) -> None:
+    """Native code trusts the lengths that it is given."""
+    if not fits:
+        raise ValueError("a column's bytes are not as many as its type and its rows promise")
+
+
 class Outgoing(NamedTuple):
     """One buffer of every piece, before it is written."""
 
@@ -52,7 +58,7 @@ class Division:
 
     def fixed(self, values: NDArray[Any], narrowed: bool = False) -> Outgoing:
         """Rows of 8 bytes can be `narrowed`, by leaving out high bytes that only repeat a sign."""
-        assert len(values) == len(self.sections)
+        _require(len(values) == len(self.sections))
         values = values if values.ndim == 1 else np.ascontiguousarray(values)
         source = values, values.strides[0]
         width = call("narrowest", len(values), *source) if narrowed else values[:1].nbytes
@@ -76,7 +82,7 @@ class Division:
         return self._outgoing(self._tally(boxes.lengths), "scatter_boxes", *boxes.arguments())
 
     def _tally(self, lengths: Words | None) -> Words:
-        assert lengths is None or len(lengths) == len(self.sections)
+        _require(lengths is None or len(lengths) == len(self.sections))
         sums = np.zeros(self.count, np.int64)
         call("tally", len(self.sections), self.sections, 0 if lengths is None else lengths, sums)
         return sums
@@ -101,12 +107,16 @@ class Spans:
 
     def end_to_end(self, whole: NDArray[Any] | None = None) -> NDArray[np.uint8]:
         whole = np.empty(self.lengths.sum(), np.uint8) if whole is None else whole
+        _require(whole.flags.c_contiguous and whole.nbytes == self.lengths.sum())
         call("join_spans", len(self.starts), whole, self.data, self.starts, self.lengths)
         return whole
 
     def widened(self, counts: Words, whole: NDArray[Any] | None = None) -> Words:
         """Joins narrowed rows, of which each part has one of `counts`."""
         whole = np.empty(counts.sum(), np.int64) if whole is None else whole
+        _require(whole.flags.c_contiguous and whole.nbytes == 8 * counts.sum())
+        widths = (self.lengths // np.maximum(counts, 1)).clip(1, 8)
+        _require(np.array_equal(self.lengths, widths * counts))
         call("join_words", len(counts), whole, self.data, self.starts, self.lengths, counts)
         return whole
 
@@ -115,7 +125,7 @@ class Boxes:
     """Slices of an array, one for each combination of its axes' cuts, in C order."""
 
     def __init__(self, array: NDArray[Any], edges: Sequence[Words]) -> None:
-        assert all(each[-1] <= length for each, length in zip(edges, array.shape, strict=True))
+        _require(all(each[-1] <= length for each, length in zip(edges, array.shape, strict=True)))
         self.array = array
         shapes = np.empty((*(len(each) - 1 for each in edges), array.ndim + 1), np.int64)
         shapes[..., -1] = array.itemsize  # its bytes are one more axis
@@ -164,15 +174,14 @@ class Fixed:
 
     def join_in(self, whole: NDArray[Any]) -> None:
         parts = self._values
-        assert isinstance(parts, Spans) and whole.flags.c_contiguous
-        if whole.nbytes != self._width(parts) * self._counts.sum():
-            raise ValueError("a column's pieces are not of the type that their form promises")
+        assert isinstance(parts, Spans)
         self._copy(parts, whole)
 
     def _width(self, parts: Spans) -> int:
         return int(parts.lengths.sum() // max(self._counts.sum(), 1)) or 1
 
     def _copy(self, parts: Spans, whole: NDArray[Any]) -> None:
+        _require(np.array_equal(parts.lengths, self._width(parts) * self._counts))
         parts.end_to_end(whole)
 
     def cut(self, division: Division) -> list[Outgoing]:
@@ -211,6 +220,8 @@ class Text:
 
     def cut(self, division: Division) -> list[Outgoing]:
         lengths, data = np.diff(self.offsets), np.frombuffer(self.data, np.uint8)
+        if lengths.any():
+            _require(lengths.min() >= 0 and 0 <= self.offsets[0] <= self.offsets[-1] <= len(data))
         return [
             division.fixed(lengths, narrowed=True),
             division.spans(data, self.offsets[:-1], lengths),
@@ -218,7 +229,9 @@ class Text:
 
     @classmethod
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Text:
-        return cls(offsets_of(buffers[0].widened(counts)), buffers[1].end_to_end())
+        offsets, data = offsets_of(buffers[0].widened(counts)), buffers[1].end_to_end()
+        _require(offsets[-1] == len(data))
+        return cls(offsets, data)
 
 
 @dataclass(slots=True)
@@ -239,6 +252,7 @@ class Chunks:
     @classmethod
     def join(cls, counts: Words, buffers: Sequence[Spans]) -> Chunks:
         lengths, data = buffers[0].end_to_end().view(np.int64), buffers[1]
+        _require(lengths.sum() == data.lengths.sum())
         gaps = data.starts - offsets_of(data.lengths)[:-1]  # before each piece's data
         starts = offsets_of(lengths)[:-1] + np.repeat(gaps, buffers[0].lengths // lengths.itemsize)
         return cls(Spans(data.data, starts, lengths))

@@ -13,6 +13,7 @@ from typing import Any
 
 from dask._expr import Expr
 from dask.task_spec import Alias, DataNode, Task, TaskRef
+from dask.tokenize import tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
@@ -24,6 +25,7 @@ Parts = dict[str, list[list[Any]]]  # by a frame's name, the keys of each partit
 
 _SHUFFLES = ("SimpleShuffle", "TaskShuffle", "DiskShuffle")
 _REPARTITIONS = ("RepartitionToMore", "RepartitionSize")
+_SIDE = "side-"  # before the name of a shuffle whose outputs are left unopened
 _NO_INDEX = "rows-"  # before the name of an expression whose partitions lack their real index
 
 
@@ -70,7 +72,8 @@ def _graph(original: Any, top: Any) -> Any:
     bare = with_unused_index(
         exprs, {name for name, expr in shuffles.items() if _is_direct(expr, is_bare=True)}
     )
-    merges = Merges(exprs, {n for n, each in shuffles.items() if _can_be_sliced(each, n in bare)})
+    sliced = (name for name, each in shuffles.items() if _can_be_sliced(each, name in bare))
+    merges = Merges(exprs, {name: _side(name, name in bare) for name in sliced})
     files = Files(exprs, [shuffles[name] for name in bare & shuffles.keys()])
     graph: Layer = {}
     for expr in exprs:
@@ -97,14 +100,18 @@ def _can_be_sliced(shuffle: Any, is_bare: bool) -> bool:
     return is_plain and not repeats_outputs
 
 
+def _side(name: str, is_bare: bool) -> str:
+    return _SIDE + _NO_INDEX * is_bare + name
+
+
 def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
-    from slackwater.dask_compat.exchanges.merges import SIDE
     from slackwater.exchange.slices import Side
 
     layer = _direct(shuffle, is_bare, files)
     for name, place in shuffle.__dask_keys__():
         _, *arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
-        layer[SIDE + name, place] = Task((SIDE + name, place), Side, *arguments)
+        key = _side(name, is_bare), place
+        layer[key] = Task(key, Side, *arguments)
     return layer
 
 
@@ -212,7 +219,11 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
         Task(None, frames.cut, TaskRef(key), by, meta, index, piece, only, count * (not at), noted)
         for at, (key, piece) in enumerate(pieces)
     ]
-    survey = None if is_one_step else TaskRef((f"survey-{name}", 0))
+    label = name
+    if shuffle.frame._name in files:
+        kind, _, token = name.rpartition("-")
+        label = f"{kind}-{tokenize(token, 'by file')}"
+    survey = None if is_one_step else TaskRef((f"survey-{label}", 0))
     joins: dict[int, tuple[Any, ...]] = {}
     for place, output in enumerate(wanted):
         if output in joins:
@@ -221,7 +232,7 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
             joins[output] = (name, place), frames.join, by, meta, index, output, survey
     if survey is not None:
         joins[count] = survey.key, surveys.survey, route, bounds
-    return declare(name, cuts, joins, count + (survey is not None)) | layer
+    return declare(label, cuts, joins, count + (survey is not None)) | layer
 
 
 def _staged(shuffle: Any) -> Layer:

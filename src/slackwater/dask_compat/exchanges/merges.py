@@ -43,13 +43,15 @@ _GROUP_TOTALS = (
     *(_groupby.First, _groupby.Last, _groupby.Mean, _groupby.Var, _groupby.Std),
     _groupby.DecomposableGroupbyAggregation,
 )
-SIDE = "side-"  # before the name of a shuffle whose outputs are left unopened
 
 
 class Merges:
-    """Those of a graph's merges that are the only users of two of its `shuffles`."""
+    """Those of a graph's merges that are the only users of two of its `shuffles`.
 
-    def __init__(self, exprs: list[Any], shuffles: set[str]) -> None:
+    Each of those is given with the name of its unopened outputs.
+    """
+
+    def __init__(self, exprs: list[Any], shuffles: dict[str, str]) -> None:
         self.sides: set[str] = set()  # the names of the shuffles that they take
         self._shuffles, self._users = shuffles, users_of(exprs)
         self._recipes: dict[str, sliced.Recipe] = {}  # by the name of the last operation
@@ -60,8 +62,8 @@ class Merges:
                 self._add(expr)
             elif type(expr) is _expr.Fused:
                 own = {e._name for e in expr.dependencies() if self._is_only_for(e, expr)}
-                if len(own := own & shuffles) > 1:
-                    inner = Merges(expr.exprs, own)
+                if len(own := own & shuffles.keys()) > 1:
+                    inner = Merges(expr.exprs, {name: shuffles[name] for name in own})
                     self._fused[expr._name] = inner
                     self.sides |= inner.sides
 
@@ -77,7 +79,7 @@ class Merges:
     def _task(self, expr: Any, at: int) -> Any:
         key = expr._name, at
         if recipe := self._recipes.get(expr._name):
-            sides = (TaskRef((SIDE + name, at)) for name, _ in recipe.shuffles)
+            sides = (TaskRef((self._shuffles[name], at)) for name, _ in recipe.shuffles)
             return Task(key, recipe, *sides, *map(TaskRef, recipe.scalars))
         if inner := self._fused.get(expr._name):
             members = (each for each in expr.exprs if each._name not in inner._inside)
