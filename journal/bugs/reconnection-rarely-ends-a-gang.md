@@ -1,9 +1,10 @@
-# A worker's brief reconnection can still end a gang, rarely
+# A worker's brief reconnection ends a gang
 
-Status: open
+Status: fixed
 
-- **Found by:** `tests/client/test_broken_links.py::test_a_gang_outlives_a_reconnection`, once, on a loaded machine
-- **Showed as:** `KilledWorker`, though the worker's link had only been reset.
-- **Cause:** Not traced. By reading, a tick may come after the rank's input is back and before its run is adopted, and
-  `Gangs._fault` then takes it for lost.
-- **Test:** None that fails reliably yet
+- **Found by:** a test that failed under load, and then an independent check of clients' records
+- **Showed as:** Running ranks were killed when one worker's link was reset for a second.
+- **Cause:** A rank that was waiting again counted as lost at the next tick, though its worker's lease still ran.
+- **Fix:** A gang waits while a rank may still be running. A rank that its worker shows never to have arrived is sent again.
+- **Cost:** The other ranks of a worker that is cut off for good are stopped when its lease ends, some seconds later.
+- **Test:** `tests/core/test_gangs.py`

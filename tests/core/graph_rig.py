@@ -1,5 +1,6 @@
 """Plays clients and workers against the scheduler's engine, one message at a time."""
 
+from collections import Counter
 from itertools import count
 
 from msgspec.structs import replace
@@ -29,7 +30,7 @@ class Rig:
         self.cluster = Cluster(SchedulerSettings(), now=0.0)
         self.engine, self.history = Engine(self.cluster, []), self.cluster.history
         self.numbers, self.health = count(1), health or workers.Health(room=GIB)
-        self.silent = set()
+        self.silent, self.kills = set(), Counter()
         self.waits = True  # its clients have futures, or else hold a graph's keys silently
         self.obedient = True  # its workers end at once the runs that they are told to stop
         self.session = self.client("ann")
@@ -105,6 +106,7 @@ class Rig:
         hello = workers.Register(
             name, f"{name}:1", hash(name), 1, 2 * GIB, {}, [], list(holding), [], self.health
         )
+        hello.process += self.kills[name]
         hello.running = [each.key for each in running]
         hello.resources, hello.identity = resources, Process(name, 1, 0)
         worker, joining = self.engine.worker_joins(hello)
@@ -129,6 +131,7 @@ class Rig:
 
     def kill(self, name):
         self.hang_up(name)
+        self.kills[name] += 1
         self.engine.failures.absences.process_ended(Process(name, 1, 0))
         self.engine.states.strays.process_ended(Process(name, 1, 0))
 

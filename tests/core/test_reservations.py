@@ -16,9 +16,16 @@ def where(result):
     return result.task.worker.name
 
 
+def start_ranks(rig):
+    """They are sent once the journal says that they may have begun."""
+    rig.pass_time(0.25)
+    rig.history.take()
+    rig.history.confirm(rig.history.taken)
+
+
 def gang(rig, *names, number=1):
     ranks = [rig.submit(on=name, gang=(number, len(names))) for name in names]
-    rig.pass_time(0.25)
+    start_ranks(rig)
     return ranks
 
 
@@ -65,7 +72,7 @@ def test_ranks_start_only_when_all_are_ready():
     rig.pass_time(2 * GANG_SECONDS)
     assert state(early) == "reserving"
     rig.finish(data)
-    rig.pass_time(0.25)
+    start_ranks(rig)
     assert state(early) == state(late) == "running"
     assert sent(rig.cluster.workers["a"], Run)[-1].once
 
@@ -94,7 +101,7 @@ def test_a_lost_rank_ends_the_others_and_is_not_run_again():
 def test_a_rank_that_raises_keeps_its_own_exception_whatever_its_retries():
     rig = Rig("a", "b")
     raising, other = (rig.submit(gang=(1, 2), retries=3) for _ in range(2))
-    rig.pass_time(0.25)
+    start_ranks(rig)
     assert {where(raising), where(other)} == {"a", "b"}
     rig.raise_in(raising)
     rig.pass_time(0.25)

@@ -97,7 +97,9 @@ class Engine:
         self.environments = Environments(cluster, placement, reservations, lifecycle)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
-        self.exchanges = states.exchanges = Exchanges(cluster, generations, failures)
+        self.exchanges = states.exchanges = Exchanges(
+            cluster, states, generations, failures, arbiter
+        )
         self.exchanges.used_up = checkpoints.exchange_ended
         self.saving = saving = Saving(cluster, facts, lifecycle)
         self.keeping = keeping = Keeping(cluster, facts, self.quota, saving)
@@ -168,6 +170,7 @@ class Engine:
         )
         self.misfits = Misfits(cluster, members)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
+        self.retries.enlist = gangs.add
         claims.erred = outcomes.erred
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
@@ -213,7 +216,8 @@ class Engine:
     def _join(self, worker: Worker, hello: workers.Register) -> Chore:
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
-        self.states.once.joining(hello)
+        for task in self.states.once.joining(hello):
+            self.gangs.returned(task, worker)
         self.keeping.note_missed(hello.reports, self.states.strays.was_given_up(hello.name))
         # The new inventory goes on record first, so that nothing it has is called lost.
         for _ in self.claims.inventory(worker, hello.inventory):

@@ -23,6 +23,7 @@ class Batch:
     stored_in: int = 0  # the number of the write that has it,
     made_in: int = 0  # and of the one that has its latest checksum, or saves a marked result
     is_new: bool = False  # no earlier scheduler can have had it
+    fault: str | None = None  # why its records are not whole, so that none of its tasks may run
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
     fact_count: int = 0  # that are not yet written
     fact_bytes: int = 0

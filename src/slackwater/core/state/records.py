@@ -131,7 +131,7 @@ class Task:
     worker: Worker | None  # where it is queued or running
     made: bool  # it has finished at some time
     has_effect: bool  # it has finished, and was declared or seen to write
-    own_files: bytes  # as in its latest Done. A restart forgets them
+    own_files: bytes  # as in its latest Done
     is_built_on: bool  # something that can't be undone is known to have come from it
     failure: Failure | None
     sent_to: int | None  # the worker's process that this scheduler last had run it
@@ -375,7 +375,7 @@ class Wait(Enum):
     CHILDREN = "the tasks that its earlier run submitted are being stopped"
     LEASE = "a worker that has not been back since the restart may be running it"
     NEEDLESS = "only results whose originals are back need it"
-    REST = "it has many inputs, and has just lost one"
+    REST = "it has just lost one of many inputs, or a worker is yet to fetch one of its blocks"
     JOURNAL = "the end of a writer that it follows is not yet on disk"
 
 

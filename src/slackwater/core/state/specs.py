@@ -30,6 +30,9 @@ class Specs:
             keys, self.unusual, self.fault = b"", {}, _wrong_field(self.packed) or str(error)
         self.keys = array("q", keys)
 
+    def decoded(self) -> list[TaskSpec]:
+        return [] if self.fault else _SPECS.decode(self.packed)
+
     def uploaded_literals(self) -> list[tuple[int, int]]:
         """The keys and sizes of those that have files of their own."""
         return [

@@ -1,4 +1,4 @@
-"""Sees that a task which is marked `once` is never started a second time."""
+"""Sees that a rank, or a task which is marked `once`, is never started a second time."""
 
 from __future__ import annotations
 
@@ -67,14 +67,17 @@ class Once:
             if where == Begun.BEFORE_UPGRADE and not all(map(_was_made, task.deps)):
                 self.clear(task)
 
-    def joining(self, hello: Register) -> None:
-        """What was sent to it may have been lost on the way, or given back on a broken link."""
+    def joining(self, hello: Register) -> list[Task]:
+        """Returns what was sent to it, but was lost on the way or given back on a broken link."""
+        unbegun = []
         if self._cluster.begun:
             mark, known = process_mark(hello.process), {*hello.running, *hello.begun}
             for key, process in list(self._cluster.begun.items()):
                 task = self._cluster.tasks[key]
                 if process == mark and key not in known and task.failure is None:
                     self.clear(task)
+                    unbegun.append(task)
+        return unbegun
 
 
 def _was_made(result: Result) -> bool:

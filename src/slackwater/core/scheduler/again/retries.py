@@ -36,6 +36,7 @@ class Retries:
     """
 
     steer: Callable[[Task], None]  # see Misfits
+    enlist: Callable[[Task], None]  # see Gangs
 
     def __init__(
         self,
@@ -108,6 +109,8 @@ class Retries:
             for task in tasks:
                 self._states.once.clear(task)
                 self.steer(task)
+                if task.in_gang:
+                    self.enlist(task)
             retried.extend(tasks)
             commit()
 

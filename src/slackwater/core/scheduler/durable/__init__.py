@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 from itertools import chain, pairwise
 
@@ -27,7 +27,7 @@ from slackwater.core.state.stored import (
     decode,
 )
 from slackwater.core.state.users import User
-from slackwater.protocol.base import session_of
+from slackwater.protocol.base import Failure, session_of
 
 REMEMBERED_SESSIONS = 10_000  # that have ended
 
@@ -93,7 +93,7 @@ class Durable:
             case Shelf.BATCH:
                 self._add_batch(name, Specs(value), size)
             case Shelf.FACTS:
-                self.holds.apply_all(value or ())
+                self._read_facts(self.batches.get(name) or Batch(name), value or ())
             case Shelf.WANTS:
                 self.holds.read_wants(name, value)
             case Shelf.DATASET:
@@ -191,11 +191,23 @@ class Durable:
         if session.number not in self.sessions:
             session.by_token = submit.by_token
         batch = self.batches[key] = Batch(key, files=submit.files)
-        self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
+        with self._engine.batches.containing(batch):
+            self._engine.batches.add(session, specs, batch, partial(self.holds.hold_all, session))
         self.files.batch_added(key, submit, session.jobs[submit.job])
         self._quota.charge(Shelf.BATCH, key, session.principal.name, size)
         for literal, length in specs.uploaded_literals():
             self._quota.charge(LITERAL, literal, session.principal.name, length)
+
+    def _read_facts(
+        self, batch: Batch, facts: Sequence[tuple[int, int, int | Failure | bytes]]
+    ) -> None:
+        containing = self._engine.batches.containing
+        if not batch.fault:
+            with containing(batch):
+                return self.holds.apply_all(facts)
+        for fact in facts:  # the others say which results are held, and which copies are right
+            with containing(batch):
+                self.holds.apply_all([fact])
 
     def _drop_batch(self, key: int) -> None:
         if batch := self.batches.pop(key, None):

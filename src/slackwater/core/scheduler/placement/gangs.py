@@ -15,7 +15,16 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.tuning import GANG_SECONDS, RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FAILED, FORGOTTEN, IDLE, RESERVING, RUNNING, Task, Worker
+from slackwater.core.state.records import (
+    FAILED,
+    FORGOTTEN,
+    IDLE,
+    RESERVING,
+    RUNNING,
+    Task,
+    Wait,
+    Worker,
+)
 from slackwater.protocol.base import Cause, Failure
 
 
@@ -38,7 +47,7 @@ class Gangs:
     """A gang starts once all its ranks are ready and each has a slot, on workers where no other
     gang is running. So two gangs never each hold a slot that the other waits for.
 
-    It goes by the ranks' states alone, so it carries on after the scheduler restarts.
+    It goes by the ranks' states and by `Cluster.begun`, so it carries on after a restart.
     """
 
     def __init__(
@@ -59,6 +68,8 @@ class Gangs:
         if self._cluster.recovering:  # a standby has no ticks in which to let old gangs go
             self._gangs = {k: g for k, g in self._gangs.items() if g.ranks[-1].state != FORGOTTEN}
         gang = self._gangs.setdefault(task.options.gang, _Gang(task.options.gang[1], 0.0))
+        if task in gang.ranks:  # it is retried, as all the others are
+            gang = self._gangs[task.options.gang] = _Gang(gang.size, 0.0)
         gang.since = self._cluster.now
         gang.ranks.append(task)
 
@@ -76,7 +87,7 @@ class Gangs:
         """Returns the ranks to send now, which have been booked their workers."""
         booked = []
         for name, gang in list(self._gangs.items()):
-            gang.started |= any(each.made or each.state == RUNNING for each in gang.ranks)
+            gang.started |= any(map(self._has_begun, gang.ranks))
             gang.broken = gang.broken or self._fault(gang)
             if not gang.broken:
                 for task, worker in self._places(gang).items():
@@ -91,6 +102,14 @@ class Gangs:
                 del self._gangs[name]
         return booked
 
+    def _has_begun(self, task: Task) -> bool:
+        return task.made or task.state == RUNNING or task.key in self._cluster.begun
+
+    def _may_be_running(self, task: Task) -> bool:
+        """On a worker that is away, and whose lease has not run out."""
+        cluster = self._cluster
+        return task.key in cluster.inherited or Wait.STRAY in cluster.waits.get(task.key, ())
+
     def _fault(self, gang: _Gang) -> str:
         now, user = self._cluster.now, gang.ranks[0].group.session.principal
         if 0 < user.max_slots < gang.size and not gang.started:
@@ -102,6 +121,8 @@ class Gangs:
             unwanted = task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed)
             if unwanted and not self._lifecycle.activating:
                 return f"the rank {task.name} was released"
+            if self._may_be_running(task):
+                continue
             if gang.started and not task.made and IDLE < task.state < RESERVING:
                 # Its input may have left with it, and there may be no slot to make that again.
                 if now < gang.away.setdefault(task, now) + RETURN_SECONDS:
@@ -123,17 +144,18 @@ class Gangs:
     def _places(self, gang: _Gang) -> dict[Task, Worker]:
         if gang.started:
             returned = gang.returned.items()
-            return {t: w for t, w in returned if t.state == RESERVING and w.open}
+            return {t: w for t, w in returned if self._is_ready(t) and w.open}
         if len(gang.ranks) < gang.size:
             return {}
         for task in gang.ranks:
             if task.state == RESERVING and not all(dep.ready for dep in task.deps):
                 self._states.wait_again(task)
-        if any(task.state != RESERVING for task in gang.ranks):
+        if not all(map(self._is_ready, gang.ranks)):
             gang.since = self._cluster.now
             return {}
-        taken = {t.worker for each in self._gangs.values() if each.started for t in each.ranks}
-        taken.update(w for each in self._gangs.values() for w in each.returned.values())
+        started = [each for each in self._gangs.values() if each.started]
+        taken = {t.worker for each in started for t in each.ranks}
+        taken.update(w for each in started for w in each.returned.values())
         places = self._fit(gang, {w for w in self._cluster.workers.values() if w.open} - taken)
         if not places and (self._reservations.booked or any(taken)):
             gang.since = self._cluster.now  # what it needs may be in use
@@ -142,6 +164,9 @@ class Gangs:
                 f"the workers that may run its {gang.size} ranks can't run them all at once"
             )
         return places
+
+    def _is_ready(self, task: Task) -> bool:
+        return task.state == RESERVING and not self._may_be_running(task)
 
     def _fit(self, gang: _Gang, free: set[Worker]) -> dict[Task, Worker]:
         """A slot for each rank, spread over workers, or nothing."""

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from operator import attrgetter
+from traceback import format_exc
 
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler.placement.gangs import Gangs
@@ -25,6 +27,7 @@ from slackwater.core.state.records import (
     Session,
     Task,
     further_result,
+    make_task,
 )
 from slackwater.core.state.specs import Specs
 from slackwater.core.state.users import number_of
@@ -61,7 +64,11 @@ class Batches:
         submit, batch.keys = specs.submit, specs.keys
         job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
-        tasks, orphans, shared = self._insert(job, groups, specs, batch)
+        tasks, orphans, shared = list[Task](), list[Task](), dict[Result, None]()
+        with self.containing(batch):
+            tasks, orphans, shared = self._insert(job, groups, specs, batch)
+        if batch.fault:
+            tasks = [self._stand_in(spec, groups[spec.group], batch) for spec in specs.decoded()]
         batch.live += len(tasks)
         job.live += len(tasks)
         session.tasks += len(tasks)
@@ -73,6 +80,33 @@ class Batches:
         hold(submit.want, True)
         note_reads(shared)
         self._lifecycle.added(tasks)
+
+    @contextmanager
+    def containing(self, batch: Batch) -> Iterator[None]:
+        """A fault in making its records fails only its tasks. Its rows stay, for a later start."""
+        try:
+            yield
+        except MemoryError:
+            raise
+        except Exception as error:
+            if not batch.fault:
+                self._cluster.warnings.append(f"batch {batch.key} is set aside: {format_exc()}")
+                batch.fault = repr(error)
+
+    def _stand_in(self, spec: TaskSpec, group: Group, batch: Batch) -> Task:
+        """It can't run, but keeps its copies in use and its inputs on record."""
+        cluster = self._cluster
+        if (task := cluster.tasks.get(spec.key)) is None:
+            task = cluster.tasks[spec.key] = make_task(
+                spec.key, spec.name, group, batch, (), spec.payload, spec.options
+            )
+            task.result.literal = spec.literal is not None
+            group.live += 1
+            for dep in cluster.results(spec.deps):
+                dep.mentions += 1
+        if not (task.exchange or task.result.ready):
+            self._set_up(task, spec)
+        return task
 
     @native
     def _insert(

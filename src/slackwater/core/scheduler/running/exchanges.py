@@ -8,12 +8,14 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, cycle
 from statistics import median
 
 from slackwater.config.limits import MIB
+from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import WAITING, Result, Task, Worker
 from slackwater.exchange.blocks import GATHERED_HEAD, Sizes
@@ -46,18 +48,36 @@ class _Open:
 
 
 class Exchanges:
-    """Between `start` and `end`, every block of an exchange has a holder on record."""
+    """An exchange starts with a holder for every block, and starts over if one is left without."""
 
     used_up: Callable[[Task], None]  # see Checkpoints
 
-    def __init__(self, cluster: Cluster, generations: Generations, failures: Failures) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        states: Transitions,
+        generations: Generations,
+        failures: Failures,
+        arbiter: Arbiter,
+    ) -> None:
         self._cluster = cluster
+        self._states = states
+        self._arbiter = arbiter
         self._generations = generations
         self._failures = failures
         self._open: dict[int, _Open] = {}
         self._to_measure_again: dict[int, _Open] = {}
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
+
+    def fetch_blocks(self, task: Task) -> None:
+        """Asks workers for those that are only in the state folder or the store."""
+        environment, arbiter = task.group.session.environment, self._arbiter
+        able = [w for w in self._cluster.workers.values() if w.environment == environment]
+        unheld = (each for each in task.deps if not (each.holders or each.key in arbiter.coming))
+        able = sorted((w for w in able if w.open), key=lambda w: (w.declined_at, w.load))
+        for block, worker in zip(unheld, cycle(able)):
+            arbiter.add(block, worker, "an exchange reads only from workers", to_disk=True)
 
     def start(self, task: Task) -> None:
         self._open[task.key] = exchange = _Open(task)
@@ -91,6 +111,8 @@ class Exchanges:
         if (exchange := self._open.get((task := result.task).key)) is None:
             return False
         if exchange.directory is None or locate.failed is not None:
+            if self._starts_over(task):
+                return False
             holders = [(each.address, blocks) for each, blocks in _by_holder(task).items()]
             if exchange.directory is None or holders != exchange.directory.holders:
                 exchange.directory = Directory(task.key, holders)
@@ -147,7 +169,15 @@ class Exchanges:
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
+    def _starts_over(self, task: Task) -> bool:
+        """A block that the scheduler has too stays ready when its last holder goes."""
+        if lacks_block := not all(block.holders for block in task.deps):
+            self._states.wait_again(task)
+        return lacks_block
+
     def _measure(self, exchange: _Open) -> None:
+        if self._starts_over(exchange.task):
+            return
         holders = _by_holder(exchange.task)
         exchange.round, exchange.awaited = next(self._rounds), set(holders)
         exchange.sizes = Sizes()

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from operator import attrgetter
@@ -56,7 +56,14 @@ def _may_run_again(task: Task, failure: Failure) -> bool:
     orphaned = failure.cause is Cause.LOST and not task.deps
     if failure.cause is Cause.CANCELLED or disputed or orphaned:
         return False
-    return not (task.result.literal or task.in_gang or (task.is_once and task.made))
+    return not (task.result.literal or ((task.is_once or task.in_gang) and task.made))
+
+
+def _without_broken_gangs(cluster: Cluster, tasks: list[Task]) -> list[Task]:
+    """Ranks are retried only all together, and only if none has begun."""
+    gangs = {t: t.options.gang for t in tasks if t.options and t.options.gang}
+    unbegun = Counter(gang for task, gang in gangs.items() if task.key not in cluster.begun)
+    return [t for t in tasks if t not in gangs or unbegun[gangs[t]] == gangs[t][1]]
 
 
 class Failures:
@@ -104,9 +111,11 @@ class Failures:
             self._enter_failed(task, failure)
 
     def inherit(self, task: Task, failure: Failure) -> None:
-        """An active task fails with its input. After a restart that is worked out again."""
+        """An active task fails with its input. After a restart that is worked out again, but
+        for a rank, which stays failed if its input alone is retried."""
         if not self._spared(task, failure, own=False):
-            self._facts.assume(task.result, Fact.FAILED, failure)
+            note = self._facts.record if task.in_gang else self._facts.assume
+            note(task.result, Fact.FAILED, failure)
             self._enter_failed(task, failure, own=False)
 
     def inherit_cancellation(self, task: Task) -> None:
@@ -180,6 +189,7 @@ class Failures:
             elif _may_run_again(task, failure):
                 going[task.key] = causes[task] = failure
         retried = [t for t, its in causes.items() if t.failure is its and t.state != FORGOTTEN]
+        retried = _without_broken_gangs(self._cluster, retried)
         for task in retried:
             self._facts.record(task.result, Fact.CLEARED, 1)
             self._revive(task, idle)

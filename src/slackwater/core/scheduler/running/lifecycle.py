@@ -313,14 +313,22 @@ class Lifecycle:
     def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:
         if task.key in self._cluster.waits:
             return  # it rests, and is checked again afterwards
-        for dep in task.deps if self._cluster.objects.rows else ():
-            if dep.ready and not dep.holders:  # it was stored before it was known to be a block
-                self.remake(dep)
-        if all(dep.ready for dep in task.deps):
-            self._states.run_exchange(task)
-        else:  # one was lost after it had been checked
+        if not all(dep.ready for dep in task.deps):  # one was lost after it had been checked
             task.unchecked = len(task.deps)
             unchecked.append(task)
+        elif all(dep.holders for dep in task.deps):
+            self._states.run_exchange(task)
+        else:
+            self._states.exchanges.fetch_blocks(task)
+            self._states.waits.rest(task)
+
+    def _refuse(self, task: Task) -> None:
+        text = (
+            f"can't run, as the scheduler failed to make its record: {task.batch.fault}. That is a "
+            "fault in Slackwater: please report it, with the scheduler's log. The state folder "
+            "keeps the task, for a `retry` once that is mended"
+        )
+        self._failures.fail(task, Failure(Cause.REFUSED, text))
 
     def _reserve(self, task: Task) -> None:
         homes, allowed = keepers(task), self._cluster.find_workers(tied_to(task))

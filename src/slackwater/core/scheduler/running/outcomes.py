@@ -98,11 +98,12 @@ class Outcomes:
 
     def _notes_first(self, task: Task, worker: Worker, number: int, urgent: bool) -> bool:
         """Whether this run is sent only once the journal says that it may have begun."""
-        if not (task.is_once or (task.made and task.has_effect and not task.is_repeatable)):
+        is_once = task.is_once or task.in_gang
+        if not (is_once or (task.made and task.has_effect and not task.is_repeatable)):
             return False
         history = self._cluster.history
         self._states.run(task, number, NOTING)
-        if task.is_once:
+        if is_once:
             self._states.once.sending(task, worker)
         history.urgent = True
         history.after_disk(partial(self._send_noted, task, number, urgent))
@@ -121,6 +122,7 @@ class Outcomes:
             attempt.stage = ON_SENDING[attempt.stage]
             self._cluster.tell(worker, run)
         else:
+            self._gangs.returned(task, worker)
             self._lifecycle.requeue(task)
 
     def start_reserved(self, tasks: list[Task], urgent: Container[Task] = ()) -> None:

@@ -68,6 +68,8 @@ SMALL_JOB = 100  # active tasks. Its own never queue so, or it would wait for al
 class Exchanges(Protocol):
     """Finds the sizes of an exchange's results, and then has it finished or failed."""
 
+    def fetch_blocks(self, task: Task) -> None: ...
+
     def start(self, task: Task) -> None: ...
 
     def end(self, task: Task) -> None:

@@ -36,10 +36,15 @@ class Waits:
 
     def rest_if_wide(self, task: Task) -> None:
         """An input has gone. Each start takes a look at all of them, and more may go one by one."""
-        if (width := len(task.deps) + len(task.sections)) >= WIDE_TASK:
-            if task.key not in self._resting:
-                self.add(task.key, Wait.REST)
-            self._resting[task.key] = self._cluster.now + REST_SECONDS_AN_INPUT * width
+        if len(task.deps) + len(task.sections) >= WIDE_TASK:
+            self.rest(task)
+
+    def rest(self, task: Task) -> None:
+        """Until the next tick at least."""
+        if task.key not in self._resting:
+            self.add(task.key, Wait.REST)
+        width = len(task.deps) + len(task.sections)
+        self._resting[task.key] = self._cluster.now + REST_SECONDS_AN_INPUT * width
 
     def add_if_inherited(self, key: int) -> None:
         if key in self._cluster.inherited:

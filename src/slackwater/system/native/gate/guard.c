@@ -249,8 +249,9 @@ static int receive(void) {
     int file;
     memcpy(&file, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof file);
     struct tree *tree = calloc(1, sizeof *tree);
-    tree->page = mmap(NULL, sizeof *page, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
-    close(file);
+    void *mapped = mmap(NULL, sizeof *page, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (!tree || mapped == MAP_FAILED) _exit(1); /* the worker starts another, with every page */
+    tree->page = mapped, close(file);
     tree->last = holding_of(tree->page), tree->next = trees, trees = tree;
     return 1;
 }

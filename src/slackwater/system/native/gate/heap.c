@@ -104,9 +104,12 @@ EXPORT void free(void *block) {
 
 EXPORT int malloc_trim(size_t pad) {
     if (is_root) page->free_heap = 0;
-    losses++, trimmed = 1;
+    losses++;
+    trimmed = 1;
     int released = NEXT(malloc_trim)(pad);
-    leave_trace(), losses++, trimmed = 1;
+    leave_trace();
+    losses++;
+    trimmed = 1;
     return released;
 }
 

@@ -94,14 +94,15 @@ NATIVE(_check_keys, 2) {
     return TUPLE(integer(lowest), integer(highest), boolean(is_reused));
 }
 
-/* Owns each in turn, so that they lie together. False if one has been forgotten. */
-static bool pin_inputs(Any cluster, Spec spec) {
+/* NULL if one has been forgotten. */
+static Any inputs_of(Any cluster, Spec spec) {
+    Any deps = new_list();
     for (ssize_t at = 0; at < spec.degree; at++) {
         Result *dep = result_with(cluster, read_int(&spec.deps));
-        if (!dep) return false;
-        pin(dep);
+        if (!dep) return NULL;
+        append(deps, dep);
     }
-    return true;
+    return deps;
 }
 
 NATIVE(Batches__insert, 4) {
@@ -115,9 +116,8 @@ NATIVE(Batches__insert, 4) {
         Spec spec = read_spec(&in);
         Any group = item(groups, spec.group), decoded = length(unusual) ? find(unusual, integer(at)) : NULL;
         if (decoded && spec.options.size) options = GET(decoded, options);
-        bool is_orphan = !pin_inputs(cluster, spec);
-        ssize_t degree = is_orphan ? 0 : spec.degree;
-        Task *task = new_task(spec.key, spec.name, group, batch, degree, spec.payload, find(patterns, group),
+        Any deps = inputs_of(cluster, spec);
+        Task *task = new_task(spec.key, spec.name, group, batch, deps ?: new_list(), spec.payload, find(patterns, group),
                               spec.options.size ? options : None);
         if (!task->pattern && spec.payload.size <= LONGEST_PATTERN)
             put(patterns, group, RARE(task, LONG_PAYLOAD) ?: bytes_of(spec.payload));
@@ -125,9 +125,7 @@ NATIVE(Batches__insert, 4) {
         task->result->uses = MIN(spec.uses, INT32_MAX);
         task->result->literal = decoded && GET(decoded, literal) != None;
         index_put(GET(cluster, tasks), task->key, task), append(tasks, task);
-        if (is_orphan) append(orphans, task);
-        if (decoded && spec.is_special) CALL(self, _set_up, task, decoded);
-        if (spec.options.size && (IS(options, gang) || IS(options, parent))) CALL(self, _relate, task, options);
+        if (!deps) append(orphans, task);
         EACH_DEP(dep, task) {
             dep->children++, dep->reads += dep->reads < INT32_MAX;
             add_task(&dep->dependents, task);
@@ -135,6 +133,9 @@ NATIVE(Batches__insert, 4) {
         }
         ADD(group, live, 1);
         if (task->key > INT(group, last_key)) SET_INT(group, last_key, task->key);
+        /* Last, so that a task which is listed is also counted, whatever these raise. */
+        if (decoded && spec.is_special) CALL(self, _set_up, task, decoded);
+        if (spec.options.size && (IS(options, gang) || IS(options, parent))) CALL(self, _relate, task, options);
     }
     ADD(job, received, steps);
     return TUPLE(tasks, orphans, shared);

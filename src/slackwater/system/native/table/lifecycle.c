@@ -72,7 +72,9 @@ NATIVE(Lifecycle__check, 1) {
         while (left && task->deps[left - 1]->ready) left--;
         task->unchecked = left;
         Result *awaited = left ? task->deps[left - 1] : NULL;
-        if (awaited && RARE(awaited->task, FAILURE))
+        if (GET(task->batch, fault) != None)
+            CALL(self, _refuse, task);
+        else if (awaited && RARE(awaited->task, FAILURE))
             CALL(GET(self, _failures), inherit, task, pin(awaited->task->rare[FAILURE]));
         else if (awaited)
             add_task(&awaited->waiters, task);

@@ -30,7 +30,7 @@ static void start(Any self, Task *task, Any worker, Any urgent, Any overflows) {
     Any run = make_run(task, INT(cluster, last_run) + 1, truth(urgent), cluster, false, overflows);
     if (run == None) return (void)CALL(self, _await_input, task);
     Any number = integer(ADD(cluster, last_run, 1));
-    bool is_wary = task->has_effect || (task->options != None && IS(task->options, once));
+    bool is_wary = task->has_effect || (task->options != None && (IS(task->options, once) || IS(task->options, gang)));
     if (is_wary && truth(CALL(self, _notes_first, task, worker, number, urgent))) return;
     begin_run(GET(self, _states), task, number, FROM(ATTEMPTS, SENT));
     tell(cluster, worker, run);

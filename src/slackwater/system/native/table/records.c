@@ -33,9 +33,8 @@ static Result *set_up(Result *result, i64 key, Task *task) {
     return PyObject_Init(result, result_type);
 }
 
-Task *new_task(i64 key, Text name, Any group, Any batch, ssize_t degree, Text whole, Any pattern,
-               Any options) {
-    ssize_t first_dep = owned.count - degree, name_bytes = name.size, abridged_bytes = -1;
+Task *new_task(i64 key, Text name, Any group, Any batch, Any deps, Text whole, Any pattern, Any options) {
+    ssize_t degree = length(deps), name_bytes = name.size, abridged_bytes = -1;
     if (MAX(degree, name_bytes) > INT32_MAX) throw(PyExc_OverflowError, "a task is too large");
     char abridged[SHORT_PAYLOAD];
     if (pattern && MAX(whole.size, length(pattern)) <= LONGEST_PATTERN)
@@ -55,7 +54,7 @@ Task *new_task(i64 key, Text name, Any group, Any batch, ssize_t degree, Text wh
     if (abridged_bytes >= 0) task->pattern = new_reference(pattern);
     if (is_long) set_rare(&task->rare, LONG_PAYLOAD, bytes_of(whole));
     for (; task->degree < degree; task->degree++)
-        task->deps[task->degree] = new_reference(as_result(owned.items[first_dep + task->degree]));
+        task->deps[task->degree] = new_reference(as_result(item(deps, task->degree)));
     task->result = set_up(first, key, task);
     return task;
 }
@@ -63,8 +62,7 @@ Task *new_task(i64 key, Text name, Any group, Any batch, ssize_t degree, Text wh
 NATIVE(make_task, 7) {
     Text name;
     if (!(name.bytes = (char *)PyUnicode_AsUTF8AndSize(args[1], &name.size))) unwind();
-    for (ssize_t at = 0; at < length(args[4]); at++) pin(item(args[4], at));
-    return new_task(as_int(args[0]), name, args[2], args[3], length(args[4]), text_of(args[5]), NULL, args[6]);
+    return new_task(as_int(args[0]), name, args[2], args[3], args[4], text_of(args[5]), NULL, args[6]);
 }
 
 NATIVE(further_result, 2) {
@@ -280,6 +278,6 @@ void define_records(Any types) {
     result_type =
         define_type(types, &(TypeSpec){"slackwater." RECORDS ".Result", sizeof(Result), 0, 0, result});
     no_bytes = new_reference(own(PyBytes_FromStringAndSize("", 0))), zero = new_reference(integer(0));
-    Task *nothing = new_task(0, (Text){"nothing", 7}, None, None, 0, (Text){"", 0}, NULL, None);
+    Task *nothing = new_task(0, (Text){"nothing", 7}, None, None, new_list(), (Text){"", 0}, NULL, None);
     nothing->state = FORGOTTEN, no_result = new_reference(nothing->result);
 }

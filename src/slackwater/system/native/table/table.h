@@ -89,9 +89,7 @@ void fetch_place(Any map, i64 key); /* into the cache */
 void define_records(Any types);
 Task *as_task(Any object);
 Result *as_result(Any object);
-/* Its inputs are the last `degree` things to have been owned. */
-Task *new_task(i64 key, Text name, Any group, Any batch, ssize_t degree, Text payload, Any pattern,
-               Any options);
+Task *new_task(i64 key, Text name, Any group, Any batch, Any deps, Text payload, Any pattern, Any options);
 void set_rare(Any **rare, int field, Any value);
 void clear_deps(Task *task), empty_task(Task *task);
 ssize_t count_results(Task *task), count_tasks(Tasks tasks);

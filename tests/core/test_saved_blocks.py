@@ -1,0 +1,26 @@
+"""Exchanges of blocks that were saved in the state folder, and that no worker holds any more."""
+
+import pytest
+from core.graph_rig import Rig, sent, state
+
+from slackwater.protocol.exchanges import MeasureSections
+from slackwater.protocol.workers import Acquire, Fetched
+
+
+@pytest.mark.parametrize("when", ["before the exchange", "while it is measured"])
+def test_a_worker_fetches_the_block_first(when):
+    rig = Rig("a", "b")
+    block = rig.made(on="a")
+    rig.engine.lifecycle.save(block, block.size)
+    if when == "before the exchange":
+        rig.kill("a")
+    section = rig.submit(block, sections=[0, 1])
+    if when == "while it is measured":
+        rig.kill("a")
+    rig.pass_time(1)
+    other = rig.cluster.workers["b"]
+    assert [each.key for each in sent(other, Acquire)] == [block.key]
+    assert (state(block), state(section)) == ("finished", "waiting")
+    rig.say(other, Fetched(block.key, 9, block.checksum, block.size))
+    rig.pass_time(1)
+    assert [each.blocks for each in sent(other, MeasureSections)] == [[(block.key, block.checksum)]]
