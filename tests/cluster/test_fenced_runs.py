@@ -26,7 +26,8 @@ def test_a_lost_result_does_not_clear_its_folder_again(fleet):
 
 
 @pytest.mark.parametrize("later", ["nothing", "another file", "a change"])
-def test_a_second_run_may_remove_only_what_its_first_left(fleet, later):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_second_run_may_remove_only_what_its_first_left(fleet, later, is_restarted):
     client, folder = fleet.start(1), fleet.folder / "work"
 
     def unpack():
@@ -41,6 +42,9 @@ def test_a_second_run_may_remove_only_what_its_first_left(fleet, later):
     path = folder / "inner" / ("other" if later == "another file" else "rows")
     if later != "nothing":
         path.write_text("later")
+    if is_restarted:
+        size.result(60)
+        fleet.restart("scheduler")
     fleet.restart("w0")
     if later == "nothing":
         assert len(unpacked.result(60)) == size.result(60)
@@ -48,3 +52,13 @@ def test_a_second_run_may_remove_only_what_its_first_left(fleet, later):
         with pytest.raises(DataLost, match="stopped before it removed a file"):
             unpacked.result(60)
         assert path.read_text() == "later"
+
+
+def test_a_second_run_is_fenced_though_no_task_has_followed_the_first(fleet):
+    client, path = fleet.start(1), fleet.folder / "rows.csv"
+    wait(begun := client.submit(lambda: bytes(100_000 * path.write_text("header"))), timeout=60)
+    path.write_text("header and rows")
+    fleet.restart("w0")
+    with pytest.raises(DataLost, match="changed a file"):
+        begun.result(60)
+    assert path.read_text() == "header and rows"

@@ -23,6 +23,7 @@ from slackwater.core.state.keymap import ByKey, KeyMap
 from slackwater.core.worker.effects import Busy
 from slackwater.protocol.base import KEY_MASK, basis_of
 from slackwater.protocol.clients import Options, Release
+from slackwater.protocol.own_files import BUILT_ON
 from slackwater.protocol.tasks import Done, Input, Run, unpacked
 from slackwater.protocol.views import GroupReport
 from slackwater.system.build import NATIVE
@@ -135,8 +136,8 @@ def test_a_packed_run_has_every_field_in_its_place(seed):
     run.most_scratch = group.needs.most = number()
     task.own_files, cluster.progress[task.key], task.is_built_on = b"own", b"so far", flag()
     if task.made and not run.repeatable:
-        run.repeats, run.fenced, run.progress = True, task.is_built_on, b"so far"
-        run.own_files = b"" if run.fenced else b"own"
+        run.repeats, run.fenced, run.progress = True, True, b"so far"
+        run.own_files = b"own" + BUILT_ON * task.is_built_on
     assert unpacked([run_of(task, run.number, run.urgent, cluster, False)]) == [run]
 
 

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers, webs
+from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, slot, weathers, webs
 from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
 from simulator.roll_calls import Story
 from simulator.slot import Slot
@@ -21,7 +21,6 @@ from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.recovering import roll_call
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
-from slackwater.core.scheduler.running import runs
 from slackwater.core.scheduler.running.keeping import Keeping
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.state.history import History
@@ -298,7 +297,7 @@ STORIES = {
     ),
     "a second run removes nothing": (
         (lose_one_of_two_writers, LARGE_BYTES, LARGE_BYTES),
-        (runs, "_may_be_written_from", lambda _: False),
+        (slot, "Attempt", lambda *fields: outside.Attempt(*fields[:-1], is_fenced=False)),
     ),
     "an original waits for a second run": (
         (thaw_in_a_second_run, 0, LARGE_BYTES),

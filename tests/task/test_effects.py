@@ -159,7 +159,8 @@ def test_statements_to_a_database_are_told_apart(worker):
 def test_a_fenced_run_is_killed_before_it_removes_an_older_file(tmp_path_factory, folder):
     def replace_own():
         (folder / "draft").write_text("new")
-        os.replace(folder / "draft", folder / "old")
+        os.replace(folder / "draft", folder / "new")
+        os.remove(folder / "new")
         use_temporary_files(folder)
 
     def clear():

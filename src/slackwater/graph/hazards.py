@@ -23,6 +23,7 @@ from slackwater.dask_compat.relative_paths import anchored
 from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
+from slackwater.system import fence
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -81,11 +82,12 @@ def _store_chunk(
     from dask.array.core import load_store_chunk
 
     _check_target(out)
-    if (shared := _partly_written(out, index, region)) is None:
-        return load_store_chunk(x, out, index, region, lock, *args, **kw)
+    shared = _partly_written(out, index, region)
     with ExitStack() as held:
-        for chunk in shared:  # every task takes them in the same order
+        for chunk in shared or ():  # every task takes them in the same order
             held.enter_context(SerializableLock(chunk))
+        if shared != []:
+            held.enter_context(fence.lifted())
         return load_store_chunk(x, out, index, region, lock, *args, **kw)
 
 

@@ -11,7 +11,8 @@ MOST_PAID_FOR = 64
 MOST_WRITTEN = 4
 MOST_KNOWN = 4096
 MOST_MADE = 32
-MOST_LEFT = 128
+MOST_LEFT = 4096
+MOST_OWN = 65536
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -45,9 +46,13 @@ class Page(ctypes.Structure):
         *_cells("effects"),
         ("made", ctypes.c_int64 * MOST_MADE),
         ("left", ctypes.c_int64 * MOST_LEFT),
-        ("left_before", ctypes.c_int64 * MOST_LEFT),
-        *_cells("spares_files overreached"),
-        ("scratch", ctypes.c_char * 256),
+        ("own", ctypes.c_int64 * MOST_OWN),
+        *_cells("left_count own_count spares_files overreached keeps_own has_written"),
+        ("free_paths", ctypes.c_ubyte * 4608),
+        ("cache_paths", ctypes.c_ubyte * 4608),
+        ("log_suffixes", ctypes.c_ubyte * 32),
+        ("preload", ctypes.c_char * 4608),
+        ("address", ctypes.c_char * 64),
         *_cells("began knows_files"),
         ("known", SizedFile * MOST_KNOWN),
         *_cells("count"),

@@ -171,7 +171,7 @@ def _read_psycopg2(module: Any) -> None:
 
 
 def _precede(kind: type, name: str, note: Callable[..., None]) -> None:
-    """Has a method of a native class, which refuses `setattr`, call `note` first."""
+    """Has a method of a native class call `note` first."""
     method = getattr(kind, name)
 
     @functools.wraps(method)
@@ -179,7 +179,12 @@ def _precede(kind: type, name: str, note: Callable[..., None]) -> None:
         note(*args, **kwargs)
         return method(self, *args, **kwargs)
 
-    gc.get_referents(vars(kind))[0][name] = note_and_call
+    set_method(kind, name, note_and_call)
+
+
+def set_method(kind: type, name: str, method: Callable[..., Any]) -> None:
+    """For a native class, which refuses `setattr`."""
+    gc.get_referents(vars(kind))[0][name] = method
     ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 

@@ -1,71 +1,90 @@
-"""Tells whether a run was seen to have an effect outside its process.
+"""Tells whether a run had an effect outside its process, and keeps a second run from doing harm.
 
-The gate sees files and programs (`native/gate/effects.c`), and two HTTP libraries and SQLAlchemy
-are watched here. Much goes unseen, such as a database driver's own calls, so the mark may only add
-caution.
+The gate sees files and programs, and `buckets`, `databases` and two HTTP libraries show the rest.
+Some effects go unseen, so the mark may only add caution.
+
+A second run of a finished task is fenced. It may read, create, and add to the end of a file. It may
+change or remove what it has made, and what its last run left if that is unchanged. It is killed
+before anything else.
 """
 
 from __future__ import annotations
 
 import ctypes
 import os
-import re
-import signal
 from array import array
 from functools import partial, wraps
 from typing import Any
 
+from xxhash import xxh3_64_intdigest
+
+from slackwater.protocol.own_files import BUILT_ON
+from slackwater.system import fence
+from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT
 from slackwater.system.imports import after_import
 from slackwater.task import claims
 from slackwater.task.allowance import Allowance
+from slackwater.task.buckets import Buckets
+from slackwater.task.databases import Databases
 
+_gate = ctypes.PyDLL(None)
 _SENDERS = {  # the first argument of each is the request's method
     "http.client": ("HTTPConnection", "putrequest"),  # under urllib, requests and boto3
     "aiohttp.client": ("ClientSession", "_request"),  # under s3fs and gcsfs
 }
 _CHANGING = ("PUT", "POST", "PATCH", "DELETE")
-_CHANGING_SQL = re.compile(r"\s*(insert|update|delete|merge|replace|copy|truncate|drop)\b", re.I)
-_S3_CLIENTS = {"botocore.client": "BaseClient", "aiobotocore.client": "AioBaseClient"}
-_S3_MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
-_MAKING_SQL = re.compile(r"\s*create\s+(?:temp\w*\s+|unlogged\s+)?table\s+(\S+?)[\s(]", re.I)
-_EMPTYING_SQL = re.compile(
-    r"\s*(?:delete(?:\s+from)?|truncate(?:\s+table)?|drop\s+\w+(?:\s+if\s+exists)?)\s+([^\s;]+)",
-    re.I,
+
+# Parts of paths. A line break stands for a path's start or end. None of these marks a task.
+_FREE = (  # nobody's output, so a fenced run may do as it likes
+    *("\n/proc/", "\n/sys/", "/__pycache__/", "/.slackwater-"),
+    *("\n/dev/shm/sem.", "\n/dev/shm/psm_", "/pymp-", "/joblib_memmapping_folder_"),
+    *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "-shm\n"),
 )
+# It may write over these, but not remove them. The last is the index of fsspec's caches.
+_CACHES = ("\n/dev/", "\n{home}/", "/cache\n")
+_LOGS = ("-wal", ".wal")  # what SQLite and DuckDB add to a database's name
 
 
 class Effects:
     def __init__(self, allowance: Allowance, scratch: str) -> None:
         """Files whose paths begin with `scratch` are the worker's own."""
         self._allowance = allowance
-        self._scratch = os.fsencode(os.path.realpath(scratch))
-        self._made: set[object] = set()  # the objects and tables of a run that must spare others
+        self._free = _listed(f"\n{os.path.realpath(scratch)}", *_FREE)
+        home = os.path.realpath(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
+        self._caches = _listed(*(each.format(home=home) for each in _CACHES))
+        self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
+        self._left_before = set[int]()
+        self.made = set[object]()  # the run's own objects and tables
         self.after_fork()
-        for module, kind in _S3_CLIENTS.items():
-            after_import(module, partial(self._watch_objects, kind), needed_by=module)
+        self._buckets = Buckets(self)
+        Databases(self)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
-        after_import("sqlalchemy", self._watch_statements, needed_by="sqlalchemy")
 
     def after_fork(self) -> None:
         """A fork has a page of its own."""
-        page = self._allowance.page
-        page.scratch = self._scratch[: type(page).scratch.size - 1]
+        page = fence.page = self._allowance.page
+        lists = self._free, self._caches, _listed(*_LOGS)
+        fields = page.free_paths, page.cache_paths, page.log_suffixes
+        for field, listed in zip(fields, lists, strict=True):
+            field[: len(listed)] = listed
+        page.preload = self._preload
+        page.address = os.fsencode(f"{GATE_VARIABLE}={os.environ[GATE_VARIABLE]}")
 
-    def begin_task(self, spares_files: bool, own_files: bytes) -> None:
-        """With `spares_files`, the run is killed before it removes a file, an object or rows
-        that it did not make, unless that is among the `own_files` of its last run."""
+    def begin_task(self, is_fenced: bool, own_files: bytes) -> None:
+        """`own_files` are the stamps of what its last run left."""
         page = self._allowance.page
-        page.spares_files = spares_files
-        if spares_files:
-            self._made.clear()
-            size = ctypes.sizeof(page.left_before)
-            ctypes.memmove(page.left_before, own_files.ljust(size, b"\0"), size)
-        if page.left[0]:
-            ctypes.memset(page.left, 0, ctypes.sizeof(page.left))
+        if is_fenced:
+            self._left_before = set(array("q", own_files))
+            ctypes.memmove(page.own, own_files, len(own_files))
+            page.own_count, page.has_written = len(own_files) // 8, own_files not in (b"", BUILT_ON)
+            page.keeps_own = own_files.endswith(BUILT_ON)
+        page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
+            self.made.clear()
+            self._buckets.unstamped.clear()
 
     def end_task(self) -> bool:
         """Whether it had any."""
@@ -74,8 +93,36 @@ class Effects:
         return bool(page.effects)
 
     def own_files(self) -> bytes:
-        """Stamps of the first files that it wrote."""
-        return array("q", filter(None, self._allowance.page.left)).tobytes()
+        """Stamps of the first files and objects that it wrote."""
+        self._buckets.stamp_arrows()
+        page = self._allowance.page
+        return array("q", page.left[: page.left_count]).tobytes()
+
+    @property
+    def is_fenced(self) -> bool:
+        return bool(self._allowance.page.spares_files)
+
+    def note(self) -> None:
+        self._allowance.page.effects += 1
+
+    def leave(self, version: str) -> None:
+        """It has written this version of an object."""
+        page = self._allowance.page
+        if (count := page.left_count) < MOST_LEFT:
+            page.left_count = count + 1
+            page.left[count] = _stamp(version)
+
+    def require_left(self, version: str) -> None:
+        if _stamp(version) not in self._left_before:
+            self.overreach()
+
+    def vouch_for(self, path: str) -> None:
+        """Lets it write to a database's file, as its statements are checked instead."""
+        _gate.slackwater_vouch_for(os.fsencode(path))
+
+    def overreach(self) -> None:
+        """Kills the run."""
+        _gate.slackwater_overreach()
 
     def _watch(self, kind: str, name: str, module: Any) -> None:
         send = getattr(getattr(module, kind), name)
@@ -89,39 +136,10 @@ class Effects:
 
         setattr(getattr(module, kind), name, note_and_send)
 
-    def _watch_objects(self, kind: str, module: Any) -> None:
-        call = getattr(module, kind)._make_api_call
 
-        @wraps(call)
-        def check_and_call(client: Any, operation_name: str, api_params: Any) -> Any:
-            if self._allowance.page.spares_files:
-                is_many = operation_name == "DeleteObjects"
-                objects = api_params["Delete"]["Objects"] if is_many else [api_params]
-                named = [(api_params.get("Bucket"), each.get("Key")) for each in objects]
-                if operation_name in _S3_MAKING:
-                    self._made.update(named)
-                elif operation_name in ("DeleteObject", "DeleteObjects"):
-                    self._end_unless_made(*named)
-            return call(client, operation_name, api_params)
+def _listed(*texts: str) -> bytes:
+    return b"".join(os.fsencode(each) + b"\0" for each in (*texts, ""))
 
-        getattr(module, kind)._make_api_call = check_and_call
 
-    def _end_unless_made(self, *removed: object) -> None:
-        """As the gate does for a file. An error would run the task's `finally` blocks."""
-        if not self._made.issuperset(removed):
-            self._allowance.page.overreached = 1
-            for pid in (self._allowance.page.root, os.getpid()):
-                os.kill(pid, signal.SIGKILL)
-
-    def _watch_statements(self, sqlalchemy: Any) -> None:
-        def note(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
-            claims.note_statement(statement, has_server=connection.dialect.name != "sqlite")
-            if _CHANGING_SQL.match(text := str(statement)):
-                self._allowance.page.effects += 1
-            if self._allowance.page.spares_files:
-                if table := _MAKING_SQL.match(text):
-                    self._made.add(table[1].strip('"`').lower())
-                elif table := _EMPTYING_SQL.match(text):
-                    self._end_unless_made(table[1].strip('"`').lower())
-
-        sqlalchemy.event.listen(sqlalchemy.engine.Engine, "before_cursor_execute", note)
+def _stamp(version: str) -> int:
+    return xxh3_64_intdigest(os.fsencode(version)) >> 1 | 1

@@ -11,9 +11,9 @@ from slackwater.config.limits import MOST_CRASHES
 from slackwater.protocol.base import Cause, Failure
 
 OVERREACHED = (
-    "was run again, since its result was gone, and was stopped before it removed a file or rows "
-    "that later tasks may have written. Run the whole job again, or mark the task repeatable if "
-    "that is safe"
+    "was run again, since its result was gone, and was stopped before it removed a file, or "
+    "changed a file or table, that others may have written. Run the whole job again, have the task "
+    "return under 256 KiB, or mark it repeatable if that is safe"
 )
 
 

@@ -42,8 +42,8 @@ class Keeping:
     def _note_effect(self, task: Task, done: Done) -> bool:
         """For one that was declared or seen to write, in any run. Returns whether it is marked."""
         options, data = task.options, done.data
-        if is_marked := done.had_effect:
-            task.own_files = done.own_files
+        if (is_marked := done.had_effect) and done.own_files != task.own_files:
+            self._facts.record(task.result, Fact.OWN_FILES, done.own_files)
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked:

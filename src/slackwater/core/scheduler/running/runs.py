@@ -6,8 +6,9 @@ from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
-from slackwater.core.state.records import RUNNING, Group, Task
+from slackwater.core.state.records import Group, Task
 from slackwater.protocol.clients import Options
+from slackwater.protocol.own_files import BUILT_ON
 from slackwater.protocol.tasks import PackedRun
 
 MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
@@ -37,18 +38,9 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
     if task.made and not options.repeatable:
-        # Beside files that later tasks are known to have written, it might be killed half way.
-        own_files = b"" if task.is_built_on else task.own_files
-        fields += [True, _may_be_written_from(task), cluster.progress.get(task.key, b""), own_files]
+        own_files = task.own_files + (BUILT_ON if task.is_built_on else b"")
+        fields += [True, True, cluster.progress.get(task.key, b""), own_files]
     return list(map(encode, fields))
-
-
-def _may_be_written_from(task: Task) -> bool:
-    """What an unreported run did is not known, and a small result is a sign of an effect."""
-    return task.is_built_on or any(
-        each.state == RUNNING or each.result.kept or (each.sent_to is not None and not each.made)
-        for each in task.result.dependents or ()
-    )
 
 
 def _overflow(group: Group, cluster: Cluster) -> float:

@@ -7,30 +7,42 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <signal.h>
+#include <limits.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
 
-static const char *const DEVICES[] = {"/dev/", "/proc/", "/sys/"};
-static const char *const CACHES[] = {"/__pycache__/", "/.cache/"};
+int is_watching(void) { return page && page->in_task && !inside; }
 
-static int is_watching(void) { return page && page->in_task && !inside; }
-
-static int begins_with(const char *text, const char *start) { return !strncmp(text, start, strlen(start)); }
-
-static int is_scratch(int file) {
-    char link[32], path[512];
+void path_of(int file, char *path) {
+    char link[32];
     sprintf(link, "/proc/self/fd/%d", file);
-    path[MAX(readlink(link, path, sizeof path - 1), 0)] = 0;
-    int is_found = begins_with(path, page->scratch);
-    for (size_t at = 0; at < sizeof DEVICES / sizeof *DEVICES; at++) is_found |= begins_with(path, DEVICES[at]);
-    for (size_t at = 0; at < sizeof CACHES / sizeof *CACHES; at++) is_found |= !!strstr(path, CACHES[at]);
-    return is_found;
+    ssize_t length = readlink(link, path, PATH_MAX - 1);
+    path[MAX(length, 0)] = 0;
 }
 
-static int look_at(int file, struct statx *status) {
-    return !statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS | STATX_BTIME, status);
+int is_listed(const char *list, const char *path) {
+    char line[strlen(path) + 3];
+    stpcpy(stpcpy(stpcpy(line, "\n"), path), "\n");
+    for (; *list; list += strlen(list) + 1)
+        if (strstr(line, list)) return 1;
+    return 0;
+}
+
+static int is_scratch(int file) {
+    char path[PATH_MAX];
+    path_of(file, path);
+    return is_listed(page->free_paths, path) || is_listed(page->cache_paths, path);
+}
+
+/* On NFS this sends what is unwritten, which settles the file's time. */
+int look_at(int file, struct statx *status) {
+    return !statx(file, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, status);
+}
+
+int is_workers_log(struct statx *status) {
+    int64_t inode = status->stx_ino;
+    return page->paid_for[0].file.inode == inode || page->paid_for[1].file.inode == inode;
 }
 
 static int is_before_task(struct statx_timestamp time) {
@@ -48,35 +60,27 @@ static cell *place_of(int64_t inode) {
 }
 
 /* Renaming keeps it, and any later write changes it. */
-static int64_t stamp_of(struct statx *status) {
+int64_t stamp_of(struct statx *status) {
     uint64_t time = status->stx_mtime.tv_sec * UINT64_C(1000000000) + status->stx_mtime.tv_nsec;
     return ((status->stx_ino * UINT64_C(0x9E3779B97F4A7C15) + time) * 1000003 + status->stx_size) << 1 | 1;
 }
 
-/* Its place in a list, or else the first that is free. */
-static cell *place_in(cell *list, int64_t stamp) {
-    for (cell *each = list; each < list + MOST_LEFT; each++)
-        if (*each == stamp || !*each) return each;
+static cell *place_of_stamp(struct statx *status) {
+    int64_t stamp = stamp_of(status);
+    for (int64_t at = MIN(page->left_count, MOST_LEFT); at--;)
+        if (page->left[at] == stamp) return page->left + at;
     return NULL;
-}
-
-/* A folder can be removed only when it is empty. */
-static int is_own(struct statx *status, int is_renamed) {
-    if (S_ISDIR(status->stx_mode)) return page->left_before[0] && !is_renamed;
-    cell *place = place_in(page->left_before, stamp_of(status));
-    return place && *place;
 }
 
 static void note_change(int file) {
     struct statx status;
     int flags = syscall(SYS_fcntl, file, F_GETFL);
     if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !look_at(file, &status)) return;
-    if (!S_ISREG(status.stx_mode) || !status.stx_nlink || is_before_task(status.stx_mtime)) return;
-    for (int log = 0; log < 2; log++)
-        if (page->paid_for[log].file.inode == (int64_t)status.stx_ino) return;
-    if (is_scratch(file)) return;
-    cell *stamp = place_in(page->left, stamp_of(&status));
-    if (stamp) *stamp = stamp_of(&status);
+    if (!S_ISREG(status.stx_mode) || !status.stx_nlink) return;
+    if (is_before_task(status.stx_mtime) && is_older(&status)) return;
+    if (is_workers_log(&status) || is_scratch(file)) return;
+    int64_t at = place_of_stamp(&status) ? MOST_LEFT : page->left_count++;
+    if (at < MOST_LEFT) page->left[at] = stamp_of(&status);
     if (place_of(status.stx_ino)) return;
     page->effects++;
     cell *place = is_older(&status) ? NULL : place_of(0);
@@ -96,16 +100,12 @@ static void note_going(int file, int is_renamed) {
     if (place && !is_renamed && status.stx_nlink == 1 && atomic_exchange(place, 0)) page->effects--;
     if (place || (S_ISDIR(status.stx_mode) && !is_older(&status) && !is_renamed)) return;
     page->effects++;
-    if (page->spares_files && is_older(&status) && !is_own(&status, is_renamed)) {
-        /* an error would run its `finally` blocks */
-        page->overreached = 1;
-        kill(page->root, SIGKILL), kill(getpid(), SIGKILL);
-    }
 }
 
 /* Comes before the call, which is not made if the task must spare that file. */
 void watch_removal(int folder, const char *path, int is_renamed) {
     int saved = errno;
+    fence_path(folder, path, O_NOFOLLOW, is_renamed ? MOVE : REMOVAL);
     int file = is_watching() ? syscall(SYS_openat, folder, path, O_PATH | O_NOFOLLOW | O_CLOEXEC) : -1;
     if (file >= 0) note_going(file, is_renamed), syscall(SYS_close, file);
     errno = saved;
@@ -114,4 +114,21 @@ void watch_removal(int folder, const char *path, int is_renamed) {
 /* A program that a task has started is taken to have an effect. */
 void watch_program(void) {
     if (is_watching()) page->effects++;
+}
+
+/* A shell closes a file by putting another in its place, and a program by ending. */
+EXPORT int dup2(int from, int to) { return watch_closing(to), NEXT(dup2)(from, to); }
+
+__attribute__((destructor)) static void on_end(void) {
+    if (is_watching() && !is_root) fflush_unlocked(stdout), watch_closing(1), watch_closing(2);
+}
+
+/* A copy is often given its original's time once it is closed, which changes its stamp. */
+EXPORT int utimensat(int folder, const char *path, const struct timespec times[2], int flags) {
+    struct statx status;
+    int is_there = is_watching() && !statx(folder, path, flags, STATX_BASIC_STATS, &status);
+    cell *stamp = is_there ? place_of_stamp(&status) : NULL;
+    int error = NEXT(utimensat)(folder, path, times, flags);
+    if (stamp && !error && !statx(folder, path, flags, STATX_BASIC_STATS, &status)) *stamp = stamp_of(&status);
+    return error;
 }

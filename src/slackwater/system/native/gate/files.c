@@ -13,6 +13,7 @@
 #include <netinet/in.h>
 #include <stdarg.h>
 #include <stdio.h>
+#include <stdio_ext.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -110,7 +111,10 @@ static int is_spared(int folder, const char *path) {
     va_end(rest); \
     if (flags & O_TRUNC && is_spared(folder, path)) return -1; \
     note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
-    return call
+    if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return call; \
+    int empties = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC; \
+    int is_new = fence_path(folder, path, 0, empties ? REPLACEMENT : NO_CHANGE); \
+    return note_opened(call, is_new)
 
 EXPORT int open(const char *path, int flags, ...) { OPEN(AT_FDCWD, NEXT(open)(path, flags, mode)); }
 EXPORT int openat(int folder, const char *path, int flags, ...) {
@@ -118,7 +122,12 @@ EXPORT int openat(int folder, const char *path, int flags, ...) {
 }
 EXPORT FILE *fopen(const char *path, const char *mode) {
     if (*mode == 'w' && is_spared(AT_FDCWD, path)) return NULL;
-    return note_opening(AT_FDCWD, path, strpbrk(mode, "wa+") != NULL), NEXT(fopen)(path, mode);
+    if (!strpbrk(mode, "wa+")) return NEXT(fopen)(path, mode);
+    note_opening(AT_FDCWD, path, 1);
+    int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);
+    FILE *stream = NEXT(fopen)(path, mode);
+    if (stream) note_opened(fileno(stream), is_new);
+    return stream;
 }
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
 EXPORT extern __typeof__(openat) openat64 __attribute__((alias("openat")));
@@ -211,7 +220,12 @@ static void charge_closing(int file) {
 }
 
 EXPORT int close(int file) { return charge_closing(file), NEXT(close)(file); }
-EXPORT int fclose(FILE *stream) { return charge_closing(fileno(stream)), NEXT(fclose)(stream); }
+EXPORT int fclose(FILE *stream) {
+    int error = is_watching() && __fpending(stream) && fflush(stream) ? errno : 0; /* before it is stamped */
+    charge_closing(fileno(stream));
+    int result = NEXT(fclose)(stream);
+    return error ? (errno = error, EOF) : result;
+}
 
 static void note_removal(int folder, const char *path) {
     struct stat status;
@@ -228,9 +242,22 @@ EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, NEXT(remove)(path)); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
     REMOVE(folder, NEXT(unlinkat)(folder, path, flags));
 }
+
+static void note_renaming(int source, const char *from, int target, const char *to, unsigned flags) {
+    if (!(flags & RENAME_NOREPLACE)) fence_path(target, to, O_NOFOLLOW, flags & RENAME_EXCHANGE ? MOVE : REPLACEMENT);
+    watch_removal(source, from, 1);
+    if (!flags) note_removal(target, to);
+}
+
 EXPORT int rename(const char *from, const char *to) {
     if (meets_claim(AT_FDCWD, to)) return -1;
-    return watch_removal(AT_FDCWD, from, 1), note_removal(AT_FDCWD, to), NEXT(rename)(from, to);
+    return note_renaming(AT_FDCWD, from, AT_FDCWD, to, 0), NEXT(rename)(from, to);
+}
+EXPORT int renameat(int source, const char *from, int target, const char *to) {
+    return note_renaming(source, from, target, to, 0), NEXT(renameat)(source, from, target, to);
+}
+EXPORT int renameat2(int source, const char *from, int target, const char *to, unsigned flags) {
+    return note_renaming(source, from, target, to, flags), NEXT(renameat2)(source, from, target, to, flags);
 }
 
 /* The nearest folder of its path that is still there stands for the file system. */

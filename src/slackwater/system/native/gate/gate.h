@@ -10,6 +10,8 @@
  *   threads.c   a timer for the ways that make no call, and the names of threads
  *   files.c     counts closed files that are in memory
  *   effects.c   notes that a task has changed files
+ *   fence.c     kills a second run before it harms others' files
+ *   programs.c  keeps the gate in such a run's programs
  *   traces.c    notes that it may have left something to tidy
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   waits.c     keeps the signals of those from cutting a task's waits short
@@ -42,7 +44,8 @@
 #define MOST_WRITTEN 4
 #define MOST_KNOWN 4096
 #define MOST_MADE 32
-#define MOST_LEFT 128
+#define MOST_LEFT 4096
+#define MOST_OWN 65536
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
@@ -117,10 +120,13 @@ struct page {
     struct written written[MOST_WRITTEN];
     cell effects;                   /* that the task has been seen to have, */
     cell made[MOST_MADE];           /* and the inodes of those that are new files */
-    cell left[MOST_LEFT];           /* stamps of the files that it has written, */
-    cell left_before[MOST_LEFT];    /* and of those that its last run did. Zeros end both */
-    cell spares_files, overreached; /* it may remove no other older file, and was killed for trying */
-    char scratch[256];              /* how the paths of the worker's own files begin */
+    cell left[MOST_LEFT];           /* stamps of the files that it has written */
+    cell own[MOST_OWN];             /* those that its last run left, and keys: see fence.c */
+    cell left_count, own_count;
+    cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
+    cell keeps_own, has_written;    /* it may not remove what its last run left, and there is some */
+    char free_paths[4608], cache_paths[4608], log_suffixes[32]; /* see task/effects.py */
+    char preload[4608], address[64]; /* the variables that give a program the gate */
     cell began, knows_files;             /* when the task began, by the clock that stamps files */
     struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
     cell count;                       /* of members ever in use */
@@ -185,6 +191,19 @@ int64_t paid_for(struct page *tree, struct file file);
 int64_t closed_files(struct page *tree, int64_t in_use);
 void count_files_from_now(void);
 void forget_closed_files(void);
+enum change { NO_CHANGE, ADDITION, WRITE, RESIZING, REPLACEMENT, REMOVAL, MOVE };
+struct statx;
+int is_watching(void);
+int is_second_run(void);
+int look_at(int file, struct statx *status);
+void path_of(int file, char *path);
+int is_listed(const char *list, const char *path);
+int is_workers_log(struct statx *status);
+int64_t stamp_of(struct statx *status);
+void fence(int file, enum change how, int64_t at);
+int fence_path(int folder, const char *path, int flags, enum change how);
+int note_opened(int file, int is_new);
+EXPORT void slackwater_overreach(void);
 void watch_closing(int file);
 void watch_removal(int folder, const char *path, int is_renamed);
 void watch_program(void);

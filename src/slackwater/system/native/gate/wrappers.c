@@ -8,6 +8,7 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <sched.h>
+#include <stdio_ext.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -128,6 +129,8 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     int shared = writable && flags & MAP_SHARED && (anonymous || is_in_memory(file));
     int filled = writable && (shared || anonymous) && flags & (MAP_POPULATE | MAP_LOCKED);
     if ((shared || filled) && is_refused(size)) return MAP_FAILED;
+    /* Writes to a map can't be seen, and some who only read ask for one that allows them. */
+    if (writable && flags & MAP_SHARED && !anonymous && page->has_written) fence(file, WRITE, offset);
     if (filled) settle(0, size);
     void *block = (void *)syscall(SYS_mmap, at, size, protection, flags, file, offset);
     int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
@@ -155,15 +158,18 @@ EXPORT ssize_t read(int file, void *data, size_t size) {
     IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
+    fence(file, WRITE, -1);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
+    fence(file, WRITE, at);
     IN_PIECES(MIB, is_in_memory(file), NEXT(pwrite)(file, data + done, part, at + done));
 }
 static ssize_t put(const void *data, size_t size, FILE *stream) {
     IN_PIECES(MIB, is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));
 }
 EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) {
+    if (is_second_run() && !__fpending(stream)) fence(fileno(stream), WRITE, ftello(stream));
     return each ? put(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {

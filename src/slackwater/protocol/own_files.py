@@ -1,0 +1,5 @@
+"""`own_files` is a row of stamps of 8 bytes, each an odd number, for what a run has written."""
+
+# Ends the row if a task with side effects has followed that run. The next may then rewrite those
+# files, but not remove them: it might be killed half way through a folder, and leave that short.
+BUILT_ON = bytes(8)

@@ -1,0 +1,152 @@
+/* Intercepts the calls by which a second run could harm a file that is not its own.
+ *
+ * The rule, and the lists that it takes from the page, are in task/effects.py.
+ */
+#include "gate.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+/* A key in `own` says in its lowest bits what it is. Stamps are odd. */
+enum { MADE = 0, OPENED = 2, VOUCHED_FOR = 4 };
+
+int is_second_run(void) { return is_watching() && page->spares_files; }
+
+static int64_t key_of(struct statx *status, int kind) {
+    uint64_t born = status->stx_mask & STATX_BTIME ? status->stx_btime.tv_nsec : 0;
+    return ((status->stx_ino * UINT64_C(0x9E3779B97F4A7C15) + born) * 1000003 + status->stx_dev_minor) << 3 | kind;
+}
+
+static int has(int64_t key) {
+    for (int64_t at = MIN(page->own_count, MOST_OWN); at--;)
+        if (page->own[at] == key) return 1;
+    return 0;
+}
+
+static void add(struct statx *status, int kind) {
+    int64_t key = key_of(status, kind), at = has(key) ? MOST_OWN : page->own_count++;
+    if (at < MOST_OWN) page->own[at] = key;
+}
+
+static int look_up(const char *path, struct statx *status) {
+    return !statx(AT_FDCWD, path, 0, STATX_BASIC_STATS | STATX_BTIME, status);
+}
+
+static int is_own(struct statx *status, enum change how) {
+    return has(key_of(status, MADE)) || (has(stamp_of(status)) && (how < REMOVAL || !page->keeps_own));
+}
+
+static int holds_nothing_else(struct statx *status) { return !status->stx_size || is_own(status, WRITE); }
+
+/* A database with a log is changed by writing to that. Even its readers move rows from the log to
+ * the database, and then remove the log. Returns -1 where that decides nothing. */
+static int may_change_database(const char *path, struct statx *status, enum change how) {
+    char name[PATH_MAX];
+    struct statx other;
+    for (const char *suffix = page->log_suffixes; *suffix; suffix += strlen(suffix) + 1) {
+        int stem = strlen(path) - strlen(suffix), is_log = stem > 0 && !strcmp(path + stem, suffix);
+        snprintf(name, sizeof name, "%.*s%s", is_log ? stem : PATH_MAX - 64, path, is_log ? "" : suffix);
+        if (!look_up(name, &other)) continue;
+        if (is_log && how <= WRITE)
+            return has(key_of(&other, VOUCHED_FOR)) || (is_own(&other, how) && holds_nothing_else(status));
+        if (is_log) return holds_nothing_else(status) || has(key_of(status, OPENED));
+        if (how <= RESIZING) return 1;
+        if (!holds_nothing_else(&other)) return 0;
+    }
+    return -1;
+}
+
+static int may_change(int file, struct statx *status, enum change how) {
+    char path[PATH_MAX];
+    path_of(file, path);
+    if (is_listed(page->free_paths, path) || (how < REMOVAL && is_listed(page->cache_paths, path))) return 1;
+    if (S_ISDIR(status->stx_mode)) return how != MOVE || has(key_of(status, MADE)); /* or it is empty */
+    int may = may_change_database(path, status, how), is_plain = may < 0;
+    if (is_plain && (how == ADDITION || (how <= RESIZING && has(key_of(status, VOUCHED_FOR))))) return 1;
+    if (is_plain) may = is_own(status, how) || (!status->stx_size && how < REMOVAL);
+    if (may && how < REMOVAL && (is_plain || !status->stx_size)) add(status, MADE); /* as its stamp will change */
+    return may;
+}
+
+/* Comes before the call. `at` is where a WRITE begins, or -1 for the file's position. */
+void fence(int file, enum change how, int64_t at) {
+    if (!is_second_run()) return;
+    struct statx status;
+    int saved = errno;
+    if (look_at(file, &status) && status.stx_nlink && !is_workers_log(&status) &&
+        (S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode) || S_ISLNK(status.stx_mode))) {
+        if (how == WRITE && (syscall(SYS_fcntl, file, F_GETFL) & O_APPEND ||
+                             (at < 0 ? lseek(file, 0, SEEK_CUR) : at) >= (int64_t)status.stx_size))
+            how = ADDITION;
+        if (!may_change(file, &status, how)) slackwater_overreach();
+    }
+    errno = saved;
+}
+
+/* An error would run its `finally` blocks. */
+EXPORT void slackwater_overreach(void) {
+    page->overreached = 1;
+    kill(page->root, SIGKILL), kill(getpid(), SIGKILL);
+}
+
+/* Returns whether nothing is there. */
+int fence_path(int folder, const char *path, int flags, enum change how) {
+    if (!is_second_run()) return 0;
+    int saved = errno, file = syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC | flags);
+    if (file >= 0 && how) fence(file, how, 0);
+    if (file >= 0) syscall(SYS_close, file);
+    errno = saved;
+    return file < 0;
+}
+
+/* Comes after a file is opened for writing, and returns it. */
+int note_opened(int file, int is_new) {
+    struct statx status;
+    if (file >= 0 && is_second_run() && look_at(file, &status)) add(&status, is_new ? MADE : OPENED);
+    return file;
+}
+
+/* Python has read the statement that is about to change this database. */
+EXPORT void slackwater_vouch_for(const char *path) {
+    struct statx status;
+    if (look_up(path, &status)) add(&status, VOUCHED_FOR);
+}
+
+static int note_folder(int folder, const char *path, int error) {
+    int file = error || !is_second_run() ? -1 : syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
+    if (file >= 0) syscall(SYS_close, note_opened(file, 1));
+    return error;
+}
+
+EXPORT int mkdir(const char *path, mode_t mode) { return note_folder(AT_FDCWD, path, NEXT(mkdir)(path, mode)); }
+EXPORT int mkdirat(int folder, const char *path, mode_t mode) {
+    return note_folder(folder, path, NEXT(mkdirat)(folder, path, mode));
+}
+EXPORT char *mkdtemp(char *path) { return note_folder(AT_FDCWD, path, !NEXT(mkdtemp)(path)) ? NULL : path; }
+
+EXPORT int mkostemps(char *path, int suffix, int flags) {
+    return note_opened(NEXT(mkostemps)(path, suffix, flags), 1);
+}
+EXPORT int mkstemps(char *path, int suffix) { return mkostemps(path, suffix, 0); }
+EXPORT int mkostemp(char *path, int flags) { return mkostemps(path, 0, flags); }
+EXPORT int mkstemp(char *path) { return mkostemps(path, 0, 0); }
+EXPORT int creat(const char *path, mode_t mode) { return open(path, O_CREAT | O_WRONLY | O_TRUNC, mode); }
+
+EXPORT int truncate(const char *path, off_t size) {
+    return fence_path(AT_FDCWD, path, 0, REPLACEMENT), NEXT(truncate)(path, size);
+}
+EXPORT int ftruncate(int file, off_t size) { return fence(file, RESIZING, 0), NEXT(ftruncate)(file, size); }
+EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) {
+    return fence(file, WRITE, -1), NEXT(writev)(file, pieces, count);
+}
+
+#define WITH_64(name) EXPORT extern __typeof__(name) name##64 __attribute__((alias(#name)))
+WITH_64(mkostemps); WITH_64(mkstemps); WITH_64(mkostemp); WITH_64(mkstemp);
+WITH_64(creat); WITH_64(truncate); WITH_64(ftruncate);

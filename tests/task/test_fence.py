@@ -1,0 +1,198 @@
+"""What a second run of a finished task may do to files, tables and objects."""
+
+import fcntl
+import os
+import shutil
+import sqlite3
+import subprocess
+import tempfile
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+from task.fake_worker import Died, FakeWorker
+
+from slackwater.config.limits import MIB
+from tests.libraries.s3 import S3
+
+
+@pytest.fixture
+def worker(tmp_path_factory):
+    with closing(FakeWorker(tmp_path_factory.mktemp("worker"), most=2_000 * MIB)) as worker:
+        yield worker
+
+
+def is_stopped(worker, deed, own_files=b""):
+    try:
+        assert worker.run(lambda: (deed(), None)[1], fenced=True, own_files=own_files) is None
+    except Died:
+        assert worker.gate.overreached
+        return True
+    return False
+
+
+def first_run(worker, deed):
+    assert worker.run(lambda: (deed(), bytes(5_000))[1]) == bytes(5_000)
+    return worker.end.own_files
+
+
+def shell(line, **options):
+    return lambda path: subprocess.run(["sh", "-ec", line, path], check=True, **options)
+
+
+def replace(path):
+    (draft := path.with_name("draft")).write_text("new")
+    draft.replace(path)
+
+
+def patch(path):
+    with path.open("r+") as file:
+        file.write("new")
+
+
+HARMS = {
+    "rewrite": lambda path: path.write_text("new"),
+    "replace": replace,
+    "patch": patch,
+    "truncate": lambda path: os.truncate(path, 1),
+    "clear": lambda path: shutil.rmtree(path.parent),
+    "no environment": shell('rm "$0"', env={"PATH": os.defpath}),
+    "env": shell('env -i rm "$0"'),
+    "move": shell('mv "${0%/*}" "${0%/*}.old"'),
+    "sed": shell('sed -i s/rows/new/ "$0"'),
+}
+
+
+@pytest.mark.parametrize("name", HARMS)
+def test_it_is_stopped_before_it_harms_a_file_of_others(worker, tmp_path, name):
+    (path := tmp_path / ".cache" / "export" / "part").parent.mkdir(parents=True)
+    path.write_text("rows")
+    assert is_stopped(worker, partial(HARMS[name], path))
+    assert path.read_text() == "rows"
+
+
+def test_a_file_that_is_younger_than_the_run_is_not_its_own(worker, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    path = tmp_path / "part"
+    with subprocess.Popen(["sh", "-c", f"exec 3> {pipe}; echo rows > {path}"]):
+        assert is_stopped(worker, lambda: (pipe.read_text(), path.unlink()))
+    assert path.exists()
+
+
+REWRITES = {
+    "rewrite": HARMS["rewrite"],
+    "replace": replace,
+    "copy": lambda path: shutil.copy2(__file__, path),
+    "shell": shell('echo rows > "$0"; cat "$0" > "$0.copy"; sed -i s/rows/new/ "$0"'),
+    "map": lambda path: np.memmap(path, mode="w+", shape=10).fill(1),
+    "many": lambda path: [path.with_name(str(each)).write_text("row") for each in range(500)],
+}
+
+
+@pytest.mark.parametrize("name", REWRITES)
+def test_it_may_write_again_what_its_last_run_left(worker, tmp_path, name):
+    deed = partial(REWRITES[name], tmp_path / "part")
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+
+
+def test_it_may_read_lock_log_and_use_temporary_files(worker, tmp_path):
+    for name in ("rows", "rows.lock", "log"):
+        (tmp_path / name).write_text("old")
+
+    def read():
+        with (tmp_path / "rows.lock").open("w") as lock, (tmp_path / "log").open("a") as log:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            log.write(str(np.memmap(tmp_path / "rows").sum()))
+            os.unlink(lock.name)
+        with tempfile.TemporaryDirectory() as folder:
+            replace(Path(shutil.copy(tmp_path / "rows", folder)))
+
+    assert not is_stopped(worker, read)
+
+
+def sqlite(path, script):
+    with closing(sqlite3.connect(path)) as database:
+        database.executescript(script)
+        return database.execute("select * from t").fetchall()
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_it_may_read_sqlite_but_not_empty_it(worker, tmp_path, mode):
+    with closing(sqlite3.connect(tmp_path / "open.db")) as database:
+        database.executescript(f"pragma journal_mode = {mode}; create table t as select 1")
+        for each in list(tmp_path.iterdir()):  # as a killed writer leaves them
+            shutil.copy(each, each.with_stem("left"))
+    path = tmp_path / "left.db"
+    assert not is_stopped(worker, partial(sqlite, path, ""))
+    assert is_stopped(worker, partial(sqlite, path, "delete from t"))
+    assert sqlite(path, "") == [(1,)]
+
+
+def test_it_may_read_duckdb_but_not_empty_it(worker, tmp_path):
+    duckdb = pytest.importorskip("duckdb")
+
+    def run(statement):
+        with duckdb.connect(tmp_path / "rows.db", config={"threads": 1}) as database:
+            return database.execute(statement).fetchall()
+
+    run("create table t as select 1")
+    assert not is_stopped(worker, partial(run, "select * from t"))
+    assert is_stopped(worker, partial(run, "delete from t"))
+    assert run("select * from t") == [(1,)]
+
+
+def test_a_bare_driver_changes_only_tables_that_it_has_made(worker):
+    psycopg2 = pytest.importorskip("psycopg2")
+    from tests.libraries.databases import execute, postgres
+
+    def create_or_empty(table):
+        with closing(psycopg2.connect(uri.replace("+psycopg2", ""))) as connection:
+            connection.autocommit, cursor = True, connection.cursor()
+            try:
+                cursor.execute(f"create table {table} (n int)")
+            finally:
+                cursor.execute(f"truncate {table}")
+
+    with postgres() as server:
+        execute(uri := server.format("owner"), "create table t as select 1")
+        assert not is_stopped(worker, partial(create_or_empty, "draft"))
+        assert worker.end.had_effect
+        assert is_stopped(worker, partial(create_or_empty, "t"))
+        assert execute(uri, "select * from t") == [(1,)]
+
+
+def put_with_s3fs(options, data=b"head"):
+    import s3fs
+
+    s3fs.S3FileSystem(**options).pipe("bucket/out/part", data)
+
+
+def arrows(options):
+    from pyarrow.fs import S3FileSystem
+
+    url = options["endpoint_url"]
+    return S3FileSystem(access_key="a", secret_key="b", region="us-east-1", endpoint_override=url)
+
+
+def put_with_arrow(options):
+    with arrows(options).open_output_stream("bucket/out/part") as file:
+        file.write(b"head")
+
+
+@pytest.mark.parametrize("put", [put_with_s3fs, put_with_arrow])
+def test_it_writes_over_its_own_object_until_another_has(worker, put):
+    with S3() as store:
+        own = first_run(worker, deed := partial(put, store.options))
+        assert not is_stopped(worker, deed, own)
+        store.objects["out/part"] = b"head and rows"
+        assert is_stopped(worker, deed, own)
+        assert store.objects["out/part"] == b"head and rows"
+
+
+def test_arrow_does_not_clear_a_folder_in_s3(worker):
+    with S3() as store:
+        options, store.objects["out/part"] = store.options, b"rows"
+        assert is_stopped(worker, lambda: arrows(options).delete_dir_contents("bucket/out"))
+        assert "out/part" in store.objects

@@ -1,0 +1,40 @@
+"""What SQL statements are taken to change."""
+
+import pytest
+
+from slackwater.task.statements import Change, changes_of
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "/* delete from t */ SELECT 'a; drop table t', \"delete\", replace(a, 'b', '') FROM t;",
+        "(select call, truncate(x, 1) from t) union select 1, 2 -- ; truncate t",
+        "with a as (select $$; delete from t$$) select * from a for update of a",
+        "BEGIN; SET search_path = a; SHOW ALL; PRAGMA main.table_xinfo('t'); COMMIT",
+        "copy (select * from t) to stdout with csv",
+    ],
+)
+def test_a_read_changes_nothing(text):
+    assert not list(changes_of(text))
+
+
+@pytest.mark.parametrize(
+    ("text", "tables"),
+    [
+        ("-- it's time\nDELETE FROM t", ["t"]),
+        ("select '\\'; truncate table \"T\", s.u; select ''", ["t", "s.u"]),
+        ("with a as (select 1) insert into t select * from a", ["t"]),
+        ("with a as (update t set n = 1 returning n) select * from a", ["t"]),
+        ("explain analyze delete from t", ["t"]),
+        ("create or replace table t as select 1", ["t"]),
+        ("do $$ begin delete from t; end $$; call clear()", ["", ""]),
+    ],
+)
+def test_anything_else_is_a_change(text, tables):
+    assert list(changes_of(text)) == list(map(Change, tables))
+
+
+def test_a_table_that_may_have_been_there_is_not_named_as_new():
+    text = "create table if not exists t (n int); create table u(n int); select 1 into temp v"
+    assert list(changes_of(text)) == [("", True), ("u", True), ("v", True)]
