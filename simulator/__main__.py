@@ -9,7 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, takeovers, teams, weathers, webs
+from simulator import chaos, stalls, takeovers, teams, weathers, webs
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -57,6 +57,7 @@ def main(arguments: list[str] | None = None) -> int:
     kind = parser.add_mutually_exclusive_group()
     for flag, scenario, text in (
         ("--standbys", takeovers, "run several schedulers on etcd"),
+        ("--stalls", stalls, "a journal that stalls, under small tasks"),
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
         ("--teams", teams, "several environments, and submitted scripts"),

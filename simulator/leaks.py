@@ -33,6 +33,7 @@ _SCHEDULER = [
     "cluster.begun",
     "cluster.progress",
     "cluster.finishing_runs",
+    "cluster.erred_runs",
     "engine.keeping.unwritten",
     "engine.failures._missing",
     "engine.states._exchanges_of",

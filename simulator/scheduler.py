@@ -13,6 +13,7 @@ import msgspec
 from simulator.client import Client
 from simulator.clock import Action, Process, Violation
 from simulator.network import Socket
+from simulator.on_record import OnRecord
 from simulator.promises import SchedulerWatch
 from simulator.transfers import Transfer
 from simulator.work import checksum_of
@@ -32,6 +33,7 @@ if TYPE_CHECKING:
     from simulator.world import World
 
 MOST_BUSY_TURNS = 100_000
+RETRY_SECONDS = 0.5
 _FROM_WORKER = msgspec.msgpack.Decoder(list[workers.FromWorker])
 _FROM_CLIENT = msgspec.msgpack.Decoder(list[clients.FromClient])
 T = TypeVar("T")
@@ -42,6 +44,7 @@ class Journal:
 
     def __init__(self) -> None:
         self.sync_seconds = 0.005
+        self.stalled_until, self.error = 0.0, ""  # with no error, it just hangs
         self.shelves: dict[tuple[int, int], list[tuple[int, bytes]]] = {}
         self.recent: deque[workers.Made] = deque(maxlen=1 << 15)  # lost only with the power
         self._position = 0
@@ -77,6 +80,7 @@ class Scheduler(Process):
         self.journal = journal or world.journal
         self.machine = machine or replayed(world, self.journal.load())
         self.watch = SchedulerWatch(self.machine.cluster)
+        self._on_record = OnRecord(self.machine.cluster, self.journal)
         self._peers: dict[Socket, records.Worker | None] = {}  # with the record of a worker
         self._unheard: dict[Socket, list[Any]] = {}  # from workers that have yet to be let in
         self.machine.engine.worker_joins = self._worker_joins  # type: ignore[method-assign]
@@ -224,6 +228,7 @@ class Scheduler(Process):
                     self.watch.frees(record, message.copies)
         elif isinstance(client := socket.peer.owner, Client):
             for message in mail:
+                self._on_record.told(message)
                 if isinstance(message, clients.Finished):
                     results = self.machine.cluster.results(message.keys)
                     client.pins.announced.update((each.key, each.checksum) for each in results)
@@ -289,9 +294,16 @@ class Scheduler(Process):
 
     def _synced(self, count: int) -> None:
         """Writes that queued during one sync share the next."""
+        if self.journal.stalled_until:
+            is_stalled = self.clock.now < self.journal.stalled_until
+            self._handle(events.DiskState(1 << 40, self.journal.error * is_stalled))
+            if is_stalled:
+                return self.after(RETRY_SECONDS, self._synced, count)
         done, self._writes = self._writes[:count], self._writes[count:]
         for write in done:
             self.journal.commit(write.rows)
         self._stored(done[-1].number)
+        if self.journal.stalled_until:
+            self._handle(events.DiskState(1 << 40, ""))
         if self._writes:
             self.after(self.journal.sync_seconds, self._synced, len(self._writes))

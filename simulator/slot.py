@@ -217,6 +217,7 @@ class Slot:
             raise _Exit(1)
         self._kept += habits.leak
         if run <= habits.raises:
+            world.raised(task)
             return link.Raised(Failure(Cause.RAISED, "ValueError"), tainted)
         checksum = world.work.compute(task, read, attempt.draw)
         task.returned(attempt.draw)

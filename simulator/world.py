@@ -198,6 +198,9 @@ class World:
     def began(self, task: Task) -> None:
         """A run of it has."""
 
+    def raised(self, task: Task) -> None:
+        """A run of it has."""
+
     def held(self, task: Task) -> None:
         """A run of it is held still, as its worker's lease has lapsed."""
 

@@ -9,7 +9,7 @@ from slackwater.config.limits import GIB, KIB, MIB
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler import events
 from slackwater.core.state import job_search
-from slackwater.core.state.past_jobs import DAY, HOUR, LEAST_BYTES, PastJobs
+from slackwater.core.state.past_jobs import DAY, HOUR, LEAST_BYTES, SHORTAGE_BYTES, PastJobs
 from slackwater.core.state.stored import EXPENDABLE, Shelf, StoredJob
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.clients import (
@@ -163,13 +163,16 @@ def test_an_error_is_told_only_once_a_crash_could_not_lose_it(kind, returns):
 
 
 @pytest.mark.parametrize(("error", "seconds"), [("has a full disk", 0.1), ("", 11)])
-def test_an_error_does_not_wait_for_a_disk_that_fails_or_hangs(error, seconds):
+def test_an_error_waits_for_a_disk_that_fails_or_hangs(error, seconds):
     desk = with_worker(Desk())
     (key,) = start(ann := desk.client(1), "scoring")
     desk.syncing = False
     fail(desk, key)
     desk.handle(events.DiskState(GIB, error))
     desk.wait(seconds)
+    assert not errors_told(ann)
+    desk.syncing = True
+    desk.handle(events.DiskState(GIB, ""))
     assert len(errors_told(ann)) == 2
 
 
@@ -325,15 +328,24 @@ def test_each_job_has_one_start_and_one_end_for_the_log(monkeypatch):
     }
 
 
-def test_a_full_disk_gets_no_history_until_it_has_room_again():
+def test_a_job_that_ends_on_a_nearly_full_disk_is_in_the_history_after_a_restart():
     desk = with_worker(Desk())
     desk.handle(events.DiskState(MIB, ""))
     run(desk.client(1), "billing")
     desk.wait(3)
-    assert listed(desk, "state") == [("finished",)] and not history_rows(desk)
+    assert listed(desk.restarted(), "state") == [("finished",)]
+
+
+def test_a_full_disk_gets_no_further_history_until_it_has_room_again(monkeypatch):
+    monkeypatch.setattr("slackwater.core.state.past_jobs.SHORTAGE_BYTES", 0)
+    desk = with_worker(Desk())
+    desk.handle(events.DiskState(MIB, ""))
+    run(ann := desk.client(1), "billing"), run(ann, "scoring", job=2)
+    desk.wait(3)
+    assert listed(desk, "state") == [("finished",)] * 2 and len(history_rows(desk)) == 1
     desk.handle(events.DiskState(GIB, ""))
     desk.wait(0.5)
-    assert listed(desk.restarted(), "state") == [("finished",)]
+    assert listed(desk.restarted(), "state") == [("finished",)] * 2
 
 
 def test_old_records_go():
@@ -409,7 +421,10 @@ def test_it_gives_way_as_the_disk_fills_and_owes_a_failing_one_little():
     assert kept.past.size <= LEAST_BYTES and kept.names(user="night") == ["large"]
     for _ in range(100):
         kept.write()
-    kept.room, before = 0, dict(kept.journal)
+    kept.room = 0
+    for _ in range(SHORTAGE_BYTES // (20 * KIB) + 1):
+        kept.add("ann", "tiny", size=20 * KIB)
+    before = dict(kept.journal)
     for _ in range(2_000):
         kept.add("ann", "tiny", size=20 * KIB)
     assert kept.journal == before and len(kept.past._unwritten) < 120

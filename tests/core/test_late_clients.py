@@ -63,7 +63,7 @@ def test_a_large_result_is_fetched_while_its_checksum_is_written_but_not_handed_
     assert [each.final for each in client.heard(clients.Collected)] == [False, True]
 
 
-def test_a_stuck_disk_lets_through_only_the_values_of_stored_tasks():
+def test_a_stuck_disk_lets_no_value_through():
     desk, client = started()
     stored = client.submit()
     desk.syncing = False
@@ -72,9 +72,9 @@ def test_a_stuck_disk_lets_through_only_the_values_of_stored_tasks():
     finish(desk, unstored, data=b"0.73")
     client.say(clients.Collect(1, [stored]), clients.Collect(2, [unstored]))
     desk.wait(15)
-    assert [each.request for each in client.heard(clients.Collected)] == [1]
+    assert not client.heard(clients.Collected)
     sync(desk)
-    assert [each.request for each in client.heard(clients.Collected)] == [1, 2]
+    assert sorted(each.request for each in client.heard(clients.Collected)) == [1, 2]
 
 
 @pytest.mark.parametrize("change", [clients.Release, clients.Cancel])

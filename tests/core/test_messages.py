@@ -59,7 +59,7 @@ def test_a_job_that_its_client_saw_finish_is_in_the_history_after_a_crash():
     assert not ann.heard(clients.Finished) or [job["state"] for job in found] == ["finished"]
 
 
-def test_a_jobs_last_result_waits_for_the_disk_but_not_for_one_that_is_stuck():
+def test_a_jobs_last_result_waits_for_the_disk_even_if_that_is_stuck():
     desk = Desk()
     desk.worker("a")
     ann = desk.client(1)
@@ -80,4 +80,6 @@ def test_a_jobs_last_result_waits_for_the_disk_but_not_for_one_that_is_stuck():
     desk.syncing = False
     assert finish(2) == 1
     desk.wait(11)
-    assert finish(3) == 3
+    assert finish(3) == 1
+    desk.syncing = True
+    assert finish(4) == 4

@@ -67,6 +67,8 @@ def test_an_end_is_told_only_once_it_is_on_disk(desk):
     desk.syncing = False
     crash(desk, key)  # of its driver, which changes nothing now
     assert desk.ann.answer(waiting) is None
+    assert state_of(desk.ann) == "running"
+    assert not do(desk.ann, steps.Read("10-0", 0))["has_ended"]
     desk.syncing = True
     desk.wait(1)
     told = desk.ann.answer(waiting).value
@@ -236,3 +238,20 @@ def test_a_flood_of_output_or_of_scripts_costs_only_its_own_user(desk, monkeypat
     assert do(desk.ann, steps.Read("11-0"))["start"] == 30_000
     desk.wait(drivers.SWEEP_SECONDS + 1)
     assert [each["job"] for each in do(desk.operator, steps.List())] == ["10-0", "13-0", "14-0"]
+
+
+@pytest.mark.parametrize(
+    "state",
+    [(0, ""), (1 << 40, "has a failing disk"), (1 << 40, "", "can't reach etcd")],
+)
+def test_trouble_with_the_journal_deletes_no_stored_output(desk, state):
+    key, _ = submitted(desk)
+    driver, piece = begun(desk, key), bytes(steps.PIECE_BYTES)
+    size = 2 * output.LEAST_BYTES
+    for start in range(0, size, len(piece)):
+        do(driver, steps.Write(key, RUNNER, start, piece))
+    before = desk.machine.durable.scripts.total
+    desk.handle(events.DiskState(*state))
+    do(driver, steps.Write(key, RUNNER, size, b"more"))
+    desk.wait(2 * drivers.SWEEP_SECONDS)
+    assert desk.machine.durable.scripts.total > before >= size

@@ -175,7 +175,23 @@ def test_history_that_does_not_fit_holds_up_no_other_row(journal):
         await write(journal, rows(3, 10))
 
     uvloop.run(main())
-    assert list(journal.load()) == [rows(1, 0)[1], rows(2, 0)[1], *rows(3, 10)]
+    assert sorted(journal.load()) == sorted(rows(1, 4 * MIB) + rows(2, 10) + rows(3, 10))
+
+
+def test_a_row_of_history_stays_until_its_replacement_fits(journal):
+    def replacing(blob):
+        return [(Shelf.PAST_JOB, 1, None), (Shelf.PAST_JOB, 1, blob)]
+
+    async def main():
+        await write(journal, replacing(b"old"))
+        with full_disk():
+            await asyncio.wait_for(write(journal, replacing(bytes(4 * MIB))), 60)
+            await write(journal, [(Shelf.OUTPUT, 1, b"line")])
+            assert [blob for *_, blob in journal.load()] == [b"old", b"line"]
+        await journal.flush()
+
+    uvloop.run(main())
+    assert [blob for *_, blob in journal.load()] == [b"line", bytes(4 * MIB)]
 
 
 def test_closing_on_a_full_disk_returns_and_acknowledges_nothing(journal, folder):

@@ -26,8 +26,12 @@ class Printer:
         self._queue: queue.Queue[Output | None] = queue.Queue()
         self._thread = threading.Thread(target=self._run, name="slackwater-output", daemon=True)
         self._warned: dict[Any, Any] = {}
+        self._shown: dict[int, int] = {}  # the latest number, by worker's process
 
     def show(self, output: Output) -> None:
+        if 0 < output.number <= self._shown.get(output.process, 0):
+            return
+        self._shown[output.process] = output.number
         if self._thread.ident is None:
             self._thread.start()
         if self._queue.qsize() < BACKLOG:

@@ -84,6 +84,8 @@ class Output(Message):
     key: int
     stream: str  # "stdout", "stderr" or "warning" (then the text is "Category: message")
     text: str
+    process: int = 0  # its worker's
+    number: int = 0  # among that one's, since it may be repeated on a new link
 
 
 class Ping(Message):

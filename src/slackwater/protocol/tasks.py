@@ -158,6 +158,12 @@ class Returned(Message):
     runs: list[int] = []  # the number of each
 
 
+class Recorded(Message):
+    """Follows a worker's reports, and is sent back once all of those are on record."""
+
+    place: int  # as the worker counts
+
+
 class Seceded(Message):
     """A running task waits for others, and takes no slot from now on."""
 
@@ -170,5 +176,5 @@ class Describe(Message):
     key: int
 
 
-ToTasks = Run | Recall | Lease | File | ForgetFile
-FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output
+ToTasks = Run | Recall | Lease | File | ForgetFile | Recorded
+FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output | Recorded

@@ -71,6 +71,7 @@ class Register(Message):
     begun: list[int] = []  # its latest tasks that run once, and have ended after they may have
     runs: list[int] = []  # the number of each of `running`
     jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces
+    erred: list[tuple[int, int]] = []  # the key and run of each Erred that it is about to repeat
 
 
 class Health(Message):

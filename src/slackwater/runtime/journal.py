@@ -27,6 +27,7 @@ from slackwater.runtime.disk import Disk
 from slackwater.runtime.journal_count import COMMITS, COUNT, pack_count, unpack_count
 from slackwater.runtime.journal_errors import is_for_good, may_pass
 from slackwater.runtime.journal_rows import begin_reading, file_entries, row_checksum
+from slackwater.runtime.journal_shortage import Shortage
 from slackwater.runtime.journal_tail import Entry, Tail, read_tail
 from slackwater.runtime.literals import Literals
 from slackwater.runtime.recent import Recent
@@ -41,7 +42,6 @@ RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
 _OLDEST_SQLITE = (3, 8, 8)  # which lifted the limit of 500 rows in VALUES
 _WAL_BYTES = 4 * MIB  # what the log shrinks back to after a burst
-_BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
 _VACUUM_PAGES = 256  # moved in one step, which must fit in the ballast's room
 _AMPLE_BYTES = 4096 * MIB  # of free disk, beside which unused pages are worth nothing to anyone
 OWN_SHELF = -2  # of rows that are this folder's alone, and no part of the state
@@ -89,13 +89,12 @@ class Journal:
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self._measured = 0.0
-        self._was_short = False  # a write has failed, and room has not been shown since
         self._folder = Path(folder).expanduser().absolute()
         self.disk = Disk(self._folder)
         self._path = self._folder / "journal.sqlite"
         self._log = self._folder / "journal.sqlite-wal"
         self._failed: Callable[[Exception], None] = lambda error: log.error("%s", error)
-        self._ballast = self._folder / "ballast"
+        self._shortage = Shortage(self._folder / "ballast")
         self._calls: queue.SimpleQueue[_Call] = queue.SimpleQueue()
         self._closing = threading.Event()
         with self._refusing(), contextlib.ExitStack() as resources:
@@ -341,14 +340,19 @@ class Journal:
     def _write_calls(self) -> None:
         calls: list[_Call] = []
         while True:
+            tried = len(calls)
             if not calls and not self._closing.is_set():
                 try:
                     calls.append(self._calls.get(timeout=RETRY_SECONDS))
                 except queue.Empty:
                     self._tidy(idle=True)
-                    continue
+                    if not self._shortage.put_off:
+                        continue
+                    calls.append(_Call())
             last_turn = self._closing.is_set()
             calls.extend(self._calls.get() for _ in range(self._calls.qsize()))
+            if any(call.replaces_all for call in calls[tried:]):
+                self._shortage.put_off.clear()
             if self._try_commit(calls):
                 if self.free < _AMPLE_BYTES or time.monotonic() > self._measured + RETRY_SECONDS:
                     self._measure()
@@ -364,20 +368,17 @@ class Journal:
     def _try_commit(self, calls: list[_Call]) -> bool:
         try:
             with self.disk.writing():
-                if self._was_short:
-                    self._shed_history(calls)
                 self._commit(calls)
         except Exception as error:
             if is_for_good(error):
                 self._failed(self._refusal(f"can't be written any more: {error}"))
                 self._closing.set()
-            self._was_short = True
             text = f"can't write to the state folder {self._folder}: {error}"
             if text != self.error:
                 log.error("%s; trying again until it works", text)
             self.disk.error = text
             with contextlib.suppress(OSError, sqlite3.Error):
-                self._ballast.unlink(missing_ok=True)
+                self._shortage.begin()
                 self._database.execute("PRAGMA wal_checkpoint(RESTART)")
             self._measure()
             return False
@@ -386,31 +387,11 @@ class Journal:
             self.disk.error = ""
         return True
 
-    def _shed_history(self, calls: list[_Call]) -> None:
-        """Leaves it out of a write that has failed, and of later ones until the disk takes the
-        ballast twice over. Free space says nothing of a user's quota, so only trying can tell."""
-        if not any(_is_history(entry) for call in calls for entry in call.entries):
-            return
-        if not self.error:
-            with contextlib.suppress(OSError):
-                self._make_ballast(2 * _BALLAST_BYTES)
-                self._was_short = False
-                return
-        for call in calls:
-            call.entries = [entry for entry in call.entries if not _is_history(entry)]
-
-    def _make_ballast(self, trial_size: int = _BALLAST_BYTES) -> None:
-        with open(self._ballast, "wb") as file:
-            try:
-                os.posix_fallocate(file.fileno(), 0, trial_size)
-            except OSError:
-                self._ballast.unlink()
-                raise
-            file.truncate(_BALLAST_BYTES)
-
     def _commit(self, calls: list[_Call]) -> None:
         fresh = [index for index, call in enumerate(calls) if call.replaces_all]
-        entries = [entry for call in calls[max(fresh, default=0) :] for entry in call.entries]
+        if writes := [call.entries for call in calls[max(fresh, default=0) :]]:
+            self._shortage.adjust(writes, bool(self.error))
+        entries = list(chain.from_iterable(writes))
         repairs = [call.repair for call in calls if call.repair]
         files = any(call.files for call in calls)
         if not (entries or fresh or repairs or (files and self._tail.entries)):
@@ -466,8 +447,8 @@ class Journal:
                 with self.disk.writing():
                     os.fdatasync(self._written)
                 self._commits_synced = self._commits
-            if idle and self.free > 4 * _BALLAST_BYTES and not self._ballast.exists():
-                self._make_ballast()
+            if idle:
+                self._shortage.prepare(self.free)
         if idle or not self.free:
             self._measure()
 

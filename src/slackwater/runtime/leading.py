@@ -113,6 +113,11 @@ class Leading:
         return self._term.is_certain(time.monotonic())
 
     @property
+    def doubt(self) -> str:
+        """Why a standby may have taken over, or ""."""
+        return self.error or ("" if self.is_certain else "can't renew its lease in etcd")
+
+    @property
     def wants_write(self) -> bool:
         """Once a standby that has gone lacks a write, a restart won't wait for it."""
         return self._heirs.has_left_with(self._last_write)

@@ -351,8 +351,8 @@ class Scheduler:
                 link.close()
 
     def _report_storage(self) -> None:
-        error = self._journal.error or (self._leading.error if self._leading else "")
-        self._handle(events.DiskState(self._journal.free, error))
+        doubt = self._leading.doubt if self._leading else ""
+        self._handle(events.DiskState(self._journal.free, self._journal.error, doubt))
 
     def _written(self, number: int) -> None:
         self._report_storage()

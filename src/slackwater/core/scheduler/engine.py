@@ -42,8 +42,10 @@ from slackwater.core.scheduler.running.outcomes import Outcomes
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.serving.delivery import Delivery
+from slackwater.core.scheduler.serving.printing import Printing
 from slackwater.core.scheduler.serving.probes import Probes
 from slackwater.core.scheduler.serving.quota import Quota
+from slackwater.core.scheduler.serving.recording import Recording
 from slackwater.core.scheduler.storing import Storing
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
@@ -56,7 +58,7 @@ from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.store import Deposited
-from slackwater.protocol.tasks import Renew
+from slackwater.protocol.tasks import Recorded, Renew
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
@@ -107,6 +109,7 @@ class Engine:
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         self.probes = Probes(cluster)
+        self.printing, self.recording = Printing(cluster), Recording(cluster)
         self.claims = claims = Claims(
             cluster, states, lifecycle, failures, generations, transfers, keeping.precedence
         )
@@ -178,6 +181,7 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
+            Recorded: self.recording.asked,
             Renew: self.leases.renew,
             Heeded: self.leases.heeded,
             Farewell: lambda worker, _: self.leases.surrendered(worker),
@@ -199,14 +203,20 @@ class Engine:
             Seen: lambda worker, seen: note_seen(cluster, worker, seen),
             Timed: lambda worker, timed: note_timed(cluster, worker, timed),
             Probed: self.probes.answered,
-            Output: outcomes.printed,
+            Output: self.printing.printed,
             PluginState: lambda it, state: cluster.plugins.heard(it.name, it.process, state),
         }
 
     @property
     def busy(self) -> bool:
-        parts_busy = self.lifecycle.busy or self.placement.busy or self.reservations.busy
+        is_sending = (self.placement.busy or self.reservations.busy) and self._may_send
+        parts_busy = self.lifecycle.busy or is_sending
         return (parts_busy or bool(self.cluster.struck)) and not self.cluster.recovering
+
+    @property
+    def _may_send(self) -> bool:
+        """A task whose end could not be put on record might have to run again."""
+        return not self.cluster.history.error
 
     def worker_joins(self, hello: workers.Register) -> tuple[Worker, Chore]:
         """It has joined once that chore is over. No other may begin to until then."""
@@ -214,6 +224,7 @@ class Engine:
         return worker, self._join(worker, hello)
 
     def _join(self, worker: Worker, hello: workers.Register) -> Chore:
+        self.recording.joining(hello)
         self.recovery.joined(hello)
         self.draws.heard_late(hello.drew)
         for task in self.states.once.joining(hello):
@@ -265,14 +276,19 @@ class Engine:
         self.lifecycle.advance()
         if not (behind or self._saturated):  # or else they go with the next work, or the next tick
             self.cluster.send_frees()
+        if self._may_send:
+            self._send_work(behind)
+        self.delivery.advance()
+        self.recording.advance()
+        self.arbiter.advance()
+        self._saturated = self.placement.busy and self._may_send
+
+    def _send_work(self, behind: bool) -> None:
         self.outcomes.start(self.placement.assignments(behind))
         if self.reservations.busy:
             booked = self.reservations.assignments()
             self.outcomes.start_reserved(booked, set(filter(self.reservations.goes_ahead, booked)))
         self.placement.steal()
-        self.delivery.advance()
-        self.arbiter.advance()
-        self._saturated = self.placement.busy
 
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
@@ -303,6 +319,7 @@ class Engine:
         self.membership.tick(elapsed)
         self.leases.tick()
         self.accounts.cycle()
+        self.printing.cycle()
         if cluster.recovering:
             self.recovery.pass_time(elapsed)
             return

@@ -100,7 +100,8 @@ class Written(Event[None]):
 @dataclass(slots=True)
 class DiskState(Event[None]):
     free: int  # bytes
-    error: str  # why writes are failing, or ""
+    error: str  # why writes to its own disk are failing, or ""
+    doubt: str = ""  # why another scheduler may be leading
 
 
 @dataclass(slots=True)

@@ -39,6 +39,8 @@ LONGEST_TICK = 0.25  # a longer gap was the scheduler's own stall, and counts ag
 ACK_SECONDS = 0.05  # for which changes are gathered into one write, unless a client is waiting
 RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 SWEEP_SECONDS = 5.0  # between looks for unused versions of files
+STUCK_SECONDS = 10.0  # a standby takes over from such a disk sooner
+STUCK = f"has waited over {STUCK_SECONDS:g} s for a write to its state folder"
 
 
 class SchedulerMachine:
@@ -92,7 +94,7 @@ class SchedulerMachine:
             events.LiteralDamaged: self._literal_damaged,
         }
         self.interlude = Interlude(engine, links, lambda event: self._handlers[type(event)](event))
-        self._cycled = self._swept = self._wrote = now
+        self._cycled = self._swept = self._wrote = self._confirmed_at = now
         self._write_at = self._first_write = inf
         self._catching_up = False
         self._dead_literals: list[int] = []
@@ -242,6 +244,7 @@ class SchedulerMachine:
         return Ready(write=self._next_write(self.cluster.now))
 
     def _written(self, event: events.Written) -> None:
+        self._confirmed_at = self.cluster.now
         for session, message in self.cluster.history.confirm(event.number):
             self.questions.release(session, message)
         self.engine.leases.answer_unlisted()
@@ -251,7 +254,12 @@ class SchedulerMachine:
         self.reports.standbys = event.standbys
 
     def _disk_state(self, event: events.DiskState) -> None:
-        self.engine.quota.free, self.cluster.history.error = event.free, event.error
+        history, now = self.cluster.history, self.cluster.now
+        if history.written == history.taken:
+            self._confirmed_at = now
+        stuck = STUCK if now - self._confirmed_at > STUCK_SECONDS else ""
+        self.engine.quota.free, history.error = event.free, event.error or event.doubt or stuck
+        history.only_disk_fails = bool(event.error and not event.doubt)
         self.engine.accounts.settle()
 
     def _tick(self, event: events.Tick) -> None:

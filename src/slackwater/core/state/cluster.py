@@ -62,6 +62,7 @@ class Cluster:
         self.remaking: dict[int, int] = {}  # see Fact.REMAKING
         self.progress: dict[int, bytes] = {}  # see Fact.PROGRESS
         self.finishing_runs: dict[int, int] = {}  # see Fact.RUN
+        self.erred_runs: dict[int, int] = {}  # see Fact.ERRED
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.checkpointed: dict[Result, str] = {}  # and why. They linger, for write 0 if no other
@@ -115,7 +116,7 @@ class Cluster:
         self._least_large = 0
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
-            *(self.progress, self.finishing_runs, self.begun),
+            *(self.progress, self.finishing_runs, self.erred_runs, self.begun),
             *(self.requested_copies, self.guest_copies),
         )
 

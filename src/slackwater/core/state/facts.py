@@ -43,6 +43,7 @@ class Fact(IntEnum):
     PROGRESS = 25  # where a second run of its chain goes on from: see Done.progress
     RUN = 26  # the number of the one that finished it, if an earlier scheduler had its task too
     OWN_FILES = 27  # what a second run may change: see Done.own_files
+    ERRED = 28  # the number of its latest run whose error has been counted
 
 
 class Remaking(IntEnum):
@@ -115,6 +116,9 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
     elif fact == Fact.RUN:
         cluster.finishing_runs[task.key] = value
         cluster.last_run = max(cluster.last_run, value)  # whatever the clocks say
+    elif fact == Fact.ERRED:
+        cluster.erred_runs[task.key] = value
+        cluster.last_run = max(cluster.last_run, value)
     elif fact == Fact.MADE:
         task.made = True
     elif fact == Fact.SEEN:
@@ -182,6 +186,8 @@ class Facts:
 
     def record(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         self._journal.fact(result, fact, value)
+        if fact == Fact.FAILED and isinstance(value, Failure):
+            self._journal.failure(value)
         apply(self._cluster, result, fact, value)
 
     @native

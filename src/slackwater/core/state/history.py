@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 
@@ -43,7 +44,9 @@ class History:
         self.awaited = False  # a client's change is to be acknowledged
         self.urgent = False  # and it can't go on until then
         self.has_effects = False  # the next write has one, so a folder without it is an old one
-        self.error = ""  # why the disk takes no writes, while it doesn't
+        self.error = ""  # why no write is confirmed, while none is. No task is sent meanwhile
+        self.only_disk_fails = False  # so it still leads, and may keep its workers' runs alive
+        self._unwritten_failures: dict[int, Failure] = {}  # by `id`
         self.taken = self.written = 0  # the numbers of the latest write, and the latest on disk
         self.unwritten_bytes = 0
         self.recent = bytearray()  # see Ready.recent
@@ -86,6 +89,15 @@ class History:
 
     def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
         self._note(result, fact, encode(value))
+
+    def failure(self, failure: Failure) -> None:
+        """It is among the next write's facts."""
+        if not self.lacks(failure):
+            self._unwritten_failures[id(failure)] = failure
+            self.after_disk(partial(self._unwritten_failures.pop, id(failure)))
+
+    def lacks(self, failure: Failure) -> bool:
+        return id(failure) in self._unwritten_failures
 
     @native
     def _note(self, result: Result, fact: int, packed: bytes, /) -> None: ...

@@ -84,9 +84,10 @@ class Enrolment:
     def greeting(
         self, link_up: Connected, health: link.Health, jury: int
     ) -> Iterator[link.Inventory | link.Register]:
-        running, raised = self._tasks.assigned, self._tasks.unreported
-        self._tasks.unreported = []
-        self._store.outbox += raised  # listed as running first, so that they are taken up
+        running, reports = self._tasks.assigned, self._tasks.reports
+        self._tasks.printing.connected(link_up.process)
+        self._store.outbox += (erred := reports.erred)
+        reports.connected()
         inventory, settings = self._store.inventory(), self._settings
         page = list(islice(inventory, INVENTORY_PAGE))
         while following := list(islice(inventory, INVENTORY_PAGE)):
@@ -101,9 +102,9 @@ class Enrolment:
             link_up.versions,
             superseded(self._schedulers),
             page,
-            [*running, *(each.key for each in raised)],
+            list(running),
             health,
-            [(e.key, e.checksum, e.basis, e.meaning) for e in reversed(self._tasks.recent)],
+            [(e.key, e.checksum, e.basis, e.meaning) for e in reversed(reports.finished)],
             self.stamps,
             self._recorders,
             settings.resource_amounts,
@@ -112,11 +113,12 @@ class Enrolment:
             held_locks=self.held_locks,
             plugins=self._files.registered(),
             heard=self.noted.stamps,
-            drew=list(self._tasks.drew),
-            reports=[e for e in self._tasks.recent if e.had_effect or e.data or e.progress],
-            runs=[task.run.number for task in running.values()] + [each.run for each in raised],
+            drew=[(each.key, each.drew) for each in reports.finished if each.drew],
+            reports=[e for e in reports.finished if e.had_effect or e.data or e.progress],
+            runs=[task.run.number for task in running.values()],
             begun=list(self._tasks.begun),
             jury=jury,
+            erred=[(each.key, each.run) for each in erred],
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

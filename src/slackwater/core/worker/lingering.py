@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from slackwater.protocol.tasks import Done, Run
 
-MOST_HELD = 128  # well within the recent results that a worker repeats when it registers
+MOST_HELD = 128
 LEAST_QUEUED = 1 / 4  # tasks a slot, at which it needs more
 
 

@@ -36,7 +36,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Run
+from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Recorded, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
@@ -99,6 +99,7 @@ class WorkerMachine:
             link.Free: self._free,
             Recall: tasks.recall,
             Lease: self._leased,
+            Recorded: tasks.reports.recorded,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,
@@ -180,8 +181,11 @@ class WorkerMachine:
             greeting = self._enrolment.greeting(self._connecting, self._measure(), jury)
             self._leasing.connected(bool(self.assigned))
             self._connecting = None
-        elif self._outbox and self.store.newly_written:
-            self.store.report_moves()  # while the scheduler still knows whose results they are
+        elif self._outbox:
+            if self.store.newly_written:
+                self.store.report_moves()  # while the scheduler still knows whose results they are
+            if question := self._tasks.reports.question():
+                self._outbox.append(question)
         if self.assigned:
             self._leasing.advance()
         else:
@@ -216,7 +220,7 @@ class WorkerMachine:
     def calm_until(self) -> float:
         """While nothing here waits, a Tick is needed only for the next heartbeat or lease."""
         store, admission = self.store, self.admission
-        waits = admission.blocked or admission.holding_back or self.health.paused
+        waits = admission.blocked or admission.holding_back or self._queue_depth is not None
         renewal = self._leasing.due if self.assigned else inf
         frees = store.offers or (store.leaving and not self.has_plenty)
         return 0.0 if waits or frees else min(self._reported_at + self._heartbeat, renewal)
@@ -316,19 +320,23 @@ class WorkerMachine:
             self._lend()
         if [slot for slot in self.slots.all if slot.leak > MIB or slot.is_spent]:
             self._retire_processes()
-        self.admission.advance(pausing.queue_depth)
+        self.admission.advance(self._queue_depth)
         if self._acquiring.pending:
             self._acquiring.advance(self.admission.blocked)
         depth = pausing.queue_depth
         pausing.update(self.admission.blocked)
         if depth is not None and pausing.queue_depth != depth:
-            self.admission.advance(pausing.queue_depth)
+            self.admission.advance(self._queue_depth)
         self._vouching.advance()
         self._timesheet.update()
         if self._departure.deadline < inf and self._departure.advance(self._is_needed):
             self._effects.append(self._departure.exit(self.health.dismissed))
         if self.slots.queue:
             self._offer()
+
+    @property
+    def _queue_depth(self) -> int | None:
+        return 0 if self._tasks.reports.are_too_many else self._pausing.queue_depth
 
     def _lend(self) -> None:
         lending, admission = self._tasks.lending, self.admission

@@ -14,9 +14,11 @@ from slackwater.core.worker.extents import footprint
 from slackwater.core.worker.lending import Lending
 from slackwater.core.worker.lingering import Lingering
 from slackwater.core.worker.pausing import Pausing
+from slackwater.core.worker.printing import Printing
 from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.queueing import Queueing
 from slackwater.core.worker.records import Task
+from slackwater.core.worker.reports import RECENT_RESULTS, Reports
 from slackwater.core.worker.restarts import OVERREACHED, Reason, not_started_again
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
@@ -29,7 +31,6 @@ from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
-RECENT_RESULTS = 1_024
 # The most that a stopped run is left to finish: after a cancellation, and when nobody is in a hurry
 # or its process keeps results.
 BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
@@ -50,10 +51,9 @@ class Tasks:
         self, store: Store, slots: Slots, pausing: Pausing, cards: Cards, renew: Callable[[], None]
     ) -> None:
         self.assigned: dict[int, Task] = {}
-        self.recent: deque[link.Done] = deque(maxlen=RECENT_RESULTS)
+        self.reports = Reports()
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
-        self.unreported: list[link.Erred] = []  # raised with no scheduler to tell
-        self.drew: deque[link.Drawn] = deque(maxlen=RECENT_RESULTS)
+        self.printing = Printing(store)
         self.lingering = Lingering()
         self.board = Board(store, slots, cards, self.finish)
         self.lending = Lending(store, slots)
@@ -82,8 +82,8 @@ class Tasks:
             case process.Raising():
                 slot.raising = message.failure
                 self._slots.tell(slot, process.Granted())
-            case Output():
-                self._outbox.append(message)
+            case Output() if (task := self.assigned.get(message.key)) and not task.abandoned:
+                self.printing.say(message)
             case NeedMemory():
                 slot.request = message
             case process.NeedOutput():
@@ -135,6 +135,7 @@ class Tasks:
     def tick(self) -> None:
         """Ends stopped runs in time, and keeps up with what long ones hold."""
         now = self._store.now
+        self.printing.tick()
         for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
@@ -145,6 +146,7 @@ class Tasks:
 
     def accept(self, run: link.Run) -> None:
         self._store.eviction.owned(run.key, run.user, run.weight)
+        self.reports.sent_again(run.key)
         known, description = self.assigned.get(run.key), 0
         if run.bulk and not run.outline:
             if known is None or not (known.run.outline and known.description):
@@ -275,32 +277,29 @@ class Tasks:
             if copy.is_new:
                 self._store.eviction.foresee(run.group, copy, self._store.copies)
             self._store.write_ahead(run.group, run.overflow, copy.size)
-        if result.drew:
-            self.drew.append((run.key, result.drew))
-        self.recent.append(
-            link.Done(
-                run.key,
-                copy.number,
-                copy.size,
-                copy.checksum,
-                copy.basis,
-                result.seconds,
-                None if result.keeps else result.data,  # so that it is lost with its process
-                scratch if scratch > 0 and scratch > self._slots.small_grant else 0,
-                task.copies_inputs,
-                restarts=task.restarts,
-                meaning=result.meaning,
-                stays=result.stays,
-                drew=result.drew,
-                run=run.number,
-                progress=result.progress,
-                had_effect=result.had_effect,
-                own_files=result.own_files,
-            )
+        done = link.Done(
+            run.key,
+            copy.number,
+            copy.size,
+            copy.checksum,
+            copy.basis,
+            result.seconds,
+            None if result.keeps else result.data,  # so that it is lost with its process
+            scratch if scratch > 0 and scratch > self._slots.small_grant else 0,
+            task.copies_inputs,
+            restarts=task.restarts,
+            meaning=result.meaning,
+            stays=result.stays,
+            drew=result.drew,
+            run=run.number,
+            progress=result.progress,
+            had_effect=result.had_effect,
+            own_files=result.own_files,
         )
-        self._outbox.append(self.recent[-1])
+        self.reports.add_finish(done)
+        self._outbox.append(done)
         if run.linger_ms:
-            self.lingering.finished(run, self.recent[-1], self._store.now)
+            self.lingering.finished(run, done, self._store.now)
         if run.once:
             self.begun.append(run.key)
 
@@ -365,7 +364,7 @@ class Tasks:
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
             text = f"a task was stopped and will start again, because {reason.words}"
-            self._outbox.append(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
+            self.printing.say(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
         lost_input = any(e.stays and e.key not in self._store.copies for e in task.stored)
         if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
@@ -470,11 +469,10 @@ class Tasks:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            is_kept = failure.cause is Cause.RAISED and not (
-                self._store.connected or task.run.sets_up
-            )
-            report = link.Erred(key, failure, task.run.number)
-            (self.unreported if is_kept else self._outbox).append(report)
+            self._outbox.append(report := link.Erred(key, failure, task.run.number))
+            # A lack of room is the state of this worker, and set-up is for this link alone.
+            if not (failure.cause is Cause.NO_ROOM or task.run.sets_up):
+                self.reports.add_error(report)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))

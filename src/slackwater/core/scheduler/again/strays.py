@@ -140,8 +140,6 @@ class Strays:
             self._noted.add(worker)
             self.note_given_up([worker.name])
             history.after_disk(partial(self._end_all, worker))
-        elif history.error:
-            self._end_all(worker)
 
     def is_deserted(self, task: Task) -> bool:
         """A run may be writing a file, so only a cancellation or its client's end stops it."""

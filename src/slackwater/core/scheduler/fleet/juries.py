@@ -105,7 +105,7 @@ class Juries:
                 jury.stored.lease = max(seconds, jury.stored.lease * jury.is_inherited)
             self._store()
             history.urgent = True
-        return self._lease_write <= history.written or bool(history.error) or not self._juries
+        return self._lease_write <= history.written or history.only_disk_fails or not self._juries
 
     def summons(self, worker: Worker) -> Jury | None:
         """What this worker must know of the current jury."""

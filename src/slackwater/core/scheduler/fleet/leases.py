@@ -139,7 +139,7 @@ class Leases:
         if (listed_in := self._roster.get(worker.name)) is None:  # sooner than the next tick
             listed_in = self._roster[worker.name] = history.taken + 1
             history.replace(Shelf.WORKERS, PRESENT, list(self._roster))
-        if listed_in > history.written and not history.error:
+        if listed_in > history.written and not history.only_disk_fails:
             self._unlisted[worker] = renew
             history.urgent |= listed_in == history.taken + 1
             return
@@ -182,7 +182,7 @@ class Leases:
 
     def is_needed(self, juror: Worker) -> bool:
         """Whether a worker with tasks has yet to change to a jury without this one."""
-        if self._cluster.history.error or not (juries := self.juries.of(juror)):
+        if not (juries := self.juries.of(juror)):
             return False
         busy = (terms for w, terms in self._terms.items() if w.alive and w.has_tasks)
         return not juror.has_tasks and any(juries.intersection(each.juries) for each in busy)
@@ -246,7 +246,7 @@ class Leases:
             self._away = {}
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
-            may_ask = not juries.is_changing or bool(cluster.history.error)
+            may_ask = not juries.is_changing or cluster.history.only_disk_fails
             granted = cluster.started + self._inherited_lease
             fences = next(iter(self._away.values())).fences
             if self._are_up(fences, granted, lambda _: may_ask) and cluster.now > granted:

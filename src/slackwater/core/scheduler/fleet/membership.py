@@ -269,8 +269,8 @@ class Membership:
         return is_named or any(eligible(self._cluster, task, worker) for task in reserving)
 
     def is_needed(self, worker: Worker) -> bool:
-        """For other workers' leases, should the scheduler stop too."""
-        return self._strays.leases.is_needed(worker)
+        """For its unrecorded reports or other workers' leases, should the scheduler stop too."""
+        return bool(self._cluster.history.error) or self._strays.leases.is_needed(worker)
 
     def is_expected_back(self, worker: Worker) -> bool:
         return worker in self._expected_back

@@ -104,7 +104,7 @@ class Claims:
         """While recovering, drops the claims that these later messages make untrue."""
         ended = set()
         for each in messages:
-            if isinstance(each, link.Erred) and each.failure.cause is Cause.RAISED:
+            if isinstance(each, link.Erred) and each.failure.cause is not Cause.NO_ROOM:
                 self._raised.append((worker, each))  # or its task would start again
             elif isinstance(each, link.Done | link.Erred):
                 ended.add(each.key)

@@ -147,7 +147,7 @@ class Recovery:
         if self._awaited and not self._noting:
             self._strays.note_given_up(sorted(self._awaited))
             self._noting = history.taken + 1
-        return history.written >= self._noting or bool(history.error)
+        return history.written >= self._noting or history.only_disk_fails
 
     def _end(self) -> Chore:
         cluster, lifecycle, spend = self._cluster, self._lifecycle, self._lifecycle.chores.spend

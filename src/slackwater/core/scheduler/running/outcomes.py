@@ -31,7 +31,7 @@ from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import RUNNING, WAITING, Result, Task, Worker
 from slackwater.protocol import workers as link
-from slackwater.protocol.base import Cause, Failure, Output
+from slackwater.protocol.base import Cause, Failure
 
 
 @laid_out()
@@ -162,6 +162,7 @@ class Outcomes:
 
     def erred(self, worker: Worker, erred: link.Erred) -> None:
         if (task := self._states.strays.reported(worker, erred.key, erred.run)) is not None:
+            self._facts.record(task.result, Fact.ERRED, erred.run)
             if erred.failure.cause is Cause.RAISED:
                 self._offspring.leave(task)
             self._blame(task, worker, erred.failure)
@@ -197,10 +198,6 @@ class Outcomes:
     def seceded(self, worker: Worker, seceded: link.Seceded) -> None:
         if (task := worker.assigned.get(seceded.key)) is not None:
             self._states.secede(task, worker)
-
-    def printed(self, worker: Worker, output: Output) -> None:
-        if task := worker.task(output.key):
-            self._cluster.reply(task.group.session, output)
 
     def _may_retry(self, task: Task, worker: Worker, failure: Failure) -> bool:
         cluster = self._cluster

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -38,6 +39,7 @@ class Drivers:
         self._rows = durable.scripts
         self._output = output
         self._swept = self._cluster.now
+        self.ending: dict[int, StoredScript] = {}  # as they were, until their ends are on record
 
     def change(self, key: int, **fields: Any) -> None:
         self._durable.commit(Shelf.SCRIPT, key, replace(self._rows.all[key], **fields))
@@ -124,7 +126,9 @@ class Drivers:
 
     def _end(self, key: int, **fields: Any) -> None:
         self._stop_work(self._rows.all[key])
-        size = self._output.size(key)
+        size, history = self._output.size(key), self._cluster.history
+        self.ending[key], history.urgent = self._rows.all[key], True
+        history.after_disk(partial(self.ending.pop, key))
         self.change(key, ended=self._cluster.now, output_bytes=size, clients={}, **fields)
 
     def _stop_work(self, script: StoredScript) -> None:
@@ -156,7 +160,6 @@ class Drivers:
                 by_user.setdefault(self._rows.all[key].user, []).append(key)
         for _ in range(sum(map(len, by_user.values())) - MOST_ENDED):
             self._forget(max(by_user.values(), key=len).pop())
-        self._output.fit()
 
     def _forget(self, key: int) -> None:
         self._output.forget(key)

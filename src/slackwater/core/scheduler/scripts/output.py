@@ -12,7 +12,7 @@ from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.stored import Shelf, StoredOutput
 from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
 
-MOST_BYTES, LEAST_BYTES = 128 * MIB, MIB  # for all scripts; the second on a disk that is full
+MOST_BYTES, LEAST_BYTES = 128 * MIB, MIB  # for all scripts; a disk that has filled takes the second
 DISK_SHARE = 8
 SMALL_BYTES = 4 * KIB  # a piece is added to until it has this many
 EXCERPT_BYTES = MIB
@@ -25,6 +25,7 @@ class Output:
         self._durable = durable
         self._rows = durable.scripts
         self._quota = quota
+        self._most_kept = 0  # while the disk had room for it, or when this scheduler began
 
     def size(self, key: int) -> int:
         rows = self._rows.rows_of.get(key)
@@ -35,6 +36,7 @@ class Output:
             start, data = start + known, data[known:]
         if not data:
             return
+        self._most_kept = self._most_kept or self._rows.total
         rows, row = self._rows.rows_of.get(key), self._rows.last_row + 1
         if rows and self._end(rows[-1]) == start:
             last = self._rows.pieces[rows[-1]]
@@ -44,7 +46,7 @@ class Output:
         rows = self._rows.rows_of[key]
         first = bisect_right(rows, HEAD_BYTES - 1, key=self._end) + 1
         self._delete(rows[first : bisect_right(rows, self._end(row) - TAIL_BYTES, key=self._end)])
-        self.fit()
+        self._fit()
 
     def read(self, key: int, start: int) -> tuple[int, bytes]:
         """Some of the first unbroken stretch that is kept from there on, and where it begins."""
@@ -61,11 +63,13 @@ class Output:
     def forget(self, key: int) -> None:
         self._delete(list(self._rows.rows_of.get(key, ())))
 
-    def fit(self) -> None:
+    def _fit(self) -> None:
         """Takes from the user who has most: their ended scripts' output, and then the oldest part
         of their longest. A live script keeps its last piece, which says where it has got to."""
         rows = self._rows
-        room = min(MOST_BYTES, max((self._quota.spare() + rows.total) // DISK_SHARE, LEAST_BYTES))
+        share = (self._quota.spare() + rows.total) // DISK_SHARE
+        self._most_kept = max(self._most_kept, min(rows.total, share), 1)
+        room = min(MOST_BYTES, max(share, self._most_kept + LEAST_BYTES))
         while rows.total > room:
             able = [key for key, its in rows.rows_of.items() if key not in rows.live or its[1:2]]
             by_user = Counter[str]()

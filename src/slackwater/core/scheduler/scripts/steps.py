@@ -36,12 +36,13 @@ class Scripts:
                 found = self._namesake(asker, id, digest)
                 return None if found is None else self._view(found)
             case steps.List(job):
-                return list(map(self._view, self._visible(asker, job)))
+                ending = self.drivers.ending
+                return [self._view(key, ending.get(key)) for key in self._visible(asker, job)]
             case steps.Read(job, start, waits):
                 key = self._named(asker, job)
-                while waits and key in self._rows.live and self._output.size(key) <= start:
+                while waits and self._is_live(key) and self._output.size(key) <= start:
                     yield
-                size, has_ended = self._output.size(key), key not in self._rows.live
+                size, has_ended = self._output.size(key), not self._is_live(key)
                 return steps.Excerpt(*self._output.read(key, start), size, has_ended)
             case steps.Wait(job):
                 key = self._named(asker, job)
@@ -59,6 +60,10 @@ class Scripts:
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
         return None
+
+    def _is_live(self, key: int) -> bool:
+        """As far as is on record."""
+        return key in self._rows.live or key in self.drivers.ending
 
     def _adopt(self, asker: Session, step: steps.Adopt) -> int:
         if known := self._rows.all.get(step.key):
@@ -136,8 +141,8 @@ class Scripts:
             raise OrderFailed(f"several users have a job with the id {name!r}: give {jobs}")
         return found[0]
 
-    def _view(self, key: int) -> ScriptView:
-        script = self._rows.all[key]
+    def _view(self, key: int, recorded: StoredScript | None = None) -> ScriptView:
+        script = recorded or self._rows.all[key]
         code, until = script.code if script.ended else None, script.ended or self._cluster.now
         return ScriptView(
             *(script.job, script.id, script.name, script.user, _state(script)),

@@ -1,4 +1,4 @@
-"""Keeps the news of a failure from clients until its job's record is on disk."""
+"""Keeps the news of a failure from clients until it and its job's record are on disk."""
 
 from __future__ import annotations
 
@@ -10,17 +10,15 @@ from slackwater.core.state.records import Job, Session
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.views import JobError
 
-LONGEST_WAIT_SECONDS = 10.0  # for a disk that is stuck; a standby takes over from one sooner
-
 
 class BadNews:
     """A client may leave as soon as it has an error, and nothing else could tell a restarted
-    scheduler of it. Only a job's first failure waits, and none waits for a disk that is failing.
+    scheduler of it. So it waits for however long the journal fails.
     """
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._postponed: dict[Job, tuple[float, list[Callable[[], object]]]] = {}  # since when
+        self._postponed: dict[Job, tuple[Failure, list[Callable[[], object]]]] = {}  # the first
         # Jobs that have failed only because their client is to be told, with their former outcome.
         self._untold: dict[Job, tuple[JobError | None, str]] = {}
 
@@ -34,24 +32,24 @@ class BadNews:
             outcome = job.outcome
             note_failure(self._cluster, job, failure)
             self._untold[job] = job.error, outcome
-        if not (is_early := self._is_unstored(job)) and job.session is session:
+        if not (is_early := self._is_unstored(job, failure)) and job.session is session:
             self._untold.pop(job, None)
         return is_early
 
-    def postpone(self, job: Job, attempt: Callable[[], object]) -> None:
-        self._postponed.setdefault(job, (self._cluster.now, []))[1].append(attempt)
+    def postpone(self, job: Job, failure: Failure, attempt: Callable[[], object]) -> None:
+        self._postponed.setdefault(job, (failure, []))[1].append(attempt)
 
     def advance(self) -> None:
-        for job, (since, attempts) in list(self._postponed.items()):
-            if job.error_write and self._cluster.now - since > LONGEST_WAIT_SECONDS:
-                job.error_write = min(job.error_write, self._cluster.history.written)
-            if not self._is_unstored(job):
+        history = self._cluster.history
+        for job, (failure, attempts) in list(self._postponed.items()):
+            if not self._is_unstored(job, failure):
                 del self._postponed[job]
                 for attempt in attempts:
                     attempt()
             if job in self._postponed and not job.error_write:
                 self._cluster.turned[job] = None
-                self._cluster.history.urgent = True
+                history.urgent = True
+        history.urgent |= bool(self._postponed) and history.written == history.taken
 
     def withdraw_unheard(self) -> None:
         """Once all attempts are made. These clients let go of the result while the news waited."""
@@ -61,6 +59,7 @@ class BadNews:
                 job.outcome, job.error, job.failed, job.error_write = outcome, None, 0, 0
                 self._cluster.turned[job] = None
 
-    def _is_unstored(self, job: Job) -> bool:
-        is_stored = 0 < job.error_write <= self._cluster.history.written
-        return job.error is not None and not (is_stored or self._cluster.history.error)
+    def _is_unstored(self, job: Job, failure: Failure) -> bool:
+        history = self._cluster.history
+        is_job_stored = job.error is None or 0 < job.error_write <= history.written
+        return history.lacks(failure) or not is_job_stored

@@ -112,6 +112,7 @@ class Clients:
         self._coordination.inherit(session, hello.former, hello.unsettled)
         for refusal in stored.refusals:
             self._cluster.reply(session, refusal)
+        self._engine.printing.connected(session)
         self._engine.delivery.connected(session)
         self._cluster.history.acknowledge(session)
         return session

@@ -126,7 +126,7 @@ class Delivery:
         if not job.outcome:  # it has been revived since
             return
         if self._bad_news.is_early(job.session, job, failure):
-            self._bad_news.postpone(job, partial(self.report_job, job, failure))
+            self._bad_news.postpone(job, failure, partial(self.report_job, job, failure))
         else:
             self._cluster.reply(job.session, link.JobFailed(job.number, failure))
 
@@ -138,7 +138,7 @@ class Delivery:
             return  # nobody would hear of it, so it fails no job
         job, latest = result.group.job, session.outbox[-1] if session.outbox else None
         if self._bad_news.is_early(session, job, error):
-            self._bad_news.postpone(job, partial(self._tell_error, session, result))
+            self._bad_news.postpone(job, error, partial(self._tell_error, session, result))
         elif isinstance(latest, link.Failed) and latest.failure is error:
             latest.keys.append(result.key)
         else:
@@ -246,7 +246,7 @@ class Delivery:
     def _fail(self, collection: _Collection, result: Result) -> None:
         job, failure, collection.failed = result.group.job, result.error or _RELEASED, result
         if result.error and self._bad_news.is_early(collection.session, job, failure):
-            self._bad_news.postpone(job, partial(self._due.append, collection))
+            self._bad_news.postpone(job, failure, partial(self._due.append, collection))
         else:
             self._close(collection, failure)
 

@@ -7,12 +7,11 @@ from collections.abc import Callable, Sequence
 
 from slackwater.core.scheduler.accounts.jobs import is_running
 from slackwater.core.scheduler.chores import Chore, Chores
-from slackwater.core.scheduler.serving.bad_news import LONGEST_WAIT_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Job, Result
 
 _Ends = list[tuple[Job, int]]  # each with its finished steps
-_Postponed = tuple[float, "News", _Ends, Callable[[], object]]  # first, since when
+_Postponed = tuple["News", _Ends, Callable[[], object]]
 # With more than both of these ready to run, a job's finishes wait for the usual write.
 PLENTY_OF_TASKS, PLENTY_A_SLOT = 100, 4
 
@@ -20,12 +19,12 @@ PLENTY_OF_TASKS, PLENTY_A_SLOT = 100, 4
 class News:
     """What some results wait for."""
 
-    __slots__ = ("count", "is_awaited", "jobs", "marked_in", "write")
+    __slots__ = ("count", "is_awaited", "jobs", "write")
 
     def __init__(self, is_awaited: bool = False) -> None:
         self.is_awaited = is_awaited  # by a call that can't return until then
         self.jobs: dict[Job, None] = {}
-        self.write = self.marked_in = self.count = 0
+        self.write = self.count = 0
 
     def add(self, results: Sequence[Result]) -> None:
         jobs, write = self.jobs, self.write
@@ -40,67 +39,49 @@ class GoodNews:
     """A client may leave as soon as it has them, and the workers may be lost with the scheduler.
 
     A restart keeps a result that it can tell to be the original, whenever its client comes back.
-    None waits for a disk that is failing, unless a marked task of its client has finished since. A
-    restart may run that again, and the rest of its job would be cut short if the client had left.
+    They wait for however long the journal fails, since a successor might run their tasks again.
     """
 
     def __init__(self, cluster: Cluster, chores: Chores) -> None:
         self._chores, self._is_telling = chores, False
         self._cluster = cluster
         self._postponed: deque[_Postponed] = deque()
-        self._withheld: list[_Postponed] = []  # for a failing disk, out of the others' way
         self._hurried = 0  # how many of those, from the first, are worth a write of their own
-        self._stuck_at = -1  # the disk's last write when it was given up
 
     def postpones(self, news: News, attempt: Callable[[], object]) -> bool:
         """If so, `attempt` is called later. It must not wait again, as a job of calls may grow."""
         cluster = self._cluster
         ends = [(job, job.finished) for job in news.jobs if not is_running(job)]
-        news.marked_in = max([job.session.marked_in for job in news.jobs], default=0)
         if self._may_tell(news, ends):
             return False
         plenty = max(PLENTY_OF_TASKS, PLENTY_A_SLOT * cluster.slots)
-        self._postponed.append((cluster.now, news, ends, attempt))
+        self._postponed.append((news, ends, attempt))
         if news.is_awaited or ends or any(job.runnable <= plenty for job in news.jobs):
             self._hurried = len(self._postponed)
         self._store(ends)
         return True
 
     def advance(self) -> None:
-        if self._withheld and not self._is_failing():
-            self._postponed += [(self._cluster.now, *each[1:]) for each in self._withheld]
-            self._withheld = []
         if self._postponed and not self._is_telling:
             self._is_telling = True
             self._chores.start(self._tell())
 
     def _tell(self) -> Chore:
-        cluster = self._cluster
         while self._postponed:
-            since, news, ends, attempt = self._postponed[0]
-            if cluster.now - since > LONGEST_WAIT_SECONDS and not self._may_tell(news, ends):
-                self._stuck_at = cluster.history.written
-            if not ((may_tell := self._may_tell(news, ends)) or self._is_failing()):
+            news, ends, attempt = self._postponed[0]
+            if not self._may_tell(news, ends):
                 self._store(ends)
                 break
             yield from self._chores.spend(news.count)
-            postponed = self._postponed.popleft()
+            self._postponed.popleft()
             self._hurried -= 1
-            if may_tell:
-                attempt()
-            else:
-                self._withheld.append(postponed)
+            attempt()
         self._is_telling = False
 
     def _may_tell(self, news: News, ends: _Ends) -> bool:
         history = self._cluster.history
         are_ends_stored = all(job.finished_on_disk >= finished for job, finished in ends)
-        is_stored = are_ends_stored and news.write <= history.written
-        return is_stored or (self._is_failing() and news.marked_in <= history.written)
-
-    def _is_failing(self) -> bool:
-        history = self._cluster.history
-        return bool(history.error) or history.written == self._stuck_at
+        return are_ends_stored and news.write <= history.written
 
     def _store(self, ends: _Ends) -> None:
         for job, finished in ends:

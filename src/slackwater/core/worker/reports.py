@@ -1,0 +1,75 @@
+"""How a worker's runs ended, kept until a scheduler has that on record.
+
+The other end is `core.scheduler.serving.recording`.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+
+from slackwater.config.limits import MIB
+from slackwater.protocol.tasks import Done, Erred, Recorded
+
+RECENT_RESULTS = 1_024  # are kept even so, for a scheduler that starts from a backup
+MOST_UNRECORDED_BYTES = 2 * MIB
+ASKED_SHARE = 8  # it asks once this fraction of those has gathered
+REPORT_BYTES = 256  # beside its contents
+
+
+class Reports:
+    """Each greeting repeats them, since any link, scheduler or write may have been lost."""
+
+    def __init__(self) -> None:
+        self.finished: deque[Done] = deque()
+        self._erred: dict[int, tuple[int, Erred]] = {}  # by key, with its place
+        self._places: deque[int] = deque()  # of those that have finished
+        self._place = self._asked = self._recorded = 0  # in the bytes of all that there have been
+        self._has_new_error = False
+
+    @property
+    def erred(self) -> list[Erred]:
+        return [report for _, report in self._erred.values()]
+
+    @property
+    def are_too_many(self) -> bool:
+        """If so, no task may start."""
+        return self._place - self._recorded >= MOST_UNRECORDED_BYTES
+
+    def add_finish(self, done: Done) -> None:
+        size = len(done.data or b"") + len(done.progress) + len(done.own_files)
+        self._place += REPORT_BYTES + size
+        self.finished.append(done)
+        self._places.append(self._place)
+        self._forget_finishes()
+
+    def add_error(self, erred: Erred) -> None:
+        failure = erred.failure
+        size = len(failure.text) + len(failure.exception) + len(failure.traceback)
+        self._place += REPORT_BYTES + size
+        self._erred[erred.key], self._has_new_error = (self._place, erred), True
+
+    def sent_again(self, key: int) -> None:
+        """Its scheduler has decided on another run."""
+        self._erred.pop(key, None)
+
+    def connected(self) -> None:
+        """No answer is coming to what it has asked."""
+        self._asked, self._has_new_error = self._recorded, bool(self._erred)
+
+    def question(self) -> Recorded | None:
+        """To follow all the reports so far, if it is time."""
+        has_many = ASKED_SHARE * (self._place - self._asked) >= MOST_UNRECORDED_BYTES
+        if not (has_many or self._has_new_error):
+            return None
+        self._asked, self._has_new_error = self._place, False
+        return Recorded(self._place)
+
+    def recorded(self, answer: Recorded) -> None:
+        self._recorded = answer.place
+        self._erred = {key: each for key, each in self._erred.items() if each[0] > answer.place}
+        self._forget_finishes()
+
+    def _forget_finishes(self) -> None:
+        while len(self.finished) > RECENT_RESULTS and self._places[0] <= self._recorded:
+            self.finished.popleft()
+            self._places.popleft()
