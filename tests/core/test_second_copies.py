@@ -1,7 +1,7 @@
 """Hot, costly and replicated results keep their copies, and get them at no needless cost."""
 
 from slackwater.config.limits import GIB, MIB
-from slackwater.core.replicas import orders
+from slackwater.core.replicas import manager, orders, policies
 from slackwater.core.replicas.policies import DropOnDemand, Safeguard
 from slackwater.protocol import clients, workers
 from tests.core.desk import Desk
@@ -160,3 +160,48 @@ def test_a_result_that_is_only_published_keeps_two_copies_after_a_restart():
     rig.pass_time(1)
     answer_acquires(rig, model)
     assert holders(model) == {"b", "c"}
+
+
+def held_results(count):
+    rig = Rig(*"abc")
+    results = [rig.submit(on="a") for _ in range(count)]
+    for result in results:
+        rig.finish(result, size=2_000)
+    return rig, results
+
+
+def copy_all(rig, results, seconds):
+    for _ in range(4 * seconds):
+        rig.pass_time(0.25)
+        for result in results:
+            answer_acquires(rig, result)
+    return {len(holders(result)) for result in results}
+
+
+def test_more_results_than_one_cycle_shows_get_their_second_copies_again(monkeypatch):
+    monkeypatch.setattr(manager, "MOST_CHANGED", 10)
+    rig, results = held_results(50)
+    rig.engine.manager.policies.append(Safeguard())
+    assert copy_all(rig, results, 3) == {2}
+    rig.kill("a")
+    assert copy_all(rig, results, 3) == {2}
+
+
+def test_a_policy_that_was_interrupted_is_shown_what_it_missed():
+    class Interrupted(Safeguard):
+        def suggest(self, view):
+            self.__class__ = Safeguard
+            raise TimeoutError
+
+    rig, results = held_results(5)
+    rig.engine.manager.policies.append(Interrupted())
+    assert copy_all(rig, results, 8) == {2}
+
+
+def test_a_second_copy_does_not_wait_behind_another_clients(monkeypatch):
+    monkeypatch.setattr(policies, "GUARDED_AT_ONCE", 4)
+    rig, _ = held_results(60)
+    rig.engine.manager.policies.append(Safeguard())
+    rig.pass_time(0.25)
+    model = rig.made(session=rig.client("bob"))
+    assert copy_all(rig, [model], 1) == {2}

@@ -112,6 +112,11 @@ class Result:
         return self._record.size
 
     @property
+    def client(self) -> int:
+        """The number of the one that submitted its task."""
+        return self._record.group.session.number
+
+    @property
     def hot(self) -> bool:
         return self._record.hot
 
@@ -216,7 +221,7 @@ class View:
         return (Node(worker, self._arbiter) for worker in self._cluster.speeds.slow if worker.alive)
 
     def changed(self, least_seconds: float = 0.0) -> Iterator[Result]:
-        """Results made or checkpointed since the last cycle, and those that lost a holder."""
+        """Results made or checkpointed, and those that lost a holder. Many take several cycles."""
         return self._existing(
             each for each in self._changed if each.hot or each.group.seconds >= least_seconds
         )

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import operator
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
@@ -21,7 +20,12 @@ from slackwater.core.replicas.interface import (
     Result,
     View,
 )
-from slackwater.core.replicas.tuning import MOST_CHANGED, MOST_SUGGESTIONS, SUSPENDED_SECONDS
+from slackwater.core.replicas.tuning import (
+    MOST_CHANGED,
+    MOST_NEWLY_HELD,
+    MOST_SUGGESTIONS,
+    SUSPENDED_SECONDS,
+)
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
@@ -31,6 +35,16 @@ from slackwater.protocol.workers import Keep, Offer
 Guard = Callable[[Callable[[], None]], None]
 # A result, its source and target, the reason, and whether the target may spill for it.
 _Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint
+
+
+def _latest(unseen: list[records.Result]) -> list[records.Result]:
+    """As many as one cycle has time for."""
+    latest = unseen[-MOST_CHANGED:]
+    if len(latest) > MOST_NEWLY_HELD:
+        held = [at for at, each in enumerate(latest) if each.holds]
+        if len(held) > MOST_NEWLY_HELD:
+            return latest[held[-MOST_NEWLY_HELD] :]
+    return latest
 
 
 class Manager:
@@ -44,21 +58,29 @@ class Manager:
         guard: Guard = operator.call,
     ) -> None:
         self.policies = policies
-        self.changed: deque[records.Result] = deque(maxlen=MOST_CHANGED)
+        self.changed: list[records.Result] = []  # since the last cycle
         self.checkpoints = Checkpoints(cluster)
         self._cluster = cluster
         self._arbiter = arbiter
         self._guard = guard
         self._suspended: dict[int, float] = {}
+        self._unseen: dict[int, list[records.Result]] = {}  # by each policy, the latest last
+
+    @property
+    def has_news(self) -> bool:
+        return bool(self.changed) or any(self._unseen.values())
 
     def cycle(self) -> None:
         arbiter, changed = self._arbiter, list(self.changed)
         changed += self.checkpoints.advance(changed)
-        view = View(self._cluster, arbiter, self.checkpoints, changed)
+        view = View(self._cluster, arbiter, self.checkpoints, shown := list[records.Result]())
         self.changed.clear()
+        self._add_unseen([each for each in changed if each.ready])
         for policy in self._available():
             decisions: list[_Decision] = []
-            self._contain(policy, partial(self._ask, policy, view, decisions))
+            shown[:] = _latest(unseen := self._unseen[id(policy)])
+            if self._contain(policy, partial(self._ask, policy, view, decisions)):
+                del unseen[len(unseen) - len(shown) :]
             for decision in decisions:
                 if isinstance(decision, Checkpoint):
                     self.checkpoints.begin(decision.exposure, decision.reason)
@@ -70,6 +92,15 @@ class Manager:
                     arbiter.add(record, target, reason, instead_of=source, to_disk=to_disk)
                 elif source is not None:
                     arbiter.drop(record, source, reason)
+
+    def _add_unseen(self, changed: list[records.Result]) -> None:
+        """None that still exists is dropped, however far behind a policy is."""
+        for policy in self.policies:
+            (unseen := self._unseen.setdefault(id(policy), [])).extend(changed)
+            if len(unseen) > 2 * MOST_CHANGED:
+                copies = sum(len(worker.held) for worker in self._cluster.workers.values())
+                if len(unseen) > 2 * copies:
+                    unseen[:] = dict.fromkeys(each for each in unseen if each.holders)
 
     def offered(self, worker: Worker, offer: Offer) -> None:
         arbiter, record = self._arbiter, worker.held.get(offer.key)
@@ -106,13 +137,16 @@ class Manager:
         now = self._cluster.now
         return [each for each in self.policies if self._suspended.get(id(each), now) <= now]
 
-    def _contain(self, policy: Policy, work: Callable[[], None]) -> None:
+    def _contain(self, policy: Policy, work: Callable[[], None]) -> bool:
+        """Returns whether the work came to its end."""
         try:
             self._guard(work)
         except BaseException as error:  # even SystemExit: no policy ends the scheduler
             self._suspended[id(policy)] = self._cluster.now + SUSPENDED_SECONDS
             self._cluster.totals.policy_errors += 1
             self._cluster.note("policy-error", None, None, f"{type(policy).__name__}: {error!r}")
+            return False
+        return True
 
     @staticmethod
     def _unwrap(suggestion: object) -> _Decision:

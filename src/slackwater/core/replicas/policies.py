@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterator
 from itertools import chain, cycle, islice, takewhile
 from math import inf
@@ -92,7 +92,8 @@ class Safeguard(Policy):
     """
 
     def __init__(self) -> None:
-        self._unsafe: dict[Result, None] = {}  # not yet seen on two machines
+        # Not yet seen on two machines: by client, and by whether they are parts of a collection.
+        self._unsafe = OrderedDict[tuple[int, bool], OrderedDict[Result, None]]()
         self._doubled: dict[Result, Node] = {}  # for a checkpoint, which may be over
 
     def suggest(self, view: View) -> Iterator[Suggestion]:
@@ -126,14 +127,17 @@ class Safeguard(Policy):
             view.newly_held(SMALL_HELD_BYTES),
             view.newly_checkpointed(),
         )
-        self._unsafe.update(dict.fromkeys(new))
+        for result in new:
+            if (kind := (result.client, result.siblings > FEW_SIBLINGS)) not in self._unsafe:
+                self._unsafe[kind] = OrderedDict()
+            self._unsafe[kind][result] = None
         roomy: deque[Node] | None = None
-        for result in list(islice(self._unsafe, GUARDED_AT_ONCE)):
-            del self._unsafe[result]
+        for queue, result in self._in_turn():
             is_alone = result.copies and not (_on_several_machines(result) or result.stored)
             if not (is_alone and (reason := _stake(result, view))):
+                del queue[result]
                 continue
-            self._unsafe[result] = None
+            queue.move_to_end(result)
             if result.coming or view.machines < 2:
                 continue
             roomy = self._targets(view) if roomy is None else roomy
@@ -145,6 +149,20 @@ class Safeguard(Policy):
                         self._doubled[result] = roomy[-1]
                     yield Add(result, roomy[-1], reason, to_disk=True)
                     break
+
+    def _in_turn(self) -> list[tuple[OrderedDict[Result, None], Result]]:
+        """One from each queue, round and round. They stay queued, as this may be interrupted."""
+        for kind in [kind for kind, queue in self._unsafe.items() if not queue]:
+            del self._unsafe[kind]
+        turns = deque((kind, iter(queue)) for kind, queue in self._unsafe.items())
+        taken: list[tuple[OrderedDict[Result, None], Result]] = []
+        while turns and len(taken) < GUARDED_AT_ONCE:
+            kind, rest = turn = turns.popleft()
+            if (result := next(rest, None)) is not None:
+                taken.append((self._unsafe[kind], result))
+                self._unsafe.move_to_end(kind)
+                turns.append(turn)
+        return taken
 
     @staticmethod
     def _targets(view: View) -> deque[Node]:

@@ -24,7 +24,8 @@ SENDERS_COMPARED = 8  # of the newest holders, which have had least to send
 # --- Policies
 
 MOST_SUGGESTIONS = 2_000  # from one policy in one cycle
-MOST_CHANGED = 20_000  # results that are shown as new in one cycle; the latest are kept
+MOST_CHANGED = 20_000  # results that are shown as new in one cycle; the latest go first
+MOST_NEWLY_HELD = 4_000  # of those, as each costs `Safeguard` far more than one that it passes over
 SUSPENDED_SECONDS = 5.0  # for which a policy that raised or overran is left out
 HOT_RESULTS = 32  # looked at in one cycle
 GUARDED_AT_ONCE = 512  # results that may want a second copy, looked at in one cycle
