@@ -242,3 +242,18 @@ def test_copies_that_there_is_no_room_to_list_keep_their_rows_and_their_space(tm
         catalogue.add(Copy(key, PAGE, 7), at, scheduler=1)
     catalogue.close(keep=True)
     assert {c.key for c in Catalogue(path).load()} == {*range(100, 400), *(c.key for c in others)}
+
+
+def test_all_is_listed_unless_the_cap_has_shrunk(arena, tmp_path):
+    def start(cap):
+        spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path), memory_limit=cap * MIB), arena)
+        return spill, len(spill.find_leftovers(most=3).copies)
+
+    spill, _ = start(256)
+    for key in range(10):
+        spill.catalogue.add(Copy(key, PAGE, 7), key * PAGE, scheduler=1)
+    for cap, expected in (256, 10), (128, 3), (128, 3), (512, 10), (256, 3):
+        spill.close()
+        os.close(spill.descriptor)
+        spill, listed = start(cap)
+        assert listed == expected

@@ -45,6 +45,13 @@ def test_a_kill_changes_nothing_and_nor_does_a_second_opening(tmp_path, version)
     assert execute(killed, "PRAGMA user_version") == [(FORMAT_VERSION,)]
 
 
+def test_format_5_is_closed_to_its_own_release(tmp_path):
+    unpack(5, tmp_path)
+    assert execute(state := tmp_path / "state", "PRAGMA user_version") == [(5,)]
+    assert opened(state)
+    assert execute(state, "PRAGMA user_version") == [(FORMAT_VERSION,)]
+
+
 def test_a_damaged_folder_is_left_for_its_own_release_to_repair(tmp_path):
     unpack(4, tmp_path)
     execute(state := tmp_path / "state", "UPDATE entries SET checksum = 1 WHERE shelf = 4")

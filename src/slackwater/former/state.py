@@ -31,6 +31,7 @@ from slackwater.protocol.plugins import PLUGIN_SUFFIX
 Stored = tuple[int, int, bytes]  # a shelf, a name and a blob
 Wrapper = Callable[[bytes], bytes]  # makes a new payload of an old one
 
+LAST_FORMAT = 4  # whose rows must be rewritten
 LAST_LEASES = 20  # a shelf of format 4, about workers that an upgrade has stopped
 FORMAT_1_DATASETS = 1 << 32  # their rows have lower names
 _QUOTED = r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\""""

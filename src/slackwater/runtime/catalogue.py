@@ -2,8 +2,8 @@
 
 Format 2 is a table of fixed-size rows. The first holds MARK, which ends with the version. Each
 other row is zeros, or a copy's fields followed by their checksum. Rows are never synced. A copy
-is checked against its own checksum before any use, so a stale row does no harm. A small file beside
-it has the `Recorders`.
+is checked against its own checksum before any use, so a stale row does no harm. Small files beside
+it have the `Recorders`, and the cap of the last worker that had all the rows in memory.
 """
 
 from __future__ import annotations
@@ -76,6 +76,7 @@ class Catalogue:
         self.unlisted: list[tuple[int, int]] = []  # starts and ends: see `load`
         self.recorders = Recorders()
         self._path, self._notes = path, path.with_name(f"recorders-of-{path.name}")
+        self._cap = path.with_name(f"cap-of-{path.name}")
         with contextlib.suppress(OSError, DecodeError):
             self.recorders = msgpack.decode(self._notes.read_bytes(), type=Recorders)
         self._noted = self.recorders
@@ -98,6 +99,19 @@ class Catalogue:
     @property
     def _has_news(self) -> bool:
         return bool(self) and self.recorders is not self._noted
+
+    def load_within(self, cap: int, most: int) -> list[Copy]:
+        """All that one cap has held fits it again. Otherwise, as `load`."""
+        with contextlib.suppress(OSError, ValueError):
+            most = sys.maxsize if cap >= int(self._cap.read_text()) else most
+        copies = self.load(most)
+        if self.unlisted:
+            text = "%s has more results than the %d that fit: raise the memory limit for the rest"
+            log.warning(text, self._path, len(copies))
+        else:
+            with contextlib.suppress(OSError):
+                self._cap.write_text(str(cap))
+        return copies
 
     def load(self, most: int = sys.maxsize) -> list[Copy]:
         """The copies that it lists, newest first. A file of another format lists none.
@@ -186,14 +200,14 @@ class Catalogue:
                 return
             await asyncio.sleep(RETRY_SECONDS)
 
-    def close(self, keep: bool, patience: float = 0.0) -> None:
-        """Waits for a disk that refuses rows, for up to `patience` seconds."""
+    def close(self, keep: bool, patience: float = 0.0) -> int:
+        """Waits `patience` seconds for a disk that refuses rows. Returns how many are lost."""
         self.flush()
         self._writer.shutdown()
         if not keep:
             with contextlib.suppress(OSError):
                 self.delete()
-            return
+            return 0
         deadline = time.monotonic() + patience
         self._write({})
         while self._error and time.monotonic() < deadline:
@@ -203,6 +217,7 @@ class Catalogue:
             log.error(
                 "%s lacks %d results, as it can't be written: %s", self._path, lost, self._error
             )
+        return lost if os.fstat(self._descriptor).st_nlink else len(self._rows)
 
     def commit(self) -> None:
         """Puts every change on the disk, or raises OSError. It blocks, unlike `flush`."""
@@ -223,6 +238,7 @@ class Catalogue:
     def delete(self) -> None:
         self._path.unlink()
         self._notes.unlink(missing_ok=True)
+        self._cap.unlink(missing_ok=True)
 
     def sync(self) -> None:
         """Raises OSError unless every row is on the disk."""

@@ -159,7 +159,7 @@ class SpillFile:
             raise StartError(f"the spill folder {place} can't be written: {error}") from None
         self.rate = Rate()
         self.hangs, self.write_hangs = Hangs(), Hangs()
-        self._patience = settings.drain_timeout
+        self._patience, self._cap = settings.drain_timeout, settings.memory_limit
         self._arena = arena
         self._inherited = 0  # the length of the file that an earlier worker left
         threads = writer_count(settings.slots)
@@ -193,10 +193,10 @@ class SpillFile:
         return space.f_blocks * space.f_frsize
 
     def find_leftovers(self, most: int = sys.maxsize) -> Found:
-        """What an earlier worker left here. It lists at most this many copies."""
+        """What an earlier worker left here. If its cap was larger, at most this many copies."""
         size = os.fstat(self.descriptor).st_size
         try:
-            copies = self.catalogue.load(most)
+            copies = self.catalogue.load_within(self._cap, most)
             if not self.catalogue:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
@@ -275,17 +275,18 @@ class SpillFile:
         finally:
             give_back(self._stream_buffers, buffer, work)
 
-    def close(self) -> None:
-        """The file stays for the next worker if it holds anything."""
+    def close(self) -> bool:
+        """The file stays if it holds anything. False if the next worker won't find all of that."""
         keep = bool(self.catalogue)
         self._arena.take_unfreed()  # so that no thread waits for a step
         self._writers.shutdown(wait=False, cancel_futures=True)
-        self.catalogue.close(keep, self._patience)
+        lost = self.catalogue.close(keep, self._patience)
         take_successors_note(self.path)
         if not keep:
             note_owner(self.path, "")
             with contextlib.suppress(OSError):
                 self.path.unlink()
+        return not keep or (os.fstat(self.descriptor).st_nlink > 0 and not lost)
 
     def _await_count(self) -> None:
         if self._arena.unfreed:

@@ -160,7 +160,7 @@ class Worker:
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
-        self._has_served = self._is_stopping = False
+        self._has_served = self._is_stopping = self._has_written_out = False
         self._ending: Exception | None = None
         self.left = 0  # see Exit
         self._report(spill.find_leftovers(most_listed(machine.ledger)))
@@ -189,7 +189,11 @@ class Worker:
                     await duties
         finally:
             self._spill.catalogue.recorders = self._machine.recorders
-            self._spill.close()
+            if not self._spill.close() and self._has_written_out:
+                log.error(
+                    "stopping with results lost: %s is removed or not whole", self._spill.path
+                )
+                self.left = max(self.left, 1)
             self._depositing.close()
             await self._close_slots()
 
@@ -233,7 +237,7 @@ class Worker:
             log.error("stopping with %d results unsaved: %s", order.unsaved, why)
         elif order.left:
             log.error("stopping with %d results that no other worker took", order.left)
-        self.left = order.left
+        self.left, self._has_written_out = order.left, True
         self._stop()
 
     def _stop(self) -> None:
