@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 
 _Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a position
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB
 _OLDEST_SQLITE = (3, 8, 8)  # which lifted the limit of 500 rows in VALUES
@@ -111,8 +111,10 @@ class Journal:
             latest = read_tail(self._database)
             self._commits = self._commits_synced = self._count_commits(list(latest))
             self.literals = Literals(self._folder / "blobs", self.disk)
-            if version < FORMAT_VERSION:
+            if version <= former_state.LAST_FORMAT:
                 self._upgrade(version)
+            elif version < FORMAT_VERSION:  # its rows stand, but its release can't read new ones
+                self._database.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             self._tail = Tail(self._database, latest)
             Recent(str(self._folder))  # takes its room now, and not at a takeover
             sync_folder(self._folder)

@@ -26,7 +26,7 @@ BEQUEST_PAGE = 256
 
 
 def most_listed(ledger: Ledger) -> int:
-    """Of the copies that it finds on disk. Its cap may be smaller than it was."""
+    """Of the copies that it finds on disk, if its cap is smaller than it was."""
     return ledger.usable // 2 // COPY_BOOKKEEPING
 
 
