@@ -1,6 +1,7 @@
 """A partition that is an iterator gives the next task what it would on one machine."""
 
 import io
+import itertools
 from types import SimpleNamespace
 
 import dask
@@ -93,3 +94,46 @@ def test_partitions_that_are_taken_as_delayed_values_can_move(client):
     with client.as_current():
         parts = db.range(4, 2).map_partitions(lambda part: (2 * n for n in part)).to_delayed()
         assert list(map(list, dask.compute(*parts))) == [[0, 2], [4, 6]]
+
+
+def groups(numbers):
+    yield from itertools.groupby((each for each in numbers), lambda each: each // 3)
+
+
+def batches(numbers):
+    for first in (rest := iter(numbers)):
+        yield first, itertools.chain([first], itertools.islice(rest, 2))
+
+
+def expressions(numbers):
+    for number in numbers:
+        yield number, (number * each for each in range(3))
+
+
+def closures(numbers):
+    for number in numbers:
+        yield number, lambda: [number]  # noqa: B023
+
+
+def opened(items, most=None):
+    for key, inner in items:
+        yield key, list(itertools.islice(inner() if callable(inner) else inner, most))
+
+
+READERS = {
+    "whole": lambda items, _: list(opened(items)),
+    "in part": lambda items, _: list(opened(items, 2)),
+    "too late": lambda items, _: list(opened(list(items))),
+}
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.parametrize("generator", [groups, batches, expressions, closures])
+def test_items_that_depend_on_their_partitions_progress(client, generator, reader):
+    bag = db.range(20, 2).map_partitions(generator)
+    on_both(client, bag.map_partitions(READERS[reader], dask.delayed(int)("2")).compute)
+
+
+def test_groups_can_be_repartitioned(client):
+    bag = db.range(20, 2).map_partitions(groups).repartition(1)
+    on_both(client, bag.map_partitions(opened).compute)

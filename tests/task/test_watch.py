@@ -83,6 +83,7 @@ class Model:
         self.guarded = Guarded()
         self.column = pd.Series([Guarded(), [].append])
         self.masked = np.ma.array([1, 2], mask=[0, 1])
+        self.unmasked = np.ma.array([1, 2], mask=False)
         self.tick = counter()
         self.context = decimal.Context()
         self.record = logging.makeLogRecord({})
@@ -147,6 +148,7 @@ CHANGES = [
     "model.frame._note = 1",
     "model.frame.attrs['unit'] = 'm'",
     "model.masked.harden_mask()",
+    "model.unmasked.shrink_mask()",
     "for _ in range(100): model.local.ratio = 1.5",
     "model.local.ratio += 1; model.local.ratio += 1",
     "del model.local.ratio",

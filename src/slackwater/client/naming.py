@@ -1,7 +1,7 @@
 """Names calls and values by their content, so that equal ones can share a future.
 
-A token is a hash of pickled bytes. Equal pickles are the same work. Equal values that happen
-to pickle differently only cost a second computation.
+A token is a hash of the bytes that are sent. Equal bytes are the same work. Equal values that
+happen to pickle differently only cost a second computation.
 """
 
 from __future__ import annotations
@@ -10,40 +10,14 @@ import pickle
 import secrets
 from typing import Any
 
-import cloudpickle
 import xxhash
 
 from slackwater.dask_compat.names import mark_for, token_for, unmarked
 from slackwater.graph import Handle
 from slackwater.serialization.class_news import Bulletin
-from slackwater.serialization.values import goes_by_name
+from slackwater.serialization.values import goes_by_name, serialize
 
 _PLAIN = frozenset({int, float, str, bool, type(None)})
-
-
-class _Digest:
-    def __init__(self) -> None:
-        self.hash = xxhash.xxh3_128()
-
-    def write(self, data: Any) -> None:
-        self.hash.update(data)
-
-    def add_buffer(self, buffer: pickle.PickleBuffer) -> None:
-        with buffer.raw() as view:
-            self.hash.update(view.nbytes.to_bytes(8))
-            self.hash.update(view)
-
-
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """A future's id differs from run to run, so it goes into the token's mark."""
-
-    ids: list[int]
-
-    def reducer_override(self, value: Any) -> Any:
-        if isinstance(value, Handle):
-            self.ids.append(value.id)
-            return Handle, (unmarked(repr(value.key)), 0)
-        return super().reducer_override(value)
 
 
 def unique_token() -> str:
@@ -52,22 +26,31 @@ def unique_token() -> str:
 
 def token_of(value: Any, bulletin: Bulletin | None = None) -> str:
     """With a `bulletin`, a future counts as another once a class in its result has been changed."""
-    digest = _Digest()
-    pickler = _Pickler(digest, protocol=5, buffer_callback=digest.add_buffer)
-    pickler.ids = []
+    ids: list[int] = []
+
+    def without_id(each: Any) -> Any:
+        """A future's id differs from run to run, so it goes into the token's mark."""
+        if not isinstance(each, Handle):
+            return NotImplemented
+        ids.append(each.id)
+        return Handle, (unmarked(repr(each.key)), 0)
+
     try:
-        pickler.dump(value)
+        parts = serialize(value, first=without_id).parts
     except Exception:
         return unique_token()  # the compiler will explain what can't be pickled
-    for _, news in bulletin.news_for(pickler.ids) if bulletin and pickler.ids else ():
-        digest.write(news)
-    return digest.hash.hexdigest() + (mark_for(str(pickler.ids)) if pickler.ids else "")
+    digest = xxhash.xxh3_128()
+    for part in parts:
+        digest.update(part)
+    for _, news in bulletin.news_for(ids) if bulletin and ids else ():
+        digest.update(news)
+    return digest.hexdigest() + (mark_for(str(ids)) if ids else "")
 
 
 def shared_token(function: Any, kwargs: dict[str, Any], bulletin: Bulletin | None = None) -> str:
     if not kwargs and goes_by_name(function):
         return f"{function.__module__}:{function.__qualname__}:"
-    return token_of((function, sorted(kwargs.items())), bulletin)
+    return token_of((function, kwargs), bulletin)
 
 
 def call_token(shared: str, args: tuple[Any, ...], bulletin: Bulletin | None = None) -> str:

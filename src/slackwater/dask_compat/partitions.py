@@ -4,11 +4,15 @@ On one machine, the task that takes one sees each item as it is when it is yield
 it keeps goes on changing with the generator. So a generator may reuse one list for every item, or
 yield a list and fill it afterwards. The changes are recorded, and replayed in that task. An item
 with an object that can't be changed back is handed on as a copy of what it was.
+
+An item may also read from the partition's own source, as a batch made by `islice` does. Such a
+partition is not drained, and so stays in its process. Only `groupby`'s groups can be replayed.
 """
 
 from __future__ import annotations
 
 import datetime
+import gc
 import operator
 import sys
 from collections import defaultdict, deque
@@ -17,11 +21,12 @@ from contextlib import suppress
 from copy import deepcopy
 from enum import Enum
 from functools import lru_cache, partial
-from itertools import chain
+from itertools import chain, groupby
 from numbers import Number
 from pathlib import PurePath
 from types import (
     BuiltinFunctionType,
+    CellType,
     FunctionType,
     MemberDescriptorType,
     MethodType,
@@ -36,7 +41,7 @@ from dask.task_spec import Alias
 from xxhash import xxh3_128_digest
 
 from slackwater.dask_compat.diverting import divert
-from slackwater.serialization import deserialize, native, serialize
+from slackwater.serialization import contents, deserialize, native, serialize
 from slackwater.serialization.values import fingerprint
 
 MOST_NAMES = 10_000
@@ -47,8 +52,9 @@ _LAZY = frozenset({"builtins", "itertools", "dask", "toolz", "cytoolz"})  # noth
 _FIXED = (
     *(str, int, float, bytes, type(None), Number, Enum, PurePath, UUID, range),
     *(datetime.date, datetime.time, datetime.timedelta, np.datetime64, np.bool_),
-    *(type, FunctionType, BuiltinFunctionType, ModuleType, MemberDescriptorType),
+    *(type, BuiltinFunctionType, ModuleType, MemberDescriptorType),
 )
+_GROUP = type(next(groupby([0]))[1])
 _CONTAINERS = (list, dict, set, deque)
 _PICKLING = "__reduce_ex__", "__reduce__", "__getstate__"
 _RECORDS = "__dataclass_fields__", "__attrs_attrs__"  # with slots, they are given a `__getstate__`
@@ -89,10 +95,16 @@ def copied(partition: Any) -> Any:
     latest: dict[int, _State] = {}
     kept: Kept = {}
     common = _Common([])
+    is_tied = False
     for item in partition:
-        items.append(item)
+        groups: list[Group] = []
+        items.append(item := _with_groups_read(item, groups))
         own, used, again = _look(item, latest, kept, common)
         seen.append((own, used))
+        if is_tied := any(_reads_from(state.owner, partition) for state in own):
+            break
+        for group in groups:
+            group.rest = iter(())
         if len(again) >= LEAST_COMMON and (common.uses > 1 or len(items) % RETRIED_EVERY == 2):
             common = _Common(_look(tuple(again), latest, kept, _Common([]))[0])
     last = {number: state.renewed() for number, state in latest.items()}
@@ -109,14 +121,64 @@ def copied(partition: Any) -> Any:
             items[at] = _as_it_was(items[at], own + used)
         elif changed:
             changes[at] = [(each.owner, each.saved, last[id(each.owner)].saved) for each in changed]
-    return Replay(items, changes) if changes else iter(items)
+    drained = Replay(items, changes) if changes else iter(items)
+    return (item for item in chain(drained, partition)) if is_tied else drained
+
+
+class Group:
+    """One of `itertools.groupby`'s, which is empty once the next is taken. Results name it."""
+
+    def __init__(self, rest: Iterator[Any]) -> None:
+        self.rest = rest
+
+    def __iter__(self) -> Group:
+        return self
+
+    def __next__(self) -> Any:
+        return next(self.rest)
+
+
+def _with_groups_read(item: Any, groups: list[Group]) -> Any:
+    if type(item) is _GROUP:
+        groups.append(Group(copied(item)))
+        return groups[-1]
+    if type(item) is tuple and _GROUP in map(type, item):
+        return tuple(_with_groups_read(each, groups) for each in item)
+    return item
+
+
+def _reads_from(value: Any, partition: Any) -> bool:
+    """Whether it is an iterator that has a source or a variable in common with the partition."""
+    kind: type = type(value)
+    return _is_lazy(kind) and not _sources(value).isdisjoint(_sources(partition))
+
+
+def _sources(iterator: Any) -> set[int]:
+    found, stack = set(), [iterator]
+    while stack:
+        if type(each := stack.pop()) is tuple:
+            stack += each
+        elif type(each) is FunctionType:
+            stack += each.__closure__ or ()
+        elif isinstance(each, Iterator | CellType) and id(each) not in found:
+            found.add(id(each))
+            stack += gc.get_referents(each)
+            if str(type(each).__module__).startswith("dask."):  # a bag's map has a list of sources
+                stack += getattr(each, "iters", ())
+    return found
+
+
+@lru_cache(maxsize=1024)
+def _is_lazy(kind: Any) -> bool:
+    return issubclass(kind, Iterator) and kind.__module__.partition(".")[0] in _LAZY
 
 
 def _must_drain(value: Any) -> bool:
     """An iterator that is more than that, such as a file in memory, is kept as it is if it can."""
     if not isinstance(value, Iterator) or type(value) is Replay:
         return False
-    return type(value).__module__.partition(".")[0] in _LAZY or fingerprint(value) is None
+    kind: type = type(value)
+    return _is_lazy(kind) or fingerprint(value) is None
 
 
 class Replay:
@@ -214,7 +276,11 @@ def _look(
     while stack:
         each = stack.pop()
         kind: type = type(each)
-        if id(each) in visited or _is_fixed(kind):
+        if (
+            id(each) in visited
+            or _is_fixed(kind)
+            or (kind is FunctionType and not _is_closure(each))
+        ):
             continue
         if id(each) in common.ids and (used or common.use()):
             stack += () if used else common.others
@@ -245,10 +311,17 @@ def _is_fixed(kind: Any) -> bool:
     return issubclass(kind, _FIXED)
 
 
+def _is_closure(function: Any) -> bool:
+    return bool(function.__closure__) and not contents.has_name(function)
+
+
 def _members(value: Any) -> tuple[Any, ...] | None:
-    """Of a container or a plain instance. Keys, or slots, and their values alternate."""
+    """Of a container, a closure or a plain instance. Keys or slots alternate with their values."""
     if not isinstance(value, _CONTAINERS):
         kind: type = type(value)
+        if kind is FunctionType:  # a cell has one referent, unless it is empty
+            cells = enumerate(map(gc.get_referents, value.__closure__))
+            return tuple(chain.from_iterable((at, *held) for at, held in cells if held))
         if (slots := _slots_of(kind)) is None or not (slots or hasattr(value, "__dict__")):
             return None
         members = [*chain.from_iterable(getattr(value, "__dict__", {}).items())]
@@ -295,6 +368,9 @@ def _restore(owner: Any, saved: Any) -> None:
         owner[...] = _load(saved)
     elif isinstance(owner, bytearray):
         owner[:] = _load(saved)
+    elif type(owner) is FunctionType and owner.__closure__:
+        for at, value in zip(saved[::2], saved[1::2], strict=True):
+            owner.__closure__[at].cell_contents = value
     elif isinstance(owner, _CONTAINERS):
         held: Any = owner
         held.clear()

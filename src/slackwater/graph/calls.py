@@ -30,7 +30,7 @@ def compile_calls(
     moulds, encoder.share = encoder.moulds, share
 
     def step(name: str, values: Iterable[Any], names: Iterable[str], scope: Scope) -> EncodedStep:
-        call = encoder.call((function, *values), tuple(names), scope, together=len(calls) == 1)
+        call = encoder.call((function, *values), tuple(names), scope)
         return name, range(len(scope.positions)) if scope.positions else (), call
 
     for number, (key, arguments, keywords) in enumerate(calls, reserve(len(calls))):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from ctypes import addressof
 from typing import Any
 
@@ -18,7 +18,7 @@ from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import aliases, bags, deals, hazards, slices
-from slackwater.graph.annotations import assign_options
+from slackwater.graph.annotations import SUPPORTED, assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
 from slackwater.graph.encoding import (
@@ -37,7 +37,7 @@ from slackwater.graph.gathering import Gathering
 from slackwater.graph.grids import Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
-from slackwater.graph.marks import assign_marks
+from slackwater.graph.marks import assign_marks, is_marked
 from slackwater.graph.moulds import BLANK, OrderedChains, blank_node
 from slackwater.graph.nodes import name_of
 from slackwater.graph.ordering import Cycle, Sizes, just_in_time, order
@@ -97,7 +97,7 @@ def compile_graph(
             inlined = slices.inlined(topology, sizes, chunks, survey)
             topology = Topology(inlined, keys, known) if inlined else topology
         if of_kind(topology, Meeting):
-            plan = Plan(topology, survey)
+            plan = Plan(topology, survey, _stands_apart(topology, annotations or {}, by_key))
             topology, teams = Topology(plan.graph, keys, known), plan.teams
         choices, kinds = assign_options(topology, options, annotations or {}, by_key)
         choices, kinds, writers = assign_marks(topology, mark_in(annotations or {}), choices, kinds)
@@ -120,6 +120,15 @@ def compile_graph(
             survey,
             room,
         )
+
+
+def _stands_apart(
+    topology: Topology, everywhere: Mapping[str, Any], by_key: Annotations
+) -> Callable[[int], bool]:
+    """Whether a node has options of its own, which it would lose inside another task."""
+    varies = any(map(callable, everywhere.values()))
+    annotated = {key for name in SUPPORTED for key in by_key.get(name, ())}
+    return lambda at: varies or topology.keys[at] in annotated or is_marked(topology.nodes[at])
 
 
 def _sources(topology: Topology, last_nodes: Numbers, first_key: int) -> Any:
@@ -227,7 +236,7 @@ class Compiled:
     def batches(self) -> Iterator[Batch]:
         """If a task can't be pickled, this raises, and the caller must release what it holds."""
         filler = Filler(self._reserve)
-        encoder = Encoder(filler, self._topology.reader)
+        encoder = Encoder(filler, self._topology.reader, self._topology.data_by_key())
         resolve = self._resolver(encoder)
         total, first = len(self._last_nodes), self._first_key
         places = np.arange(total, dtype=np.int32)

@@ -5,8 +5,7 @@ from __future__ import annotations
 import pickle
 import zlib
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Hashable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Container, Hashable, Mapping, Sequence
 from contextvars import copy_context
 from functools import partial
 from itertools import chain
@@ -28,16 +27,15 @@ from slackwater.graph.moulds import Moulds
 from slackwater.graph.nodes import (
     ATOMS,
     FEW_ITEMS,
-    INERT,
     MEMO_ENTRIES,
     SUBGRAPH_ARGUMENTS,
     TRANSPARENT,
     Layout,
     Reader,
-    holds_no_object,
     is_fused,
     is_plain,
 )
+from slackwater.graph.tangles import Tangles, data_in
 from slackwater.program import (
     AFTER,
     CACHED,
@@ -53,7 +51,7 @@ from slackwater.program import (
     Expression,
 )
 from slackwater.protocol.clients import Options, TaskSpec
-from slackwater.serialization import loans, nans, serialize
+from slackwater.serialization import links, loans, nans, serialize
 from slackwater.serialization.class_news import catch_up
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
@@ -92,12 +90,13 @@ def _no_graph(scope: Scope, key: Hashable) -> Expression:
 class Scope:
     """The inputs of one task or subgraph, numbered in order of first use."""
 
-    __slots__ = ("positions", "resolve", "used")
+    __slots__ = ("loaded", "positions", "resolve", "used")
 
     def __init__(self, resolve: Resolve = _no_graph) -> None:
         self.positions: dict[Any, int] = {}
         self.used: dict[int, None] = {}  # by the current step
         self.resolve = resolve
+        self.loaded: dict[int, tuple[Expression, Any]] | None = None  # see `Encoder._sharing`
 
     def take(self, source: Any) -> Expression:
         positions = self.positions
@@ -109,12 +108,18 @@ class Scope:
 class Encoder:
     """Encodes the tasks of one submission. What they share is pickled only once."""
 
-    def __init__(self, filler: Filler, reader: Reader | None = None) -> None:
+    def __init__(
+        self,
+        filler: Filler,
+        reader: Reader | None = None,
+        constants: Mapping[Hashable, Any] | None = None,
+    ) -> None:
+        """`constants` has the data that a graph's tasks refer to by key."""
         self.filler = filler
         self.moulds = Moulds()
         self.share: Share | None = None
         self._numexpr = uses_numexpr()
-        self._reader = reader
+        self._reader, self._constants, self._tangles = reader, constants or {}, Tangles()
         self._naming = Naming()
         self.news_for = filler.bulletin.news_for if filler.bulletin else None
         self._cast_chains = native.builtin("cast_chains")
@@ -160,7 +165,10 @@ class Encoder:
     def add_mould(
         self, shape: bytes, group: str, blanks: list[EncodedStep], scope: Scope, example: list[Any]
     ) -> None:
-        self.moulds.add(shape, self._payload(blanks), scope.positions, group, example)
+        if scope.loaded is None:
+            self.moulds.add(shape, self._payload(blanks), scope.positions, group, example)
+        else:  # its blanks are not in the order of its arguments
+            self.moulds[shape] = None
 
     def _payload(self, steps: list[EncodedStep]) -> bytes:
         as_here = [(*step, False, True) for step in steps] if self._numexpr else steps
@@ -204,13 +212,50 @@ class Encoder:
 
     def step(self, key: Hashable, node: Any, scope: Scope) -> Expression:
         self._naming.step = key
-        return self.node(node, scope)
+        data = data_in(node, self._constants, [])
+        return self._sharing(data, partial(self.node, node), scope, self._constants)
+
+    def _sharing(
+        self,
+        data: Sequence[Any],
+        encode: Callable[[Scope], Expression],
+        scope: Scope,
+        constants: Container[Hashable] = (),
+    ) -> Expression:
+        """Encodes a call, in which an object that several of its `data` hold is still one object.
+
+        Those are loaded first, as values of a subgraph.
+        """
+        linked, repeated = self._tangles.find(data)
+        if not (linked or repeated):
+            return encode(scope)
+        outer: list[Expression] = []
+
+        def resolve(inner: Scope, key: Hashable) -> Expression:
+            if key in constants:
+                return scope.resolve(inner, key)
+            outer.append(scope.resolve(scope, key))
+            return inner.take((len(outer) - 1,))
+
+        inner = Scope(resolve)
+        steps = [self.value(each, inner) for each in repeated]
+        loaded: dict[int, Any] = {id(v): ((INPUT, -at), v) for at, v in enumerate(repeated, 1)}
+        if linked:
+            with self._naming:
+                parts = self._tangles.parts(linked, self.filler.batch.owners)
+            steps.append((CALL, (), *[self.value(each, inner) for each in (links.load, *parts)]))
+            take = CALL, (), self.value(getitem, inner), (INPUT, -len(steps))
+            loaded |= {id(each): ((*take, at), each) for at, each in enumerate(linked)}
+        inner.loaded, scope.loaded = loaded, {}
+        body = [(-at, each, ()) for at, each in enumerate([*steps, encode(inner)], 1)]
+        inputs = (scope.take(at) if type(at) is int else outer[at[0]] for at in inner.positions)
+        return SUBGRAPH, body, *inputs
 
     def node(self, node: Any, scope: Scope) -> Expression:
         """Encodes a node of a Dask graph, or one of its arguments."""
         kind = type(node)
         if kind is Task:
-            resolve, small, function = scope.resolve, self._small, node.func
+            resolve, small, function = scope.resolve, scope.loaded or self._small, node.func
             self._naming.task = node
             if entry := small.get(id(function)):
                 function = entry[0]
@@ -225,7 +270,6 @@ class Encoder:
                 arguments = (*node.args, *keywords.values())
             else:
                 parts, arguments = [CALL, (), function], node.args
-            others = 0
             for argument in arguments:
                 kind = type(argument)
                 if kind is TaskRef:
@@ -233,10 +277,9 @@ class Encoder:
                 elif kind in ATOMS:
                     parts.append(argument)
                 else:
-                    others += 1
                     entry = small.get(id(argument))
                     parts.append(entry[0] if entry else self.node(argument, scope))
-            return tuple(parts) if others < 2 else loading_once(parts, arguments)
+            return tuple(parts)
         if kind in TRANSPARENT:
             items = [self.node(argument, scope) for argument in node.args]
             return self._container(node.klass, items, scope)
@@ -253,7 +296,7 @@ class Encoder:
 
     def value(self, value: Any, scope: Scope, name: str = "", uses: int = 0) -> Expression:
         """Encodes plain data, in which only handles are replaced."""
-        if entry := self._small.get(id(value)):
+        if entry := (scope.loaded and scope.loaded.get(id(value))) or self._small.get(id(value)):
             return entry[0]
         kind = type(value)
         if is_plain(value):
@@ -288,27 +331,13 @@ class Encoder:
         self._futures[handle.id] = None
         return handle.as_reference()
 
-    def call(
-        self, values: Sequence[Any], keywords: tuple[str, ...], scope: Scope, together: bool
-    ) -> Expression:
-        """Encodes a function and its arguments, of which the last have `keywords`.
+    def call(self, values: Sequence[Any], keywords: tuple[str, ...], scope: Scope) -> Expression:
+        """Encodes a function and its arguments, of which the last have `keywords`."""
 
-        Pickled `together`, the arguments still share what they refer to, as a model and its
-        optimiser do. But then no other call can share an argument's pickle.
-        """
-        objects = [at for at, v in enumerate(values) if together and _may_share(v)]
-        if len(objects) > 1 and not all(holds_no_object(values[at]) for at in objects):
-            with suppress(BuriedHandle):
-                whole = self._serialised([values[at] for at in objects], scope, "", 0)
-                rest = [at for at in range(len(values)) if at not in objects]
-                take = CALL, (), self.value(getitem, scope), (INPUT, 0)
-                parts: dict[int, Expression] = {
-                    at: (*take, place) for place, at in enumerate(objects)
-                }
-                parts |= {at: (INPUT, place) for place, at in enumerate(rest, 1)}
-                body = [(-1, (CALL, keywords, *map(parts.get, range(len(values)))), ())]
-                return SUBGRAPH, body, whole, *[self.value(values[at], scope) for at in rest]
-        return loading_once([CALL, keywords, *[self.value(v, scope) for v in values]], values[1:])
+        def encode(scope: Scope) -> Expression:
+            return CALL, keywords, *[self.value(each, scope) for each in values]
+
+        return self._sharing(values, encode, scope)
 
     def _serialised(self, value: Any, scope: Scope, name: str, uses: int) -> Expression:
         with self._naming:
@@ -397,33 +426,17 @@ class Encoder:
         body = []
         for key, needs in layout.order.items():
             finished = {local[used] for used in needs if last_user[used] is key and used in local}
-            body.append((local[key], self.node(layout.graph[key], inner), tuple(finished)))
+            node = layout.graph[key]
+            step = self._sharing(data_in(node, {}, []), partial(self.node, node), inner)
+            body.append((local[key], step, tuple(finished)))
         return body, list(inner.positions)
 
 
-_STANDING_IN = GraphNode, TaskRef, Handle
 _REBUILDABLE = frozenset({list, tuple, set, frozenset, dict, OrderedDict})
 
 
 def _as_unused(handle: Handle) -> Any:
     return Handle, (handle.key, handle.id)
-
-
-def loading_once(call: Sequence[Expression], arguments: Sequence[Any]) -> Expression:
-    """A CALL, in which an object that is given twice is still one object."""
-    if len(set(map(id, arguments))) == len(arguments):
-        return tuple(call)
-    _, keywords, function, *parts = call
-    places: dict[int, int] = {}
-    distinct, inputs = [function], []
-    for argument, part in zip(arguments, parts, strict=True):
-        is_object = type(argument) not in INERT and not isinstance(argument, _STANDING_IN)
-        place = places.setdefault(id(argument), len(distinct)) if is_object else len(distinct)
-        distinct += [part] if place == len(distinct) else []
-        inputs.append((INPUT, place))
-    if len(distinct) > len(parts):
-        return tuple(call)
-    return SUBGRAPH, [(-1, (CALL, keywords, (INPUT, 0), *inputs), ())], *distinct
 
 
 def _are_keywords(value: dict[Any, Any]) -> bool:
@@ -435,13 +448,6 @@ def _are_keywords(value: dict[Any, Any]) -> bool:
 
 def _is_named_class(value: Any) -> bool:
     return type(value) is type and value.__module__ in ("builtins", "numpy")
-
-
-def _may_share(value: Any) -> bool:
-    """Whether it is an object that a task could change."""
-    if is_plain(value) or _is_function(value):
-        return False
-    return not isinstance(value, str | bytes | Handle)
 
 
 def _is_function(value: Any) -> bool:

@@ -7,7 +7,7 @@ with sources plus outputs.
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from functools import cache
 from typing import Any
 
@@ -28,14 +28,16 @@ MOST_INLINED = 4  # tasks between a section and a task that takes two exchanges'
 class Plan:
     """Rewrites a graph's declared exchanges as the cluster runs them. `graph` is the result."""
 
-    def __init__(self, topology: Topology, survey: Survey) -> None:
+    def __init__(
+        self, topology: Topology, survey: Survey, stands_apart: Callable[[int], bool]
+    ) -> None:
         self.graph = {
             key: node
             for key, node in zip(topology.keys, topology.nodes, strict=True)
             if node is not None
         }
         self.teams: dict[Hashable, Place] = {}  # where a source, or a section's user, should run
-        self._topology = topology
+        self._topology, self._stands_apart = topology, stands_apart
         self._starts, self._users = topology.edges.reversed().by_owner()
         self._input_counts = topology.edges.reversed().uses()
         self._is_output = np.isin(np.arange(len(topology.keys)), topology.outputs)
@@ -65,6 +67,8 @@ class Plan:
                     # The section's own user may also take a survey.
                     if self._input_counts[number := users[0]] > 1 and path:
                         paths[number].append((meeting, path))
+                        break
+                    if self._stands_apart(number):
                         break
                     path.append(number)
         pairs = {user: frozenset(meeting for meeting, _ in each) for user, each in paths.items()}

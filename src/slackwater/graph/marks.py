@@ -75,6 +75,11 @@ def assign_marks(
     return refined, numbers.astype(np.int32), writers
 
 
+def is_marked(node: Any) -> bool:
+    """Whether it calls a function that its user has marked."""
+    return bool(Marked.alive and _Search().task(node) & (_ONCE | _REPEATABLE))
+
+
 class _Search:
     """Remembers what it found in each object. The graph keeps those alive."""
 

@@ -70,6 +70,12 @@ class Topology:
         """Each key's number. A graph of plain calls does without it."""
         return dict(zip(self.keys, range(len(self.keys)), strict=True))
 
+    def data_by_key(self) -> dict[Hashable, Any]:
+        """The constants that are no handles, under their aliases too."""
+        data = {at: each for at, each in self.constants.items() if not isinstance(each, Handle)}
+        targets = ((at, int(self.target[at])) for at in chain(data, self.aliases if data else ()))
+        return {self.keys[at]: data[target] for at, target in targets if target in data}
+
     @property
     def functions(self) -> list[Any]:
         """The distinct ones that the graph calls."""

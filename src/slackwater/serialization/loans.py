@@ -25,6 +25,8 @@ from slackwater.serialization.canonical import Call
 from slackwater.serialization.values import Serialized, serialize
 from slackwater.system.imports import after_import
 
+Write = Callable[..., Serialized]
+
 MOST_SEARCHED = 10_000  # of the objects in a value, for paths
 LONGEST_PATH = 4096
 
@@ -84,14 +86,14 @@ def _may_be_path(value: Any) -> bool:
     )
 
 
-def lend(value: Any, data: Serialized, owners: list[Any]) -> Serialized:
-    """What to send for an argument that serialises as `data`.
+def lend(value: Any, data: Serialized, owners: list[Any], write: Write = serialize) -> Serialized:
+    """What to send for an argument that `write` serialises as `data`.
 
     Adds to `owners` the objects in it that must stay alive, or their files would go.
     """
     if not (kinds := {each for each in data.kinds if has_del(each) or each is weakref.finalize}):
         return data
-    data, found = _as_loan(value, lambda each: type(each) in kinds)
+    data, found = _as_loan(value, lambda each: type(each) in kinds, write)
     pending = [each.peek() if type(each) is weakref.finalize else [each] for each in found]
     owners += [each[0] for each in pending if each and named_paths(each[:1])]
     return data
@@ -106,7 +108,9 @@ def pass_on(value: Any, data: Serialized) -> Serialized:
     return loan if found else data
 
 
-def _as_loan(value: Any, is_lent: Callable[[Any], bool]) -> tuple[Serialized, list[Any]]:
+def _as_loan(
+    value: Any, is_lent: Callable[[Any], bool], write: Write = serialize
+) -> tuple[Serialized, list[Any]]:
     found: dict[int, Any] = {}
     numbered: dict[int, Any] = {}  # is pickled after the value, and so is full by then
 
@@ -115,7 +119,7 @@ def _as_loan(value: Any, is_lent: Callable[[Any], bool]) -> tuple[Serialized, li
             found[id(each)] = numbered[len(numbered)] = each
         return NotImplemented
 
-    data, lent = serialize(Call(borrow, (value, numbered)), first=note), list(found.values())
+    data, lent = write(Call(borrow, (value, numbered)), first=note), list(found.values())
     found.clear()  # a pickler may be in a cycle
     numbered.clear()
     return data, lent

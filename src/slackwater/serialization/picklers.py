@@ -27,6 +27,7 @@ class Output:
     repeats_objects = False  # an object is pickled again each time that it is met
     names_nans = False
     met: list[Any] | None = None  # is given every object, if they are sorted
+    elsewhere: Callable[[int], int | None] | None = None  # see `values.serialize_among`
     has_ids = False  # some set or NaN has been written as a persistent id
     leave_to_pickle: Callable[[type], None]  # says that `reduce` need see no more of this type
 
@@ -135,6 +136,8 @@ def _attempt(kind: Any, value: Any, output: _Output, sort: bool) -> _Output:
         pickler.persistent_id = native.for_sets_and_nans(
             functools.partial(_id_of, output, {}), output.met
         )
+    if output.elsewhere:
+        pickler.persistent_id = functools.partial(_number_or_id, output, pickler.persistent_id)
     pickler.reducer_override = native.unless_usual(pickler.reduce, usual)
     try:
         pickler.dump(value)
@@ -147,6 +150,10 @@ def _note_usual(usual: dict[type, bool], may_be_of_main: bool, kind: type) -> No
     if not issubclass(kind, _DEFINITIONS):
         has_no_module = kind.__module__ in ("datetime", "numpy") and not kind.__dictoffset__
         usual[kind] = may_be_of_main or has_no_module
+
+
+def _number_or_id(output: Any, id_of: native.Hook, value: Any) -> Any:
+    return id_of(value) if (number := output.elsewhere(id(value))) is None else number
 
 
 def _id_of(output: Output, met: dict[int, tuple[Any, Any]], value: Any) -> Any:

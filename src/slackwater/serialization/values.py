@@ -22,6 +22,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from slackwater.config.limits import KIB
 from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
+    attributes,
     canonical,
     cells,
     classes,
@@ -29,6 +30,8 @@ from slackwater.serialization import (
     nans,
     native,
     numbers,
+    overlaps,
+    owners,
     records,
     sentinels,
     set_tables,
@@ -145,7 +148,7 @@ def _as_records(value: Any, dense: bool) -> Serialized | None:
         return output
 
     try:
-        output = dump(written.rest, start, True)
+        output = _dump_whole(written.rest, start)
     finally:
         written.met.clear()  # which is in a cycle
     if written.is_tangled:
@@ -157,15 +160,40 @@ def _as_records(value: Any, dense: bool) -> Serialized | None:
     return result
 
 
-def _pickled(value: Any, dense: bool = False, first: canonical.Reducer | None = None) -> Serialized:
+def _dump_whole(value: Any, start: Callable[[], _Storing]) -> _Storing:
+    """Pickles it again if some of its arrays turn out to share memory."""
+
+    def again() -> _Storing:
+        (output := start()).hosts = hosts
+        return output
+
+    output = dump(value, start, True)
+    arrays = [each for each in output.met_arrays if id(each) not in output.owners.arrays]
+    return dump(value, again, True) if (hosts := overlaps.hosts_of(arrays)) else output
+
+
+def serialize_among(
+    value: Any, elsewhere: Callable[[int], int | None], first: canonical.Reducer | None = None
+) -> Serialized:
+    """An object whose id has a number `elsewhere` is left out, and that is its persistent id."""
+    return _pickled(value, False, first, elsewhere)
+
+
+def _pickled(
+    value: Any,
+    dense: bool = False,
+    first: canonical.Reducer | None = None,
+    elsewhere: Callable[[int], int | None] | None = None,
+) -> Serialized:
     chunks: list[Any] = []
 
     def start() -> _Storing:
         chunks.clear()
-        return _Storing(chunks.append, dense, first=first)
+        (output := _Storing(chunks.append, dense, first=first)).elsewhere = elsewhere
+        return output
 
     looks_first = is_of_a_release()
-    output = dump(value, start, not looks_first)
+    output = dump(value, start) if looks_first else _dump_whole(value, start)
     has_sets = sets.may_be_in(chunks)
     sort = output.has_ids or has_sets or _has_nans(chunks)
     if sort and looks_first:
@@ -288,12 +316,17 @@ def fingerprint(value: Any) -> int | None:
         return None
 
 
+def _can_be_pickled(value: Any) -> bool:
+    return fingerprint(value) is not None
+
+
 def _digest(value: Any, sort: bool = False, masked: canonical.Reducer | None = None) -> int:
     digest = xxh3_64()
 
     def start() -> _Storing:
         digest.reset()
-        return _Storing(digest.update, False, masked)
+        (output := _Storing(digest.update, False, masked)).mends_pickles = False
+        return output
 
     for buffer in dump(value, start, sort).buffers:
         for part in buffer:
@@ -392,6 +425,11 @@ class _Storing(Output):
         self.names_nans = not self._is_former
         self._is_first = self._is_former and in_first_way.get()
         self._arrays: dict[int, list[memoryview]] = {}  # by the id of the buffer that stands in
+        self.mends_pickles = not is_of_a_release()  # see `attributes` and `owners`
+        self.owners = owners.Owners()
+        self.met_arrays: list[Any] = []
+        self.hosts: list[overlaps.Host] = []
+        self._cores: set[int] = set()  # the ids of the arrays that stand in for views
 
     def write(self, data: Any) -> None:
         self._write(data)
@@ -419,9 +457,15 @@ class _Storing(Output):
             self.has_former_meaning, reducer = True, self._masked
         if self._is_former and reducer is canonical.reduce_block:
             reducer = None
-        if reducer is None and self._first is None:
+        role = owners.role_of(kind) if self.mends_pickles else None
+        if role and (reduced := self.owners.reduce(value, role)) is not NotImplemented:
+            return reduced
+        lacks_attributes = self.mends_pickles and attributes.are_left_out(kind)
+        if reducer is None and self._first is None and not (role or lacks_attributes):
             self.leave_to_pickle(kind)
         reduced = NotImplemented if reducer is None else reducer(value)
+        if lacks_attributes:
+            reduced = attributes.added_to(reduced, value, _can_be_pickled)
         return usual(value) if reduced is NotImplemented else reduced
 
     def _buffer_of(self, parts: list[memoryview]) -> pickle.PickleBuffer:
@@ -436,14 +480,28 @@ class _Storing(Output):
         data = self._buffer_of([*(part for run in runs for part in (run, gap)), gap])
         return canonical.Call(type(rows), ((rows.size + len(rows) + 1,), code, data, 0, None))
 
-    def _reduce_array(self, array: Any) -> Any:
+    def _reduce_view(self, array: Any) -> Any:
         reduced = NotImplemented
         if not (self._is_former or self._dense or array.flags.c_contiguous):
             reduced = views.reduce_view(array, self._spaced)
         if reduced is NotImplemented and array.nbytes > _IN_BAND_BYTES and not all(array.strides):
             reduced = NotImplemented if self._is_first else views.reduce_broadcast(array)
         if reduced is not NotImplemented:
-            return reduced
+            self._cores.add(id(views.core_in(reduced)))
+        return reduced
+
+    def _reduce_shared(self, array: Any) -> Any:
+        if self._dense or id(array) in self._cores or id(array) in self.owners.arrays:
+            return NotImplemented
+        self.met_arrays.append(array)
+        if not self.hosts:
+            return NotImplemented
+        return overlaps.reduce(array, dtype_code(array.dtype) or array.dtype, self.hosts)
+
+    def _reduce_array(self, array: Any) -> Any:
+        for reducer in (self._reduce_shared, self._reduce_view):
+            if (reduced := reducer(array)) is not NotImplemented:
+                return reduced
         if array.dtype.hasobject and not is_of_a_release():
             return cells.reduce(array)
         if array.dtype.hasobject or not array.dtype.itemsize:

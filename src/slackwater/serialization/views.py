@@ -100,3 +100,9 @@ def reduce_broadcast(array: Any) -> Any:
     if core.size == array.size:
         return NotImplemented
     return np.ndarray.copy, (Call(np.broadcast_to, (core, array.shape)),)
+
+
+def core_in(reduced: Any) -> Any:
+    """The array that `reduce_view` or `reduce_broadcast` stores in place of a view."""
+    core = reduced[1][0]
+    return core if reduced[0] is load_view else core.__reduce__()[1][0]

@@ -101,6 +101,8 @@ def _attributes(part: Any) -> list[tuple[str, Any]]:
     own = list(getattr(part, "__dict__", {}).items())
     if hasattr(type(part), "setflags"):  # NumPy's arrays
         own.append(("writeable", part.flags.writeable))
+        if hasattr(part, "shrink_mask"):  # NumPy's pickle fills in an absent mask
+            own.append(("has a mask", is_array(part._mask)))
     return [(name, type(each) in SCALARS and each) for name, each in own if name != "_cache"]
 
 

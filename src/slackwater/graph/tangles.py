@@ -1,0 +1,144 @@
+"""Finds the data of one call that must be loaded together, because it has objects in common."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from types import FunctionType, MethodType
+from typing import Any
+
+from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+
+from slackwater.dask_compat.expansion.templates import Template
+from slackwater.graph import hazards
+from slackwater.graph.batch import Handle
+from slackwater.graph.nodes import (
+    ATOMS,
+    MEMO_ENTRIES,
+    SUBGRAPH_ARGUMENTS,
+    TRANSPARENT,
+    holds_no_object,
+    is_fused,
+    is_plain,
+)
+from slackwater.serialization import links, loans
+from slackwater.serialization.links import Census
+from slackwater.serialization.values import goes_by_name, serialize_among
+
+_HOLDERS = tuple, frozenset, FunctionType, MethodType, type(len)
+
+
+def data_in(node: Any, constants: Mapping[Hashable, Any], found: list[Any]) -> list[Any]:
+    """Adds a task's functions and arguments, with those of the tasks that are nested in it."""
+    if (kind := type(node)) in TRANSPARENT:
+        is_subgraph = is_fused(node)
+        if not is_subgraph and type(node.func) is not Template:
+            found.append(node.func)
+        for each in (*node.args[SUBGRAPH_ARGUMENTS * is_subgraph :], *node.kwargs.values()):
+            if type(each) not in ATOMS and (constants or type(each) is not TaskRef):
+                data_in(each, constants, found)
+    elif kind is DataNode:
+        found.append(node.value)
+    elif isinstance(node, Alias | TaskRef):
+        found.append(constants.get(node.target if isinstance(node, Alias) else node.key))
+    else:
+        found.append(node)
+    return found
+
+
+@dataclass(slots=True)
+class _Part:
+    sent: Any  # an argument of `links.load`
+    numbers: dict[int, int]  # of the objects in its table, by their ids
+    before: _Part | None
+    end: int  # of the numbers so far
+
+    def number_of(self, id: int) -> int | None:
+        part: _Part | None = self
+        while part is not None and id not in part.numbers:
+            part = part.before
+        return None if part is None else part.numbers[id]
+
+
+class Tangles:
+    """Remembers what it has found of the values that many calls of one submission take."""
+
+    def __init__(self) -> None:
+        self._censuses: dict[int, tuple[Census, Any]] = {}
+        self._parts: dict[tuple[Census, ...], _Part] = {}
+
+    def find(self, data: Iterable[Any]) -> tuple[list[Any], list[Any]]:
+        """The values that share objects, largest first, and the others that are given twice."""
+        given = list(filter(_may_share, data))
+        if len(given) < 2:
+            return [], []
+        distinct, uses = {id(each): each for each in given}, Counter(map(id, given))
+        linked = self._sharing(list(distinct.values()))
+        for each in linked:
+            del distinct[id(each)]
+        twice = (each for number, each in distinct.items() if uses[number] > 1)
+        return linked, [each for each in twice if _has_identity(each) or self._census(each).objects]
+
+    def parts(self, linked: list[Any], owners: list[Any]) -> list[Any]:
+        """The arguments for `links.load`. `owners` is as for `loans.lend`."""
+        sent, before = [], None
+        key: tuple[Census, ...] = ()
+        for census in map(self._census, linked):
+            key += (census,)
+            before = self._parts.pop(key, None) or _part(census, before, owners)
+            _remember(self._parts, key, before)
+            sent.append(before.sent)
+        return sent
+
+    def _sharing(self, values: list[Any]) -> list[Any]:
+        values = [v for v in values if type(v) is not FunctionType or self._census(v).objects]
+        if len(values) < 2 or all(map(holds_no_object, values)):
+            return []
+        censuses = {self._census(each): each for each in values}
+        *others, most = sorted(censuses, key=lambda each: len(each.objects))  # which is not walked
+        uses = Counter(chain.from_iterable(each.ids for each in others))
+        common = {number for number, count in uses.items() if count > 1 or number in most.ids}
+        sharing = (each for each in censuses if not common.isdisjoint(each.ids))
+        return [censuses[each] for each in sorted(sharing, key=lambda each: -each.size)]
+
+    def _census(self, value: Any) -> Census:
+        if (entry := self._censuses.pop(id(value), None)) is None:
+            sent = hazards.guarded(value)
+            try:
+                entry = links.census(sent), value
+            except Exception:  # it holds a future, or the encoder will say what is wrong with it
+                entry = Census(sent, [], 0), value
+        _remember(self._censuses, id(value), entry)
+        return entry[0]
+
+
+def _remember(memo: dict[Any, Any], key: Any, entry: Any) -> None:
+    memo[key] = entry
+    if len(memo) > MEMO_ENTRIES:
+        for oldest in list(memo)[: MEMO_ENTRIES // 2]:
+            del memo[oldest]
+
+
+def _part(census: Census, before: _Part | None, owners: list[Any]) -> _Part:
+    table = [each for each in census.lasting if not before or before.number_of(id(each)) is None]
+    sent: Any = census.value, table
+    if before is not None:
+        write = partial(serialize_among, elsewhere=before.number_of)
+        sent = loans.lend(sent, write(sent), owners, write).tobytes()
+    start = before.end if before else 0
+    numbers = {id(each): number for number, each in enumerate(table, start)}
+    return _Part(sent, numbers, before, start + len(table))
+
+
+def _has_identity(value: Any) -> bool:
+    kind: type = type(value)
+    return links.has_identity(kind)
+
+
+def _may_share(value: Any) -> bool:
+    if isinstance(value, _HOLDERS):
+        return not (is_plain(value) or goes_by_name(value))
+    return _has_identity(value) and not isinstance(value, Handle | GraphNode | TaskRef)

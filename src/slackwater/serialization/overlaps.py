@@ -1,0 +1,83 @@
+"""Stores the arrays of one value that share memory as views of one buffer, so that they still do.
+
+A *host* is a stretch of memory that some of the value's arrays cover with no gap. So it holds
+nothing that is not part of the value.
+"""
+
+from __future__ import annotations
+
+from bisect import bisect_right
+from collections import Counter
+from dataclasses import dataclass
+from operator import attrgetter
+from typing import Any
+
+from slackwater.serialization import canonical, views
+
+
+@dataclass(slots=True, eq=False)
+class Host:
+    start: int  # addresses
+    stop: int
+    data: Any  # an array that starts there; in the end, all its bytes
+
+
+def hosts_of(arrays: list[Any]) -> list[Host]:
+    """Those that hold several of the arrays, in order."""
+    if len(arrays) < 2 or all(each.base is None for each in arrays):
+        return []
+    from numpy.lib.stride_tricks import as_strided
+
+    spans = [Host(*_bounds(each), each) for each in arrays if _is_bytes(each)]
+    hosts: list[Host] = []
+    for each in sorted(spans, key=attrgetter("start")):
+        if not each.data.flags.forc:
+            continue
+        if hosts and each.start < hosts[-1].stop:
+            hosts[-1].stop = max(hosts[-1].stop, each.stop)
+        else:
+            hosts.append(Host(each.start, each.stop, each.data))
+    guests = Counter(_around(hosts, each.start, each.stop) for each in spans)
+    hosts = [each for each in hosts if guests[each] > 1]
+    for each in hosts:
+        each.data = as_strided(each.data.ravel("K").view("B"), [each.stop - each.start], [1])
+    return hosts
+
+
+def reduce(array: Any, dtype: Any, hosts: list[Host]) -> Any:
+    """NotImplemented unless it lies in a host."""
+    host = _around(hosts, *_bounds(array)) if _is_bytes(array) else None
+    if host is None or host.data is array:
+        return NotImplemented
+    writeable = (
+        array.flags.writeable or array.size < 2 or views.core_of(array).items.size == array.size
+    )
+    offset = array.ctypes.data - host.start
+    return load, (writeable, array.shape, dtype, host.data, offset, array.strides)
+
+
+def load(writeable: bool, *layout: Any) -> Any:
+    """Stored results name this function."""
+    import numpy as np
+
+    view = np.ndarray(*layout)
+    view.flags.writeable &= writeable
+    return view
+
+
+def _is_bytes(array: Any) -> bool:
+    return bool(array.nbytes and not (array.dtype.hasobject or canonical.is_padded(array.dtype)))
+
+
+def _bounds(array: Any) -> tuple[int, int]:
+    start = array.ctypes.data
+    if array.flags.forc:
+        return start, start + array.nbytes
+    reaches = [(n - 1) * step for n, step in zip(array.shape, array.strides, strict=True)]
+    start += sum(each for each in reaches if each < 0)
+    return start, start + sum(map(abs, reaches)) + array.itemsize
+
+
+def _around(hosts: list[Host], start: int, stop: int) -> Host | None:
+    at = bisect_right(hosts, start, key=attrgetter("start"))
+    return hosts[at - 1] if at and stop <= hosts[at - 1].stop else None
