@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING
 from simulator.clock import Violation
 from simulator.work import checksum_of
 from slackwater.core.scheduler import chores as slices
+from slackwater.core.scheduler.again.descent import DISPUTED
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
@@ -166,6 +167,9 @@ class SchedulerWatch:
         self._orphaned: list[tuple[records.Result, int, records.Worker]] = []
         self._strike = cluster.strike
         cluster.strike = self._judge_strike  # type: ignore[method-assign]
+        self._given_up: list[records.Result] = []  # with any copies that are away, or in the store
+        self._strike_all = cluster.strike_all
+        cluster.strike_all = self._judge_strike_all  # type: ignore[method-assign]
         self._discard = cluster.discard
         cluster.discard = self._judge_discard  # type: ignore[method-assign]
 
@@ -201,6 +205,9 @@ class SchedulerWatch:
         for result, checksum, worker in self._orphaned:
             if result.checksum == checksum:  # or else a new generation has taken its place
                 raise Violation(f"promise 1: {worker.name} dropped the last copy of {result.name}")
+        while self._given_up:
+            if (result := self._given_up.pop()).checksum == DISPUTED:
+                raise Violation(f"promise 1: a dispute deleted {result.name}, which is held")
         self._orphaned.clear()
         self._vouched.clear()
 
@@ -247,6 +254,11 @@ class SchedulerWatch:
             if not (is_stored or any(self._stands_in(result.key, *other) for other in others)):
                 self._orphaned.append((result, result.checksum, worker))
         self._strike(result, worker)
+
+    def _judge_strike_all(self, result: records.Result) -> None:
+        if result.holds and result.checksum:
+            self._given_up.append(result)
+        self._strike_all(result)
 
     def _judge_discard(self, worker: records.Worker, key: int, copy: int) -> None:
         if self._cluster.recovering:

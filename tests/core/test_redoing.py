@@ -72,7 +72,7 @@ def test_a_held_result_is_not_replaced_though_nobody_has_read_it():
 
 
 @pytest.mark.parametrize("is_back_first", [False, True])
-def test_an_original_never_counts_once_a_differing_run_has_written(is_back_first):
+def test_an_original_is_kept_but_withheld_once_a_differing_run_has_written(is_back_first):
     rig = Rig("a")
     original = copy_of(model := rig.made(checksum=FIRST))
     rig.join("b")
@@ -82,7 +82,7 @@ def test_an_original_never_counts_once_a_differing_run_has_written(is_back_first
     rig.finish(model, SECOND, had_effect=True)
     if not is_back_first:
         rig.join("a", holding=[original])
-    assert (model.error.cause, holders(model)) == (Cause.DIVERGED, set())
+    assert (model.error.cause, holders(model)) == (Cause.DIVERGED, {"a"})
 
 
 def test_a_second_run_is_fenced_once_a_writer_has_followed_the_first():

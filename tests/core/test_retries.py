@@ -1,5 +1,6 @@
 """A client takes back failures, or gives up all its work."""
 
+import pytest
 from core.desk import Desk
 from core.graph_rig import Rig
 
@@ -49,6 +50,45 @@ def test_what_was_cancelled_stays_so_and_is_reported_again():
     ann.change(clients.Cancel, [key])
     ann.change(clients.Retry, [key])
     assert [each.failure.cause for each in ann.heard(clients.Failed)] == [Cause.CANCELLED] * 2
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_task_that_was_cancelled_after_it_failed_is_not_revived(restarts):
+    desk, ann, (root, cancelled, other) = failed_chain()
+    ann.change(clients.Cancel, [cancelled])
+    desk.wait(0.2)
+    if restarts:
+        desk = desk.restarted()
+        ann = desk.client(1)
+        desk.wait(1.5)
+    ann.change(clients.Retry, [root])
+    assert errors(desk, [root, other]) == [None] * 2
+    assert desk.cluster.result(cancelled).error.cause is Cause.CANCELLED
+
+
+def test_one_retry_takes_back_failures_that_came_after_the_jobs_own():
+    desk = Desk()
+    desk.worker("a", slots=2)
+    ann = desk.client(1)
+    loads = [ann.spec(), ann.spec()]
+    sums = [ann.spec([each.key]) for each in loads]
+    total = ann.spec([each.key for each in sums])
+    ann.change(clients.Submit, 1, "job", 5, ["group"], [*loads, *sums, total], [total.key])
+    for load in loads:
+        desk.handle(WorkerSpoke("a", [workers.Erred(load.key, Failure(Cause.RAISED, "OSError"))]))
+        desk.wait(0.2)
+    ann.change(clients.Retry, [total.key])
+    assert errors(desk, [each.key for each in (*loads, total)]) == [None] * 3
+
+
+def test_a_reader_does_not_start_another_users_task_again():
+    desk, _, chain = failed_chain()
+    bob = desk.client(2, "bob")
+    desk.cluster.sessions[2].operator = False
+    bob.change(clients.Want, chain)
+    bob.change(clients.Retry, chain)
+    assert len(desk.heard("a", workers.Run)) == 1
+    assert all(errors(desk, chain))
 
 
 def test_a_reset_stops_the_callers_tasks_and_nothing_else():

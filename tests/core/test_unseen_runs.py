@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Cause
+from slackwater.protocol.base import Cause, Output
 from tests.core.desk import Desk
 
 
@@ -71,7 +71,7 @@ def test_a_writers_second_run_is_journalled_before_it_is_sent():
     assert [each.key for each in desk.heard("b", workers.Run)] == [key]
 
 
-def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwise():
+def test_a_held_result_stands_with_a_warning_beside_files_that_were_written_again_otherwise():
     desk = Desk()
     desk.worker("a")
     client = desk.client(1)
@@ -86,7 +86,9 @@ def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwis
     client.say(clients.Collect(99, [summary]))
     desk.wait(1)
     (reply,) = client.heard(clients.Collected)
-    assert reply.failure is not None and reply.failure.cause is Cause.DIVERGED
+    assert [(each.checksum, each.source) for each in reply.values] == [(78, "a:1")]
+    assert [each.stream for each in client.heard(Output)] == ["warning"]
+    assert desk.cluster.result(write).error.cause is Cause.DIVERGED
 
 
 def _cleared_twice(through_large=False):

@@ -2,22 +2,26 @@
 
 import pytest
 
+from simulator import Violation
 from simulator.faults import Faults
+from simulator.outside import Place, Upload
 from simulator.store import URL, Store
 from simulator.work import Habits
 from simulator.world import Pace, World
 from slackwater.config.limits import MIB
 from slackwater.config.settings import SchedulerSettings
+from slackwater.core.scheduler.again import generations
 from slackwater.protocol.base import Cause
-from slackwater.protocol.clients import Publish, Unpublish
+from slackwater.protocol.clients import Contain, Publish, Unpublish
 
 
-def run(program):
+def run(program, deed=None):
     world = World(1, SchedulerSettings(store=URL), Pace(scheduler_tick=0.125))
     world.add_worker("a")
 
     def user(client):
         task = client.task("draw", size=40 * MIB, habits=Habits(unstable=True))
+        task.deed = deed
         client.submit([task], want=[task])
         yield from client.collect([task])
         client.change(Publish(0, "draw", [task.key], b"", True))
@@ -64,6 +68,74 @@ def test_a_long_outage_is_named_and_its_failure_is_taken_back():
         yield from client.sleep(150)
         assert (yield from client.collect([task])) is None
 
+    run(program)
+
+
+def test_a_task_with_an_effect_does_not_run_again_for_an_outage():
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        written = dict(place.entries)
+        world.store.fail(100)
+        assert (yield from client.collect([task])) is None
+        assert place.entries == written
+
+    run(program, Upload(place := Place()))
+
+
+def need_a_changed_source_again(world, client, source):
+    part, report = (client.task(name, [source], 40 * MIB) for name in ("part", "report"))
+    client.submit([part, report], want=[part, report])
+    client.change(Publish(0, "draw", [part.key], b"", True))
+    client.release([source])
+    yield from client.wait([part, report])
+    yield from client.sleep(5)
+    Faults(world).crash("a", 0.1)
+    yield from client.sleep(1)
+    assert (yield from client.collect([report])).cause is Cause.DIVERGED
+    assert (yield from client.collect([part])) is None
+
+
+def test_a_dataset_outlasts_a_second_run_of_its_source(monkeypatch):
+    run(need_a_changed_source_again, Upload(Place()))
+    monkeypatch.setattr(generations, "_is_held", lambda _: False)
+    with pytest.raises(Violation, match="which is held"):
+        run(need_a_changed_source_again, Upload(Place()))
+
+
+def test_the_futures_in_a_published_value_are_stored_too():
+    def program(world, client, task):
+        client.submit([inner := client.task("inner", size=MIB)], want=[inner])
+        client.change(Contain(0, task.key, [inner.key]))
+        yield from client.sleep(5)
+        assert len(world.store.objects) == 2
+
+    run(program)
+
+
+def test_what_a_copy_of_the_store_lacks_is_written_again():
+    def program(world, client, task):
+        yield from client.sleep(5)
+        world.store.harm(1.0, removes=True)
+        world.settings = SchedulerSettings(store=f"{URL}-copy")
+        Faults(world).crash("scheduler", 1)
+        yield from client.sleep(15)
+        assert list(world.store.objects.values()) == [True]
+
+    run(program)
+
+
+def test_a_failed_write_is_tried_again_where_missing_objects_are_forbidden(monkeypatch):
+    def end(store, errand, answer, as_usual=Store._end):
+        if errand.verb == "check" and errand.object.name not in store.objects:
+            return answer("403", False)
+        return as_usual(store, errand, answer)
+
+    def program(world, client, task):
+        world.store.fail(3)
+        yield from client.sleep(15)
+        assert list(world.store.objects.values()) == [True]
+
+    monkeypatch.setattr(Store, "_end", end)
     run(program)
 
 

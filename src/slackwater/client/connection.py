@@ -199,6 +199,7 @@ class Connection(MaybeAsynchronous):
         leases = [usable(f, session) for f in found if not f.cancelled()]
         text = ": ".join(filter(None, ["the task was cancelled", reason, msg]))
         for piece in pieces([lease.hold.id for lease in leases]):
+            session.holds.revive(piece)  # so that a failed one is cancelled too
             session.holds.end(piece, Failure(Cause.CANCELLED, text))
             session.commit(Cancel(UNNUMBERED, piece))
 

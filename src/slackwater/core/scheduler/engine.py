@@ -113,7 +113,9 @@ class Engine:
         self.claims = claims = Claims(
             cluster, states, lifecycle, failures, generations, transfers, keeping.precedence
         )
-        self.storing = storing = Storing(cluster, arbiter, claims, failures.absences)
+        self.storing = storing = Storing(
+            cluster, arbiter, claims, failures.absences, forgetting.contents
+        )
         self.draws = draws = Draws(cluster, facts, failures)
         self.recovery = Recovery(
             cluster,

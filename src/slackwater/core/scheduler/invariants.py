@@ -8,6 +8,7 @@ from __future__ import annotations
 from collections import Counter
 
 from slackwater.core.scheduler import tuning
+from slackwater.core.scheduler.again.withheld import is_withheld
 from slackwater.core.state.attempts import NOTING, SENT, STOPPED, STOPPING, STRAY
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
@@ -42,6 +43,8 @@ def validate(cluster: Cluster, owned_waits: list[tuple[int, Wait]]) -> None:
     for result in results:
         assert result.children == children[result], f"{result} miscounts its dependents"
         held = result.holds if result.cancelled is None else 0
+        if is_withheld(result):  # its one reference outlasts its holds by a cycle
+            held = int(bool(result.holds) or result.refs > users[result])
         assert result.refs == held + users[result], f"{result} miscounts who needs it"
         _check_result(cluster, result)
     active = Counter(task.group for task in tasks if task.active)

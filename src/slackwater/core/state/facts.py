@@ -24,7 +24,7 @@ class Fact(IntEnum):
     DELIVERED = 5
     FAILED = 6
     COPIES = 7  # that a user asked for
-    CANCELLED = 8
+    CANCELLED = 8  # or withheld, which 0 takes back
     CLEARED = 9  # its failure is taken back
     MEANING = 10  # a digest of its value, whatever its bytes
     EQUIVALENT = 11  # an earlier checksum with the same meaning
@@ -60,6 +60,8 @@ class Begun(IntEnum):
     NOT = 0
     BEFORE_UPGRADE = -1  # under a release that kept no record of where it was sent
     SINCE_BACKUP = -2
+    AWAITS_USER = -3  # the same, of a task that is not `once`: see `Restored`
+    RESUMED = -4
 
 
 def process_mark(process: int) -> int:
@@ -143,6 +145,8 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             cluster.remaking[task.key] = value
         else:
             cluster.remaking.pop(task.key, None)
+    elif fact == Fact.CANCELLED:
+        result.cancelled = None
     elif fact == Fact.CLEARED:
         task.failure = None
         _take_back_error(cluster, task.group.job)

@@ -2,7 +2,8 @@
 
 A result's *generation* is its checksum. A lost result may be recomputed as other bytes. Unless they
 have the same meaning, all that was made from the old generation is redone. If a user has, holds
-or has written from any of that, the new generation is refused instead.
+or has written from any of that, the new generation is refused instead. No new generation is a
+reason to delete a result that is held: see `Generations._dispute`.
 """
 
 from __future__ import annotations
@@ -14,6 +15,7 @@ from slackwater.core.scheduler.again.descent import (
     is_for_its_only_taker,
     too_late,
 )
+from slackwater.core.scheduler.again.withheld import Withheld
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -21,13 +23,20 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
-from slackwater.protocol.base import basis_of
+from slackwater.protocol.base import Output, basis_of
 
 _CHECKSUM = int(Fact.CHECKSUM)
 
 
 @native
 def made_from_current_inputs(task: Task, basis: int, /) -> bool: ...
+
+
+def _is_held(task: Task) -> bool:
+    """An exchange's results are only ways to read its blocks, so they hold those."""
+    exchanges = (each for each in task.result.dependents or () if each.exchange is not None)
+    results = (result for each in (task, *exchanges) for result in each.results)
+    return bool(task.result.checksum) and any(result.holds for result in results)
 
 
 class Generations:
@@ -46,6 +55,7 @@ class Generations:
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
+        self.withheld = Withheld(facts, states, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
 
     def accept(self, task: Task, checksum: int, meaning: int = 0, wrote: bool = False) -> bool:
@@ -78,18 +88,33 @@ class Generations:
 
     def refuse(self, task: Task, wrote: bool) -> None:
         """Its second run differed, and does not count. If that run `wrote`, the original would
-        disagree with what is written, so it never counts again, nor does what no user has read."""
+        disagree with what is written, as would all that was lost with it and that no user has read.
+        """
         if wrote:
-            derived = derived_from([task.result], undisputed=True)
-            for each in (
-                task,
-                *(each for each in derived if each.made and not each.result.delivered),
-            ):
-                self._states.recall(each, stop=False)
-                self._failures.condemn(each, diverged())
-                self._facts.record(each.result, _CHECKSUM, DISPUTED)
-        else:
-            self._failures.fail(task, diverged())
+            derived = [each for each in derived_from([task.result], undisputed=True) if each.made]
+            standing = dict.fromkeys(e for e in derived if e.result.ready and _is_held(e))
+            self._dispute(
+                [task, *(e for e in derived if not (e in standing or e.result.delivered))]
+            )
+            text = (
+                f"UserWarning: {task.name} has side effects, and came out differently when it ran "
+                "again. The results that you hold are from its first run, but anything that it "
+                "wrote may be from the second"
+            )
+            for session in dict.fromkeys(each.group.session for each in standing):
+                self._cluster.reply(session, Output(task.key, "warning", text))
+        self._failures.fail(task, diverged())
+
+    def _dispute(self, tasks: list[Task], stop: bool = False) -> None:
+        """Another version has got out, so none of these may be used. The held ones are kept."""
+        for task in tasks:
+            self._states.recall(task, stop=stop)
+            if _is_held(task):
+                for result in task.results:
+                    self.withheld.add(result)
+            else:
+                self._failures.condemn(task, diverged())
+                self._facts.record(task.result, _CHECKSUM, DISPUTED)
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:
         """A running exchange's results are ready, with these sizes and no holders."""
@@ -125,10 +150,7 @@ class Generations:
         if not result.checksum:
             self._facts.record(result, _CHECKSUM, checksum)
         elif checksum != result.checksum and not (known and checksum in known.checksums):
-            for task in (result.task, *derived_from([result], undisputed=True)):
-                self._states.recall(task, stop=True)
-                self._failures.condemn(task, diverged())
-                self._facts.record(task.result, _CHECKSUM, DISPUTED)
+            self._dispute([result.task, *derived_from([result], undisputed=True)], stop=True)
         self._facts.deliver(result)
 
     def spare(self, finished: list[Result], cancelled: list[Result]) -> None:
@@ -157,6 +179,7 @@ class Generations:
 
     def tick(self) -> None:
         """Lets replaced results go once their client has no work left."""
+        self.withheld.tick()
         sessions = {result.group.session for result in self._replaced}
         busy = {each for each in sessions if any(job.active for job in each.jobs.values())}
         for result in [each for each in self._replaced if each.group.session not in busy]:

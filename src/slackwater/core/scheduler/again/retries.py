@@ -14,7 +14,7 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETRY_INPUTS_SHARE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import FAILED, Job, Result, Task, Worker
+from slackwater.core.state.records import FAILED, Job, Result, Session, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 
 
@@ -32,7 +32,7 @@ class Retries:
     """An input that a failed task shares with others stays while that task's record does.
 
     If a result which must stand has come of it, the retry takes it, as another might differ.
-    Otherwise it is made afresh, as what it was read from may have been mended.
+    Otherwise it is made afresh if that is harmless, as its source may have been mended.
     """
 
     steer: Callable[[Task], None]  # see Misfits
@@ -101,7 +101,9 @@ class Retries:
         """All in this turn."""
         list(self.retrying(results, lambda: None))
 
-    def retrying(self, results: list[Result], commit: Callable[[], None]) -> Chore:
+    def retrying(
+        self, results: list[Result], commit: Callable[[], None], asker: Session | None = None
+    ) -> Chore:
         """`commit` is called in the one slice that journals anything."""
         retried, idle = list[Task](), list[Task]()
 
@@ -115,18 +117,19 @@ class Retries:
             commit()
 
         self._under_way += 1
-        yield from self._failures.retrying(results, cleared, idle)
+        yield from self._failures.retrying(results, cleared, idle, asker)
         self._under_way -= 1
         self._states.wanted += idle
         for session in dict.fromkeys(task.group.session for task in retried):
             for result in self._checkpoints.release(session):
-                if result.ready and not result.literal:
+                if result.ready and _may_be_made_afresh(result):
                     self._lifecycle.undo(result.task)
         inputs = dict.fromkeys(dep for task in retried for dep in task.deps if dep in self._inputs)
         needed = too_late(inputs)
         for result in [each for each in inputs if each not in needed and each.refs == 1]:
-            self._let_go(result)
-            self._lifecycle.undo(result.task)
+            if _may_be_made_afresh(result):
+                self._let_go(result)
+                self._lifecycle.undo(result.task)
 
     def tick(self) -> None:
         if self._under_way or self._lifecycle.activating:
@@ -146,6 +149,11 @@ class Retries:
     def _let_go(self, result: Result) -> None:
         self._bytes -= self._inputs.pop(result)[0]
         self._lifecycle.let_go(result)
+
+
+def _may_be_made_afresh(result: Result) -> bool:
+    task = result.task
+    return not (result.literal or task.has_effect or task.is_once or task.in_gang)
 
 
 def _is_worth_keeping(result: Result) -> bool:

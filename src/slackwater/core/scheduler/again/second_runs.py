@@ -6,6 +6,7 @@ from slackwater.core.scheduler.again.descent import is_for_its_only_taker, too_l
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.offspring import Offspring
 from slackwater.core.scheduler.again.rescue import calls_off
+from slackwater.core.scheduler.recovering.absences import THE_STORE
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -81,6 +82,9 @@ class SecondRuns:
         if task.is_once or task.key in self._cluster.begun:
             return self._states.once.objection(task)
         result = task.result
+        if task.has_effect and not task.is_repeatable and self._is_in_failing_store(task):
+            text = "has side effects, so it is not run again while the store may have its result"
+            return Failure(Cause.DIVERGED, text)
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)
         if result.stays and result.checksum and not any_will_do and too_late([result]):
             text = (
@@ -90,6 +94,9 @@ class SecondRuns:
             )
             return Failure(Cause.DIVERGED, text)
         return None
+
+    def _is_in_failing_store(self, task: Task) -> bool:
+        return self._failures.absences.is_set_aside(THE_STORE, task.result)
 
 
 def _wrote(task: Task, was_seen_to: bool) -> bool:

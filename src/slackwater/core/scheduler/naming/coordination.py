@@ -352,6 +352,8 @@ class Coordination:
                 row = self._add(name, user, item, owned=True)
                 return self._record(waiter, StoredReceipt(user, added=row))
             case steps.Set(name, item, owned):
+                if objection := self._names.objection(waiter.session, item.keys):
+                    raise _Refusal(objection)
                 self._check_room(waiter, item)
                 self._clear(waiter, name)
                 self._add(name, user, item, owned)

@@ -19,6 +19,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
 from slackwater.core.state.users import User, number_of
+from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import FORMAT_1_FILES, Publish
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from slackwater.protocol.slots import OUTDATED_PLUGIN
@@ -33,6 +34,7 @@ FIRST_WITNESSES = 4
 RETELL_SECONDS = 2.0
 _ROUTINE = frozenset({PackedRun, Free, Source, Lease})
 OLD_FOLDER = "the scheduler was started from an older copy of its state folder"
+_NO_VALUE = "one of its futures was refused or released, so the name stays as it was"
 _OUTDATED_MODULE = f"raise ImportError(__name__ + ' must be uploaded again: {OLD_FOLDER}')".encode()
 
 
@@ -97,6 +99,24 @@ class Names:
         self._last_inherited = max(self._durable.shared.items, default=0)
         instances = [*folder.instances[-REMEMBERED_INSTANCES:], instance]
         self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, self._on_disk))
+
+    def objection(self, session: Session, keys: list[int]) -> str:
+        """Why these can't take the place of what a name has: they will never have values.
+
+        A client that has yet to hear of a refusal may have built on the refused work.
+        """
+        results = self._cluster.results(keys)
+        if len(results) < len(keys):
+            return _NO_VALUE
+        stack = [each.task for each in results if self._durable.sessions[session.number].refusals]
+        seen = set(stack)
+        while stack:
+            if not (task := stack.pop()).made:
+                if task.failure is not None and task.failure.cause is Cause.LOST:
+                    return _NO_VALUE
+                stack += (new := {dep.task for dep in task.deps} - seen)
+                seen |= new
+        return ""
 
     def publish(self, session: Session, change: Publish) -> None:
         if former := self._durable.datasets.get(change.name):

@@ -16,6 +16,8 @@ from slackwater.core.state.records import Result, Worker
 from slackwater.core.state.stored import Shelf, StoredWorker
 from slackwater.protocol.coordination import Process
 
+THE_STORE = "the store"  # its name as a holder
+
 
 @dataclass(slots=True, eq=False)
 class Absence:
@@ -91,6 +93,10 @@ class Absences:
             absence.copies.pop(key, None)
             if not absence.copies:
                 del self._unreadable[worker.name]
+
+    def is_set_aside(self, holder: str, result: Result) -> bool:
+        absence = self._unreadable.get(holder)
+        return absence is not None and absence.copies.get(result.key) == result.checksum
 
     def has_unreadable(self, worker: Worker) -> bool:
         return worker.name in self._unreadable

@@ -163,7 +163,8 @@ class Recovery:
         self._failures.await_any_return()
         for tasks in pieces(marked):
             yield from spend(len(tasks))
-            lifecycle.restore(_odd(tasks))
+            lifecycle.restore(odd := _odd(tasks))
+            self._generations.withheld.restore(odd)
             self._forgetting.restarted(tasks)
         yield from self._claims.settle_copies()
         self._keeping.catch_up()

@@ -20,15 +20,17 @@ from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import (
     FAILED,
     FORGOTTEN,
-    IDLE,
     MISSING,
     RUNNING,
     Job,
     Result,
+    Session,
     Task,
 )
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.coordination import Process
+
+_ORPHANED = "an input has been released"  # stored failures are told by it
 
 
 @dataclass(slots=True)
@@ -51,9 +53,18 @@ def _unfinished_after(tasks: list[Task]) -> list[Result]:
     return [*found]
 
 
+def may_retry(asker: Session | None, task: Task) -> bool:
+    """Of another user's tasks, only those that are known to be harmless."""
+    if asker is None or asker.operator or asker.user == task.group.session.user:
+        return True
+    return task.made and not (task.has_effect or task.result.cancelled)
+
+
 def _may_run_again(task: Task, failure: Failure) -> bool:
-    disputed = failure.cause is Cause.DIVERGED and task.result.checksum < 0
-    orphaned = failure.cause is Cause.LOST and not task.deps
+    disputed = failure.cause is Cause.DIVERGED and (
+        task.result.checksum < 0 or task.result.cancelled
+    )
+    orphaned = failure.cause is Cause.LOST and failure.text == _ORPHANED
     if failure.cause is Cause.CANCELLED or disputed or orphaned:
         return False
     return not (task.result.literal or ((task.is_once or task.in_gang) and task.made))
@@ -104,7 +115,7 @@ class Failures:
 
     def orphan(self, task: Task) -> None:
         """A new task names an input that has been forgotten."""
-        failure = Failure(Cause.LOST, "an input has been released", task=task.name)
+        failure = Failure(Cause.LOST, _ORPHANED, task=task.name)
         task.clear_payload()
         self._facts.record(task.result, Fact.FAILED, failure)
         if not self._cluster.recovering:
@@ -131,6 +142,12 @@ class Failures:
         self._spread_from(result, failure)
         self._states.notify(result)
 
+    def cancel_failed(self, task: Task, failure: Failure) -> None:
+        """Takes the place of its failure, so that no retry of an input revives it."""
+        if task.failure is not None and task.failure.cause is not Cause.CANCELLED:
+            failure.task = failure.task or task.name
+            self._facts.record(task.result, Fact.FAILED, failure)
+
     def spread(self) -> None:
         """Takes failures one slice further."""
         inputs = 0
@@ -154,10 +171,14 @@ class Failures:
         if task.failure is not None:
             self._facts.record(task.result, Fact.CLEARED, 1)
             self.revived += task.results
-        list(self._clear_dependents(task, failure, self._states.wanted))
+        list(self.clear_dependents(task, failure, self._states.wanted))
 
     def retrying(
-        self, results: list[Result], cleared: Callable[[list[Task]], None], idle: list[Task]
+        self,
+        results: list[Result],
+        cleared: Callable[[list[Task]], None],
+        idle: list[Task],
+        asker: Session | None,
     ) -> Chore:
         """Takes back the failures that these come from, wherever running again could help.
 
@@ -174,9 +195,8 @@ class Failures:
             yield from spend(1)
             seen[task.key] = task
             failed += [task] * (task.failure is not None)
-            for dep in task.deps:
-                if (dep.task.state != IDLE or self._cluster.recovering) and not dep.ready:
-                    stack.append(dep.task)
+            # Through idle tasks too: one that outlived its job's failure may have failed since.
+            stack += (dep.task for dep in task.deps if not dep.ready)
         # Inputs first, so that what inherited a failure is cleared with its cause.
         causes, going = dict[Task, Failure](), KeyMap[Failure]()
         for task in sorted(failed, key=attrgetter("key")):
@@ -186,7 +206,7 @@ class Failures:
             may_inherit = task.state == FAILED and not task.in_gang
             if may_inherit and any(going.get(dep.task.key) is failure for dep in task.deps):
                 going[task.key] = failure
-            elif _may_run_again(task, failure):
+            elif _may_run_again(task, failure) and may_retry(asker, task):
                 going[task.key] = causes[task] = failure
         retried = [t for t, its in causes.items() if t.failure is its and t.state != FORGOTTEN]
         retried = _without_broken_gangs(self._cluster, retried)
@@ -195,7 +215,7 @@ class Failures:
             self._revive(task, idle)
         cleared(retried)
         for task in retried:
-            yield from self._clear_dependents(task, causes[task], idle)
+            yield from self.clear_dependents(task, causes[task], idle)
         if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
             self.revived += _unfinished_after(retried)
 
@@ -205,7 +225,7 @@ class Failures:
         idle.append(task)
         self.revived += task.results
 
-    def _clear_dependents(self, task: Task, failure: Failure, idle: list[Task]) -> Chore:
+    def clear_dependents(self, task: Task, failure: Failure, idle: list[Task]) -> Chore:
         stack = [task]
         while stack:
             users: list[Task] = []

@@ -50,6 +50,7 @@ class Intake:
         self._lifecycle = engine.lifecycle
         self._failures = engine.failures
         self._retries = engine.retries
+        self._withheld = engine.generations.withheld
         self._saving = engine.saving
         self._durable = durable
         self._holds = durable.holds
@@ -87,7 +88,7 @@ class Intake:
                 yield from self._reset(session)
             else:
                 yield from self._retry(
-                    list(filter(None, map(session.held.get, change.keys))), commit
+                    session, list(filter(None, map(session.held.get, change.keys))), commit
                 )
             self.busy.remove(session)
             if session.number in self._durable.sessions:
@@ -159,6 +160,8 @@ class Intake:
                 if not change.override and change.name in self._durable.datasets:
                     raise _Refusal(link.name_taken(change.name))
                 self._check_owner(session, change.name)
+                if objection := self._names.objection(session, change.keys):
+                    raise _Refusal(objection)
                 self._check_room(session, len(change.description))
                 self._names.publish(session, change)
             case link.Unpublish():
@@ -175,8 +178,9 @@ class Intake:
             case link.Unreadable():
                 raise _Refusal(change.reason)
 
-    def _retry(self, results: list[Result], commit: Callable[[], None]) -> Chore:
-        yield from self._retries.retrying(results, commit)
+    def _retry(self, session: Session, results: list[Result], commit: Callable[[], None]) -> Chore:
+        yield from self._withheld.lifting(results, session)
+        yield from self._retries.retrying(results, commit, session)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += results
 

@@ -272,13 +272,14 @@ class Lifecycle:
 
     def remake(self, result: Result) -> None:
         """Makes a ready result a second time. Its copies stay on record, and are what counts if
-        that fails or gives other bytes."""
-        self._states.idle(result.task)
-        self.activate(result)
+        that fails or gives other bytes. A literal has no code to run."""
+        if not result.literal:
+            self._states.idle(result.task)
+            self.activate(result)
 
     def undo(self, task: Task) -> None:
         """Discards what a task has made, or is making, from a generation that is gone."""
-        if task.state not in (IDLE, FAILED):
+        if task.state not in (IDLE, FAILED) and not task.result.literal:
             self._states.recall(task, stop=True)
             self._states.waits.rest_if_wide(task)
             self._cluster.strike_all(task.result)
@@ -295,10 +296,12 @@ class Lifecycle:
         """
         if result.task.failure is not None and result.group.job.declared:
             self._cancelled.add(result.group.job)  # its failure has let its inputs go, to run on
-        if not (result.task.made or self._cluster.recovering):
+        if result.task.state == FAILED and not result.task.made:
+            self._failures.cancel_failed(result.task, failure)
+        elif not (result.task.made or self._cluster.recovering):
             self._states.recall(result.task, stop=True)
             self._failures.condemn(result.task, failure)
-        elif result.cancelled is None and result.task.state < FAILED:
+        elif result.cancelled is None and result.task.state <= FAILED:
             result.refs -= result.holds  # first, since watchers may let their holds go
             self._failures.cancel(result, failure)
             self._states.unneeded.append(result)

@@ -6,8 +6,8 @@ a slice at a tick, and puts right whatever differs from what should be.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import chain, islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.recovering.absences import Absences
@@ -33,8 +33,14 @@ MOST_TRIED = 4  # holders of a result, past which only a worker that has written
 
 class Storing:
     def __init__(
-        self, cluster: Cluster, arbiter: Arbiter, claims: Claims, absences: Absences
+        self,
+        cluster: Cluster,
+        arbiter: Arbiter,
+        claims: Claims,
+        absences: Absences,
+        contents: Mapping[Result, Iterable[Result]],
     ) -> None:
+        """`contents` has the futures that are in each result's value."""
         self.is_on = bool(cluster.settings.store)
         self.rows = Rows(cluster)
         self.deposits = Deposits(cluster, self.rows, arbiter)
@@ -45,6 +51,7 @@ class Storing:
         self._cluster = cluster
         self._objects = cluster.objects
         self._arbiter = arbiter
+        self._contents = contents
         self._published: dict[int, Sequence[int]] = {}  # keys, by their dataset's row
         self._round: Iterator[None] | None = None
         self._rests_until = 0.0
@@ -132,15 +139,18 @@ class Storing:
         steps = unstored = 0
         is_settled, writers = True, self.deposits.writers()
         also_held: dict[int, int] = {}  # by key
-        for keys in list(self._published.values()):
-            steps += len(keys)
-            for key in keys:
-                yield
-                if (result := cluster.result(key)) and not (objects.of(result) or result.error):
-                    unstored += not result.ready or can_be_stored(result)
-                    is_settled &= not self._secure(result, writers)
-                    if result.literal or result.kept:
-                        also_held[key] = result.size * len(result.holders or ())
+        for key in self._published_keys():
+            yield
+            steps += 1
+            if (result := cluster.result(key)) is None or result.error:
+                continue
+            if objects.of(result):
+                unstored += objects.rows[objects.by_key[key]].is_unchecked
+                continue
+            unstored += not result.ready or can_be_stored(result)
+            is_settled &= not self._secure(result, writers)
+            if result.literal or result.kept:
+                also_held[key] = result.size * len(result.holders or ())
         self._unstored = unstored
         may_be_old = self.may_be_old() or not self._witness.has_answered
         for row in list(objects.rows):
@@ -153,6 +163,17 @@ class Storing:
         objects.also_held = sum(also_held.values())
         if is_settled and not (unstored and self.deposits.writing):
             self._rests_until = cluster.now + REST_SECONDS + REST_SECONDS_A_STEP * steps
+
+    def _published_keys(self) -> Iterator[int]:
+        """With those of the futures in their values, however deep."""
+        seen: set[int] = set()
+        for key in chain.from_iterable(list(self._published.values())):
+            stack = [key]
+            while stack:
+                yield (inner := stack.pop())
+                if (result := self._cluster.result(inner)) and result in self._contents:
+                    stack += (new := {each.key for each in self._contents[result]} - seen)
+                    seen |= new
 
     def _secure(self, result: Result, writers: Iterator[Worker]) -> bool:
         """Starts to store a published result. If no holder can, another worker gets a copy."""

@@ -101,7 +101,7 @@ class Deposits:
         self._by_worker.setdefault(worker, _Depositor()).under_way[deposit.number] = deposit
         self.writing.add(row)
         self._rows.change(row, writers=stored.writers + 1)
-        order = Deposit(deposit.number, stored.object, stored.is_whole or stored.writers > 0)
+        order = Deposit(deposit.number, stored.object, stored.is_whole)
         history.after_disk(partial(self._send, worker, order))
         history.awaited = True
         return True

@@ -26,8 +26,8 @@ class Rows:
         self._numbers = count(self.first)
         if (url := cluster.settings.store) != objects.store.url:  # the driver has allowed that
             self._change_store(url=url, folder=objects.store.folder or instance)
-            for row in () if url else list(objects.rows):
-                self.put(row, None)
+            for row, stored in list(objects.rows.items()):
+                self.put(row, replace(stored, is_unchecked=stored.is_whole) if url else None)
 
     def stamp(self) -> None:
         self._change_store(stamp=max(self._objects.store.stamp + 1, self.first))

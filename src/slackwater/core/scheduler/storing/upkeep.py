@@ -5,7 +5,7 @@ from __future__ import annotations
 
 from functools import partial
 
-from slackwater.core.scheduler.recovering.absences import Absences
+from slackwater.core.scheduler.recovering.absences import THE_STORE, Absences
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.storing.rows import Rows, row_of
 from slackwater.core.state.cluster import Cluster
@@ -35,7 +35,7 @@ class Upkeep:
         self._rows = rows
         self._claims = claims
         self._absences = absences
-        self._as_holder = Worker("the store", cluster.settings.store, "", 0, 0, 0, {}, Health())
+        self._as_holder = Worker(THE_STORE, cluster.settings.store, "", 0, 0, 0, {}, Health())
         self._busy: set[int] = set()  # rows
         self._due: dict[int, float] = {}  # when each may have its next errand
         self._failing: dict[int, tuple[float, float]] = {}  # its first and latest failed read
@@ -54,7 +54,8 @@ class Upkeep:
         if stored.is_whole and not result.ready:
             self._claims.found_in_store(result)
         self._note_absence(row, result)
-        return stored.is_whole or bool(result.holders) or self._send("check", row)
+        is_known = (stored.is_whole or bool(result.holders)) and not stored.is_unchecked
+        return is_known or self._send("check", row)
 
     def prepare(self) -> None:
         """Makes the folder again if it has gone, and shows whether the store works."""
@@ -108,14 +109,14 @@ class Upkeep:
         first, latest = self._failing.pop(row, (now, now))
         (self._lost.add if is_loss else self._lost.discard)(row)
         if not error:
-            return self._rows.change(row, is_whole=True)
+            return self._rows.change(row, is_whole=True, is_unchecked=False)
         is_whole = self._objects.rows[row].is_whole
         if is_whole and now - latest > 3 * LONGEST_RETRY_SECONDS:  # that was another outage
             first = now
         self._failing[row] = first, now
         self._due[row] = now + min(max(now - first, RETRY_SECONDS), LONGEST_RETRY_SECONDS)
         if is_whole and (is_loss or now - first >= UNREADABLE_SECONDS):
-            self._rows.change(row, is_whole=False)
+            self._rows.change(row, is_whole=False, is_unchecked=False)
             self._cluster.note("store", result, None, f"that copy no longer counts: {error}")
             self._claims.check_left(result, None, f"the store can't give it: {error}")
             self._note_absence(row, result)
