@@ -98,10 +98,11 @@ def test_a_failed_write_leaves_no_ledger(default, uri):
     assert rows_in(uri) == ADDED and tables(uri) == ["t"]
 
 
-def test_a_method_that_commits_and_is_stopped_is_not_started_again(default, uri, tmp_path):
+@pytest.mark.parametrize("by_cursor", [False, True])
+def test_a_method_that_commits_and_is_stopped_is_not_started_again(default, uri, by_cursor):
     def insert(table, connection, keys, rows):
         connection.execute(table.table.insert(), [dict(zip(keys, r, strict=True)) for r in rows])
-        connection.connection.commit()
+        (connection.connection.cursor() if by_cursor else connection).connection.commit()
         os.kill(os.getpid(), signal.SIGKILL)
 
     with pytest.raises(RuntimeError, match="may have some of partition 0's rows"):

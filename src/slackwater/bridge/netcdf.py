@@ -1,4 +1,4 @@
-"""Writes in this process the netCDF files that no other can: the cluster only computes them."""
+"""Writes in this process the netCDF files that no other safely can: the cluster computes them."""
 
 from __future__ import annotations
 
@@ -23,10 +23,12 @@ def change_xarray(xarray: Any, is_ours: Callable[[], bool]) -> None:
 
 
 def _to_netcdf(is_ours: Callable[[], bool], original: Original, *args: Any, **kwargs: Any) -> Any:
-    """Workers can't reach bytes or an open file, and SciPy keeps a whole file in memory."""
+    """Workers can't reach bytes or an open file, and SciPy keeps a whole file in memory.
+
+    A worker that is killed can ruin any file. Still they append, since their tasks may read it."""
     given = by_name(original, args, kwargs)
     is_path = isinstance(given.get("path", given.get("filepath")), str | os.PathLike)
-    is_shared = is_path and given.get("engine") != "scipy"
+    is_shared = is_path and given.get("engine") != "scipy" and given.get("mode") == "a"
     token = is_written_here.set(not is_shared and given.get("compute", True) and is_ours())
     try:
         return original(*args, **kwargs)
@@ -35,11 +37,9 @@ def _to_netcdf(is_ours: Callable[[], bool], original: Original, *args: Any, **kw
 
 
 def _sync(original: Original, writer: Any, *args: Any, **kwargs: Any) -> Any:
-    if is_written_here.get():
-        from dask.base import compute
+    if is_written_here.get() and not any(writer.regions):
+        from slackwater.dask_compat.hdf5 import store_here
 
-        writes = zip(compute(*writer.sources), writer.targets, writer.regions, strict=True)
+        store_here(writer.sources, writer.targets)
         writer.sources, writer.targets, writer.regions = [], [], []
-        for values, target, region in writes:
-            writer.add(values, target, region)  # which writes plain arrays at once
     return original(writer, *args, **kwargs)

@@ -58,6 +58,7 @@ from slackwater.protocol.clients import (
 )
 from slackwater.protocol.coordination import Coordinate, HeldLease, Process, Step, receipt_number
 from slackwater.protocol.parts import PART_BYTES, in_parts
+from slackwater.system import listings
 
 WINDOW_BYTES = 32 * MIB  # a thread that would leave more than this unacknowledged waits
 FRAME_BYTES = 512 * KIB  # a frame takes no further message past this
@@ -292,6 +293,8 @@ class Session:
             item.reply = None
 
     def handle(self, message: Message) -> None:
+        if isinstance(message, Finished | Collected | Failed):
+            listings.outdate()
         if isinstance(message, Ack):
             self._acknowledge(message.seq)
         elif isinstance(message, Finished):

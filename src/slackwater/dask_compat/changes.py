@@ -16,7 +16,9 @@ from slackwater.dask_compat import (
     seeds,
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
+from slackwater.dask_compat.writing import arrays as stores
 from slackwater.dask_compat.writing import csv, hdf, hiding, sql
+from slackwater.system import listings
 from slackwater.system.imports import after_import
 
 
@@ -33,6 +35,7 @@ def install() -> None:
     after_import("dask.array.core", array_locks.install)
     after_import("dask.array.core", relative_paths.install_for_arrays)
     after_import("dask.array.core", hdf5.install)
+    after_import("dask.array.core", stores.install)
     after_import("dask.array.image", relative_paths.install_for_images)
     after_import("dask.array.rechunk", arrays.install)
     after_import("dask.bag.core", bags.install)
@@ -52,6 +55,7 @@ def install() -> None:
     after_import("dask.dataframe.io.hdf", hdf.install)
     after_import("dask.dataframe.dask_expr.io.parquet", hiding.install_for_parquet)
     after_import("fsspec.implementations.local", hiding.install_for_disks)
+    listings.install()
     after_import("dask.dataframe.io.sql", sql.install)
     after_import("dask.dataframe.io.json", writers.install_for_json)
     after_import("dask.dataframe.io.io", seeds.install_for_arrays)

@@ -19,11 +19,11 @@ def install(core: Any) -> None:
 def _to_hdf5(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not is_on():
         return original(*args, **kwargs)
-    here = FunctionType(original.__code__, original.__globals__ | {"store": _store})
+    here = FunctionType(original.__code__, original.__globals__ | {"store": store_here})
     return here(*args, **original.__kwdefaults__ | kwargs)
 
 
-def _store(arrays: list[Any], datasets: list[Any]) -> None:
+def store_here(arrays: list[Any], datasets: list[Any]) -> None:
     """The cluster keeps the arrays, and this process holds one chunk at a time."""
     from dask.array.core import slices_from_chunks
 
@@ -31,4 +31,4 @@ def _store(arrays: list[Any], datasets: list[Any]) -> None:
     for array, dataset in zip(persist(*arrays), datasets, strict=True):
         futures, keys = dict(array.dask), flatten(array.__dask_keys__())
         for region, key in zip(slices_from_chunks(array.chunks), keys, strict=True):
-            dataset[region] = get({key: futures[key]}, key)
+            dataset[region or ...] = get({key: futures[key]}, key)

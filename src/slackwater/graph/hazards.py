@@ -7,10 +7,10 @@ from __future__ import annotations
 
 import io
 import itertools
-import os
-import sys
+import pickle
 from contextlib import ExitStack, suppress
 from functools import partial
+from numbers import Integral
 from types import FunctionType
 from typing import TYPE_CHECKING, Any
 
@@ -20,10 +20,11 @@ from dask.utils import SerializableLock
 
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.relative_paths import anchored
+from slackwater.dask_compat.writing.arrays import is_zarr, location
 from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
-from slackwater.system import fence
+from slackwater.system import writes
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -35,6 +36,8 @@ DASK_CONFIG: dict[str, Any] = {
 }
 
 _STORE = "dask.array.core.load_store_chunk"
+_HOLD_FILES = ("zarr.", "fsspec.", "xarray.", "dask.dataframe.io.")
+_ARCHIVE_MODES = {"ZipStore": "_zmode", "ZipFileSystem": "mode"}
 _MEMORY_STORES = frozenset({"MemoryStore", "GpuMemoryStore", "KVStore", "MemoryFileSystem"})
 
 
@@ -64,6 +67,8 @@ def guarded(value: Any) -> Any:
         return guarded(value.__wrapped__)
     if type(value).__module__.startswith("xarray.backends") and hasattr(value, "datastore"):
         _check_netcdf(value)  # a target of writes: what is only read comes wrapped
+    if str(type(value).__module__).startswith(_HOLD_FILES):
+        _check_archives(value)
     function = value.func if type(value) is partial else value
     if (drafting := with_drafts(value)) is not value or type(function) is not FunctionType:
         return drafting
@@ -87,43 +92,65 @@ def _store_chunk(
         for chunk in shared or ():  # every task takes them in the same order
             held.enter_context(SerializableLock(chunk))
         if shared != []:
-            held.enter_context(fence.lifted())
+            held.enter_context(writes.unfenced())
         return load_store_chunk(x, out, index, region, lock, *args, **kw)
 
 
 def _partly_written(target: Any, index: Any, region: Any) -> list[str] | None:
     """Names the objects of a Zarr array that a write must read first, and others may write too."""
-    zarr = sys.modules.get("zarr")
-    if zarr is None or not isinstance(target, zarr.Array):
+    if not is_zarr(target):
         return None
     if region:
         from dask.array.optimization import fuse_slice
 
         index = fuse_slice(region, index) if index else region
-    if len(index) != len(target.shape) or not all(type(part) is slice for part in index):
-        return None
     spans = []
     widths = getattr(target, "shards", None) or target.chunks
-    for part, length, width in zip(index, target.shape, widths, strict=True):
+    parts = _as_slices(index or (), target.ndim)
+    for part, length, width in zip(parts, target.shape, widths, strict=True):
         start, stop, step = part.indices(length)
         starts = range(start - start % width, stop, width)
         spans.append(
             [(at, step == 1 and start <= at < min(at + width, length) <= stop) for at in starts]
         )
     return [
-        f"{_location(target)}/{[at for at, _ in chunk]}"
+        f"{location(target)}/{[at for at, _ in chunk]}"
         for chunk in itertools.product(*spans)
         if not all(is_whole for _, is_whole in chunk)
     ]
 
 
-def _location(array: Any) -> str:
-    """The same for every handle of one Zarr array. Other arrays may share it."""
-    store = array.store
-    if isinstance(root := getattr(store, "root", getattr(store, "path", None)), str | os.PathLike):
-        is_local = getattr(getattr(store, "fs", None), "local_file", not hasattr(store, "fs"))
-        return (os.path.realpath if is_local else os.path.normpath)(os.path.join(root, array.path))
-    return f"{type(store).__name__}/{array.path}"
+def _as_slices(index: Any, axes: int) -> list[slice]:
+    """An index that is not understood may write a part of any chunk."""
+    if not all(isinstance(part, slice | Integral) for part in index):
+        return [slice(None, None, 2)] * axes
+    parts = [part if type(part) is slice else slice(part, part + 1 or None) for part in index]
+    return parts + [slice(None)] * (axes - len(parts))
+
+
+def _check_archives(value: Any) -> None:
+    """Before it is sent, since even unpickling one may empty it."""
+    finder = _ArchiveFinder(io.BytesIO())
+    with suppress(Exception):  # as in `_check_target`
+        finder.dump(value)
+    if finder.found:
+        raise GraphError(
+            "this uses a zip archive that is open for writing, which several processes can't "
+            "share. Write to a folder and zip that afterwards, or to read it, open it with mode='r'"
+        )
+
+
+class _ArchiveFinder(pickle.Pickler):
+    """Looks only into containers, and the objects of libraries that hold files."""
+
+    found = False
+
+    def persistent_id(self, value: Any) -> int | None:
+        kind = type(value)
+        if field := _ARCHIVE_MODES.get(kind.__name__):
+            self.found |= getattr(value, field, "r") != "r"
+        is_searched = kind in (tuple, list, dict) or str(kind.__module__).startswith(_HOLD_FILES)
+        return None if is_searched else 0
 
 
 def _check_target(target: Any) -> None:

@@ -47,7 +47,7 @@ class Page(ctypes.Structure):
         ("made", ctypes.c_int64 * MOST_MADE),
         ("left", ctypes.c_int64 * MOST_LEFT),
         ("own", ctypes.c_int64 * MOST_OWN),
-        *_cells("left_count own_count spares_files overreached keeps_own has_written"),
+        *_cells("left_count own_count spares_files overreached keeps_own has_written write_error"),
         ("free_paths", ctypes.c_ubyte * 4608),
         ("cache_paths", ctypes.c_ubyte * 4608),
         ("log_suffixes", ctypes.c_ubyte * 32),

@@ -19,7 +19,7 @@ from typing import Any
 from xxhash import xxh3_64_intdigest
 
 from slackwater.protocol.own_files import BUILT_ON
-from slackwater.system import fence
+from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT
 from slackwater.system.imports import after_import
 from slackwater.task import claims
@@ -58,12 +58,13 @@ class Effects:
         self.after_fork()
         self._buckets = Buckets(self)
         Databases(self)
+        listings.install()
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
 
     def after_fork(self) -> None:
         """A fork has a page of its own."""
-        page = fence.page = self._allowance.page
+        page = writes.page = self._allowance.page
         lists = self._free, self._caches, _listed(*_LOGS)
         fields = page.free_paths, page.cache_paths, page.log_suffixes
         for field, listed in zip(fields, lists, strict=True):
@@ -74,6 +75,7 @@ class Effects:
     def begin_task(self, is_fenced: bool, own_files: bytes) -> None:
         """`own_files` are the stamps of what its last run left."""
         page = self._allowance.page
+        listings.outdate()
         if is_fenced:
             self._left_before = set(array("q", own_files))
             ctypes.memmove(page.own, own_files, len(own_files))

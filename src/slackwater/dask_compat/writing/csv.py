@@ -11,7 +11,7 @@ from typing import Any
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
 from slackwater.dask_compat.writing import jobs, stages
-from slackwater.dask_compat.writing.drafts import is_disk, open_draft
+from slackwater.dask_compat.writing.drafts import beneath, is_disk, open_draft
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
 
@@ -35,7 +35,9 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     files: dict[str, list[_Part]] = {}
 
     def note(frame: Any, file: Any, depend_on: Any = None, **rest: Any) -> None:
-        files.setdefault(file.path, []).append((frame, file, rest))
+        placed = copy.copy(file)
+        placed.fs, placed.path = beneath(file.fs, file.path)
+        files.setdefault(file.path, []).append((frame, placed, rest))
 
     names = original.__globals__ | {"delayed": lambda *_, **__: note}
     with declaring():
@@ -47,11 +49,12 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
 
     def build(token: Any) -> list[Any]:
-        return [_written(token, parts) for parts in files.values()]
+        return [_written(token, name, parts) for name, parts in files.items()]
 
     if not computes:
         return jobs.lazily(build)
-    return jobs.at_once(build, partial(stages.clear, firsts[0].fs, list(files)), given)
+    paths = [file.path for file in firsts]
+    return jobs.at_once(build, partial(stages.clear, firsts[0].fs, paths), given)
 
 
 def _can_be_staged(file: Any) -> bool:
@@ -60,11 +63,11 @@ def _can_be_staged(file: Any) -> bool:
     return is_possible and stages.can_be_staged(file.fs, file.path)
 
 
-def _written(token: Any, parts: list[_Part]) -> Any:
+def _written(token: Any, name: str, parts: list[_Part]) -> Any:
     file = parts[0][1]
-    begun = call(begin, file, token)
+    begun = call(begin, file, jobs.after(parts[0][0], token))
     staged = [call(stage_csv, part[0], begun, file, at, part[2]) for at, part in enumerate(parts)]
-    return call(end, file, call(commit_csv, file, begun, staged))
+    return call(end, file, call(commit_csv, file, begun, staged), name)
 
 
 def begin(file: Any, token: str) -> _Begun:
@@ -93,6 +96,8 @@ def stage_csv(frame: Any, begun: _Begun, file: Any, number: int, options: dict[s
 
 def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
     stage = Stage(file.fs, file.path, begun[0])
+    if not begun[1] and is_disk(file.fs) and not file.compression and "b" not in file.mode:
+        _mark_byte_order(stage, len(staged), "".encode(file.encoding or "utf-8"))
     if "a" in file.mode:
         stage.append(len(staged))
         return begun
@@ -109,11 +114,21 @@ def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
     return begun
 
 
-def end(file: Any, begun: _Begun) -> str:
+def _mark_byte_order(stage: Stage, count: int, mark: bytes) -> None:
+    """Only the first part gets the mark by itself, and not if it is empty."""
+    if mark:
+        stage.check(count)
+        sizes = (os.path.getsize(stage / number) for number in range(count))
+        if not next(sizes) and any(sizes):
+            with stage.draft(0) as draft:
+                draft.write(mark)
+
+
+def end(file: Any, begun: _Begun, name: str = "") -> str:
     """A task of its own, since the commit needs the stage until it is known to have finished."""
     for token in (begun[0], *begun[2]):
         Stage(file.fs, file.path, token).clear()
-    return str(os.path.normpath(file.path))
+    return str(os.path.normpath(name or file.path))
 
 
 def _into(draft: Any, file: Any) -> Any:

@@ -10,8 +10,10 @@ import os
 import re
 import secrets
 import shutil
+import tempfile
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -46,11 +48,14 @@ def save_array(path: str, array: Any) -> None:
 
 def _drafting(fs: Any, drafts: ExitStack) -> Any:
     def open_file(path: str, mode: str = "rb", **options: Any) -> Any:
-        if mode not in ("wb", "xb", "ab") or (mode == "ab" and is_disk(fs)):
+        plain, (inner, name) = mode.replace("+", ""), beneath(fs, path)
+        if plain not in ("wb", "xb", "ab") or (plain == "ab" and is_disk(fs)):
             return fs.open(path, mode, **options)
-        if is_disk(fs) and getattr(fs, "auto_mkdir", False):
-            fs.makedirs(fs._parent(path), exist_ok=True)
-        return drafts.enter_context(open_draft(fs, path, mode, **options))
+        if plain != "ab" and _is_cache(fs):  # which then has the new file too
+            inner, name = fs, path
+        if is_disk(inner) and getattr(inner, "auto_mkdir", False):
+            inner.makedirs(inner._parent(name), exist_ok=True)
+        return drafts.enter_context(open_draft(inner, name, plain, **options))
 
     return _Opening(fs, open_file)
 
@@ -64,6 +69,35 @@ class _Opening:
     def __getattribute__(self, name: str) -> Any:
         fs, open_file = object.__getattribute__(self, "parts")
         return open_file if name == "open" else getattr(fs, name)
+
+
+def beneath(fs: Any, path: str) -> tuple[Any, str]:
+    """Where a file really is, behind fsspec's caches and its `DirFileSystem`."""
+    from fsspec.implementations.dirfs import DirFileSystem
+
+    if isinstance(fs, DirFileSystem):
+        return beneath(fs.fs, fs._join(path))
+    return beneath(fs.fs, fs._strip_protocol(path)) if _is_cache(fs) else (fs, path)
+
+
+def _is_cache(fs: Any) -> bool:
+    from fsspec.implementations.cached import CachingFileSystem
+
+    return isinstance(fs, CachingFileSystem)
+
+
+def sync(path: str) -> None:
+    """Makes a file, or the names in a folder, outlast a loss of power."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_name(path: str) -> None:
+    with suppress(OSError):  # a folder may be unreadable, and some file systems sync none
+        sync(os.path.dirname(path))
 
 
 def is_disk(fs: Any) -> bool:
@@ -106,13 +140,15 @@ def open_draft(fs: Any, path: str, mode: str = "wb", **options: Any) -> Draft:
 
     if is_disk(fs):
         return on_disk(fs._strip_protocol(path), mode)
+    if mode == "wb" and hasattr(getattr(fs, "fs", None), "type_name"):
+        return _Spooled(partial(fs.open, path, mode, **options), path)
     file = fs.open(path, mode, **options)
     is_upload = isinstance(file, AbstractBufferedFile | LocalTempFile)
     return _Upload(file, path) if is_upload else Draft(file, path)
 
 
 def on_disk(path: str, mode: str = "wb") -> Draft:
-    if not can_be_replaced(path) or (mode == "xb" and os.path.lexists(path)):
+    if mode == "ab" or not can_be_replaced(path) or (mode == "xb" and os.path.lexists(path)):
         return Draft(open(path, mode), path)  # which raises what it would have raised for Dask
     return _Hidden(path, mode)
 
@@ -187,6 +223,19 @@ class _Upload(Draft):
         self.file.discard()
 
 
+class _Spooled(Draft):
+    """Arrow can't abandon an upload, so none begins until all of the file is at hand."""
+
+    def __init__(self, open_target: Callable[[], Any], path: str) -> None:
+        super().__init__(tempfile.TemporaryFile(), path)  # noqa: SIM115
+        self._open_target = open_target
+
+    def _commit(self) -> None:
+        self.file.seek(0)
+        with self.file, self._open_target() as target:
+            shutil.copyfileobj(self.file, target)
+
+
 class _Hidden(Draft):
     """Its commit removes the drafts that were there first, so no older run can follow it."""
 
@@ -205,6 +254,8 @@ class _Hidden(Draft):
         return file
 
     def _commit(self) -> None:
+        self.file.flush()
+        os.fsync(self.file.fileno())
         self.file.close()
         if self._is_new and os.path.lexists(self._path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), self.name)
@@ -216,6 +267,7 @@ class _Hidden(Draft):
         except FileNotFoundError:
             if not os.path.exists(self._path):  # or else a later run has written it
                 raise
+        sync_name(self._path)
         leave(self._home)
 
     def _discard(self) -> None:

@@ -17,8 +17,10 @@ from dask.task_spec import Alias
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
 from slackwater.dask_compat.writing import jobs, stages
+from slackwater.dask_compat.writing.drafts import sync, sync_name
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
+from slackwater.system import writes
 
 _NEW, _BUILT = "new", "built"
 
@@ -73,7 +75,7 @@ def _planned(original: Any, options: dict[str, Any]) -> tuple[list[str], list[tu
 
 
 def _written(token: Any, path: str, parts: list[tuple[Any, dict[str, Any]]], lock: Any) -> Any:
-    begun = call(begin, path, token)
+    begun = call(begin, path, jobs.after(parts[0][0], token))
     staged = [call(stage_hdf, part, begun, path, at, each) for at, (part, each) in enumerate(parts)]
     return call(end, path, call(commit_hdf, path, begun, staged, parts[0][1]["mode"], lock))
 
@@ -106,13 +108,16 @@ def commit_hdf(path: str, token: str, staged: list[None], mode: str, lock: Any) 
         for number in range(len(staged)):
             with open(stage / number, "rb") as part:
                 frame, options = pickle.load(part)
-            frame.to_hdf(new, **options)
+            with writes.checked(path):
+                frame.to_hdf(new, **options)
         if not stage.has(_NEW):
             return token
+        sync(new)
         if exists:
             shutil.copymode(path, new)
         stage.note(_BUILT)
         os.replace(new, path)
+        sync_name(path)
     return token
 
 

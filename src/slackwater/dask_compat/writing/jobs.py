@@ -22,6 +22,15 @@ def call(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     return delayed(function, pure=False)(*args, **kwargs)
 
 
+def after(first: Any, token: Any) -> Any:
+    """The token, once the first partition is there. Its steps may clear or make the folder."""
+    return call(second, first, token)
+
+
+def second(_: Any, token: str) -> str:
+    return token
+
+
 def lazily(build: Callable[[Any], list[Any]]) -> list[Any]:
     """A task draws the token, since this graph may be computed more than once."""
     return build(call(new_token))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import inspect
 import os
+import secrets
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -124,7 +125,9 @@ def to_sql(frame: Any, ledger: Ledger, token: str, step: int, options: Any, _aft
         entry = _Entry(connection, table, step)
         if (earlier := entry.read()) is None:
             try:
-                return entry.commit_with(partial(frame.to_sql, con=connection, **options))
+                may_commit = step != _TABLE and callable(options.get("method"))
+                write = partial(frame.to_sql, con=connection, **options)
+                return entry.commit_with(write, options["name"] if may_commit else "")
             except Exception:
                 with suppress(Exception):
                     earlier = None if entry.is_ours else entry.read()
@@ -145,26 +148,48 @@ class _Entry:
     def __init__(self, connection: Any, table: Any, step: int) -> None:
         self._connection, self._table, self._step = connection, table, step
         self.is_ours = False
+        self._witness = _TABLE - 1 - secrets.randbelow(1 << 30)  # a step that is only this run's
 
     def read(self) -> Any:
         self._connection.rollback()
         self._connection.connection.rollback()  # what SQLAlchemy was not told of
-        row = self._connection.execute(self._table.select().filter_by(step=self._step)).first()
+        step, added = self._table.c.step, self._table.c.added
+        is_witness = (step < _TABLE) & (step != self._witness) & (added == self._step)
+        query = self._table.select().where((step == self._step) | is_witness).order_by(step)
+        row = self._connection.execute(query).first()
         self._connection.rollback()
         return row
 
-    def commit_with(self, write: Callable[[], Any]) -> Any:
+    def commit_with(self, write: Callable[[], Any], watched: str) -> Any:
+        """`watched` names the target, if `write` may commit behind our back."""
         driver = self._connection.connection
         driver.commit = partial(self._commit, "FALSE", "NULL")  # a user's `method` may call it
         try:
             self._connection.begin()
             if self._step == _TABLE and self._connection.dialect.name == "sqlite":
                 self._connection.exec_driver_sql("BEGIN IMMEDIATE")
+            if watched:
+                self._add_witness(watched)
             added = write()
         finally:
             del driver.commit
         self._commit("TRUE", "NULL" if added is None else str(int(added)))
         return added
+
+    def _add_witness(self, target: str) -> None:
+        """A row that any commit but ours leaves behind. It holds up no other run.
+
+        SQLite has one lock for all rows, so there it comes only with the target's first."""
+        names = self._connection.dialect.identifier_preparer
+        row = f"VALUES ({self._witness}, FALSE, {self._step})"
+        statement = f"INSERT INTO {names.format_table(self._table)} {row}"
+        if self._connection.dialect.name == "sqlite":
+            statement = (
+                f"CREATE TEMP TRIGGER slackwater_witness BEFORE INSERT ON {names.quote(target)} "
+                f"WHEN NOT EXISTS (SELECT 1 FROM {self._table.name} WHERE step = {self._witness}) "
+                f"BEGIN INSERT INTO {self._table.name} {row}; END"
+            )
+        self._connection.exec_driver_sql(statement)
 
     def _commit(self, is_whole: str, added: str) -> None:
         self.insert(is_whole, added)
@@ -178,6 +203,7 @@ class _Entry:
         with closing(driver.cursor()) as cursor:
             if dialect.name == "postgresql":  # which would wait hours for a machine that died now
                 cursor.execute("SET LOCAL idle_in_transaction_session_timeout = '60s'")
+            cursor.execute(f"DELETE FROM {name} WHERE step = {self._witness}")
             if self.is_ours:
                 cursor.execute(f"DELETE FROM {name} WHERE step = {self._step}")
             cursor.execute(f"INSERT INTO {name} VALUES ({self._step}, {is_whole}, {added})")

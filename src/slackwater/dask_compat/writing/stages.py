@@ -9,6 +9,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from dask.utils import SerializableLock
+
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.writing.drafts import (
     can_be_replaced,
@@ -67,7 +69,11 @@ class Stage:
             return 0
 
     def has(self, name: object) -> bool:
-        return bool(self.fs.isfile(self / name))
+        try:
+            self.fs.info(self / name)  # `isfile` would take any error for a no
+        except FileNotFoundError:
+            return False
+        return True
 
     def note(self, name: str, text: str = "") -> None:
         with self.draft(name) as draft:
@@ -118,10 +124,13 @@ class Stage:
         path = self.path
         with open(path, "ab") if self._is_disk else open_draft(self.fs, path, "ab") as file:
             file.writelines(self.pieces(count))
+            if self._is_disk:
+                file.flush()
+                os.fsync(file.fileno())
 
     def settle_others(self) -> None:
-        """Only the lock of a file on a disk says that they are not at work."""
-        for token in self.others() if self._is_disk else ():
+        """Only the file's lock says that they are not at work."""
+        for token in self.others():
             Stage(self.fs, self.path, token)._settle()
 
     def _settle(self) -> None:
@@ -161,9 +170,10 @@ class Stage:
 
     @contextmanager
     def locked(self) -> Iterator[None]:
-        """Keeps other commits to a file on a disk away."""
+        """Keeps other commits to the file away. An object's lock is the cluster's."""
         if not self._is_disk:
-            yield
+            with SerializableLock(self._home):
+                yield
             return
         path = f"{self._home}/lock"
         while True:

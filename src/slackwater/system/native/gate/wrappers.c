@@ -161,9 +161,13 @@ EXPORT ssize_t write(int file, const void *data, size_t size) {
     fence(file, WRITE, -1);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
+static ssize_t noting_error(ssize_t written) {
+    if (written < 0 && errno != EINTR && page) page->write_error = errno;
+    return written;
+}
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
     fence(file, WRITE, at);
-    IN_PIECES(MIB, is_in_memory(file), NEXT(pwrite)(file, data + done, part, at + done));
+    IN_PIECES(MIB, is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
 }
 static ssize_t put(const void *data, size_t size, FILE *stream) {
     IN_PIECES(MIB, is_in_memory(fileno(stream)), NEXT(fwrite)(data + done, 1, part, stream));

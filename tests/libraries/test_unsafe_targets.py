@@ -1,0 +1,172 @@
+"""Dask's writers give one machine's files, or fail before they harm what is there."""
+
+import os
+import resource
+import shutil
+import signal
+import time
+import zipfile
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+from slackwater.dask_compat.writing.drafts import on_disk, open_draft
+from slackwater.graph.batch import GraphError
+from slackwater.graph.hazards import _partly_written
+from tests.libraries.s3 import S3
+from tests.libraries.test_appending import ROWS, frame, runs_once
+
+
+@pytest.fixture
+def s3():
+    with S3() as store:
+        yield store
+
+
+def test_an_hdf_file_is_not_replaced_by_one_whose_writes_failed(default, tmp_path):
+    frame().to_hdf(path := tmp_path / "a.h5", "/k")
+    before = path.read_bytes()
+
+    class NoRoom:
+        def __enter__(self):
+            self.limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (len(before) + 100, self.limits[1]))
+
+        def __exit__(self, *_):
+            resource.setrlimit(resource.RLIMIT_FSIZE, self.limits)
+
+    more = dd.from_pandas(pd.concat([ROWS] * 20), 1)
+    with pytest.raises(OSError, match="File too large"):
+        more.to_hdf(path, "/k", append=True, lock=NoRoom())
+    assert path.read_bytes() == before
+
+
+def test_a_draft_is_synced_before_it_gets_its_name(tmp_path, monkeypatch):
+    path, seen = tmp_path / "rows", []
+    monkeypatch.setattr(os, "fsync", lambda f: seen.append((os.fstat(f).st_ino, path.exists())))
+    with on_disk(str(path)) as draft:
+        draft.write(b"rows")
+    assert (path.stat().st_ino, False) in seen and (tmp_path.stat().st_ino, True) in seen
+
+
+def test_an_archive_that_is_open_for_writing_is_refused(default, tmp_path):
+    store = zarr.storage.ZipStore(path := tmp_path / "a.zip", mode="a")
+    with store:
+        zarr.create_array(store, name="old", data=np.ones(4))
+        with pytest.raises(GraphError, match="zip archive"):
+            da.ones(4, chunks=2).to_zarr(store, component="new")
+    with zarr.storage.ZipStore(path, mode="r") as store:
+        assert da.from_zarr(zarr.open_array(store, path="old", mode="r")).sum().compute() == 4
+    with pytest.raises(GraphError, match="zip archive"):
+        frame().to_csv(f"zip://*.csv::{tmp_path}/b.zip", storage_options={"zip": {"mode": "w"}})
+    assert zipfile.is_zipfile(path)
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+def test_a_single_csv_is_staged_behind_a_cache(default, s3, cache):
+    options = {"single_file": True, "storage_options": {"s3": s3.options}}
+    assert frame().to_csv(f"{cache}::s3://bucket/rows.csv", **options) == ["bucket/rows.csv"]
+    assert [data.decode() for key, data in s3.commits if key == "rows.csv"] == [ROWS.to_csv()]
+
+
+def test_appends_to_one_object_take_turns(default, s3):
+    s3.before = lambda method, key: time.sleep(0.2 * ((method, key) == ("PUT", "rows.csv")))
+    options = {"single_file": True, "mode": "a", "storage_options": s3.options, "compute": False}
+    dask.compute([frame().to_csv("s3://bucket/rows.csv", **options) for _ in range(4)])
+    assert s3.objects["rows.csv"].decode() == ROWS.to_csv() * 4
+
+
+def test_a_read_finds_the_objects_that_were_just_written(default, s3):
+    for days in (1, 2):
+        frame().to_csv(f"s3://bucket/out/{days}-*.csv", storage_options=s3.options)
+        found = dd.read_csv("s3://bucket/out/*.csv", storage_options=s3.options)
+        assert len(found) == days * len(ROWS)
+
+
+def test_a_failed_write_through_arrow_leaves_the_object_as_it_was(s3, tmp_path):
+    from fsspec.implementations.arrow import ArrowFSWrapper
+    from pyarrow.fs import LocalFileSystem, S3FileSystem, SubTreeFileSystem
+
+    url, s3.objects["rows"] = s3.options["endpoint_url"], b"older"
+    fs = S3FileSystem(access_key="a", secret_key="b", region="us-east-1", endpoint_override=url)
+    with pytest.raises(ZeroDivisionError), open_draft(ArrowFSWrapper(fs), "bucket/rows") as draft:
+        draft.write(b"half") / 0
+    assert s3.objects["rows"] == b"older"
+    folder = SubTreeFileSystem(str(tmp_path), LocalFileSystem())
+    with open_draft(ArrowFSWrapper(folder), "rows") as draft:
+        draft.write(b"whole")
+    assert (tmp_path / "rows").read_bytes() == b"whole"
+
+
+@pytest.mark.parametrize(("name", "mode"), [("{}/*.csv", "w+"), ("dir://*.csv::file://{}", "w")])
+def test_a_file_is_drafted_however_it_is_opened(default, tmp_path, name, mode):
+    class Unwritable:
+        def __str__(self):
+            raise ZeroDivisionError
+
+    (path := tmp_path / "0.csv").write_text("older")
+    with dask.config.set({"dataframe.convert-string": False}), pytest.raises(ZeroDivisionError):
+        rows = dd.from_map(lambda _: pd.DataFrame({"a": [Unwritable()]}), [0], meta={"a": "O"})
+        rows.to_csv(name.format(tmp_path), mode=mode)
+    assert path.read_text() == "older"
+
+
+@pytest.mark.parametrize("day", [5, -3, np.int64(5), [5]])
+def test_a_write_to_one_index_of_a_chunk_takes_its_turn(tmp_path, day):
+    stack = zarr.create_array(tmp_path, shape=(8, 2), chunks=(4, 2), dtype="f8")
+    (chunk,) = _partly_written(stack, (slice(5, 6), slice(0, 2)), None)
+    assert chunk in _partly_written(stack, (day,), None)
+
+
+@pytest.mark.parametrize("reader", ["zarr", "inline", "xarray"])
+def test_an_update_in_place_runs_once(default, tmp_path, reader):
+    for name in "ab":
+        xr.Dataset({"v": ("x", np.ones(8))}).to_zarr(tmp_path / name, consolidated=False)
+    if reader == "xarray":
+        source = xr.open_zarr(tmp_path / "a", consolidated=False).v.data.rechunk(2)
+    else:
+        source = da.from_zarr(tmp_path / "a/v", chunks=2, inline_array=reader == "inline")
+    for name in "ab":
+        write = da.store(source + 1, zarr.open_array(tmp_path / name / "v"), compute=False)
+        assert runs_once(write) == (name == "a")
+    da.store(source + 1, target := zarr.open_array(tmp_path / "a/v"))
+    assert target[:].tolist() == [2] * 8
+
+
+def test_no_task_that_writes_netcdf_is_started_again(default, tmp_path):
+    def die_at_first(block):
+        if not (tmp_path / "died").exists():
+            (tmp_path / "died").touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+        return block
+
+    data = xr.Dataset(
+        {"v": ("x", da.arange(8, chunks=2).map_blocks(die_at_first, meta=np.arange(0)))}
+    )
+    assert runs_once(data.to_netcdf(tmp_path / "lazy.nc", compute=False))
+    data.to_netcdf(tmp_path / "a.nc")
+    assert xr.load_dataset(tmp_path / "a.nc").v.values.tolist() == [*range(8)]
+
+
+def test_a_frames_own_step_may_make_the_folder(default, tmp_path):
+    def prepare(_):
+        shutil.rmtree(tmp_path / "out", ignore_errors=True)
+        os.mkdir(tmp_path / "out")
+        return ROWS
+
+    dd.from_map(prepare, [0], meta=ROWS[:0]).to_hdf(path := tmp_path / "out/a.h5", "/k")
+    assert len(pd.read_hdf(path)) == len(ROWS)
+    dd.from_map(prepare, [1], meta=ROWS[:0]).to_csv(path, single_file=True)
+    assert path.read_text() == ROWS.to_csv()
+
+
+def test_a_byte_order_mark_comes_though_the_first_partition_is_empty(default, tmp_path):
+    rows = frame()[frame().a > 150]
+    rows.to_csv(path := tmp_path / "a.csv", single_file=True, header=False, encoding="utf-16")
+    assert path.read_bytes() == ROWS[151:].to_csv(header=False).encode("utf-16")
