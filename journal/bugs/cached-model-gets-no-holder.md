@@ -6,4 +6,4 @@ Status: fixed
   never shared it. Now all 9 do.
 - **Cause:** Only a process at rest is asked to become a holder, and these kept taking tasks from the board.
 - **Fix:** Such tasks stay off the board until a process has been asked.
-- **Test:** `tests/core/test_caches.py`
+- **Test:** none, as caches are [no longer shared](forks-of-used-processes-repeat-rows.md)

@@ -15,4 +15,4 @@ said whether one had changed it. All that the list left out was lost with no wor
 A server keeps a connection's settings and temporary tables, and any `SELECT` may make one. So no check
 here could make an engine safe.
 
-The mistake was to list the changes, when a new kind of change must count as one. See `tests/task/test_handles.py`.
+The mistake was to list the changes, when a new kind of change must count as one. Twins have since been [deleted](forks-of-used-processes-repeat-rows.md).

@@ -171,13 +171,6 @@ class Step:
         use_numexpr(self.numexpr)
         return evaluate(self._expression, carried, values)
 
-    def import_code(self) -> None:
-        """Imports the modules of the function that it calls. Running it reports any failure."""
-        call = self._expression
-        if type(call) is tuple and call[0] == CALL and call[2][0] in (CACHED, FRESH):
-            with contextlib.suppress(Exception):
-                evaluate(call[2], None, {})
-
 
 def load(payload: bytes) -> list[Step]:
     """Begins a task, but runs none of its code: a step reports a missing module itself."""

@@ -320,3 +320,33 @@ def test_a_backlog_drops_only_what_would_not_be_kept(seed, monkeypatch):
     assert sent == sorted(set(sent)) and all(printed[at] == byte for at, byte in sent)
     due = {at for at in range(start, len(printed)) if not 100 <= at < len(printed) - 300}
     assert due <= dict(sent).keys()
+
+
+PRICES = """
+import pathlib, pricing, slackwater
+client = slackwater.Client()
+print(pricing.rate(), client.submit(pricing.rate).result())
+pathlib.Path("pricing.py").write_text("def rate(): return 'uploaded'")
+client.upload_file("pricing.py")
+print(client.submit(pricing.rate).result())
+"""
+
+
+@pytest.mark.parametrize("home", ["project", "project/jobs"])
+def test_tasks_import_what_their_script_does_until_it_uploads_another(user, tmp_path, home):
+    for name in "libs", "project", "project/jobs":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "pricing.py").write_text(f"def rate(): return {name!r}")
+    (tmp_path / home / "__init__.py").touch()
+    flags = "--working-dir", tmp_path / "project", "--package", tmp_path / "libs"
+    _, out, _ = user.outcome(user.submit(PRICES, flags=flags, name=f"{home}/night.py"))
+    assert out.decode().split()[:3] == [home, home, "uploaded"]
+
+
+def test_an_id_is_refused_once_a_package_has_changed(user, tmp_path):
+    (package := tmp_path / "fees.py").write_text("FEE = 1")
+    flags = "--id=fees", "--package", package
+    assert user.submit("", flags=flags) == user.submit("", flags=flags)
+    assert user.outcome("fees")[0] == 0
+    package.write_text("FEE = 2")
+    assert user.run("submit", *flags, tmp_path / "script.py")[0] != 0

@@ -1,4 +1,4 @@
-"""A large value that many tasks take is loaded once a worker, and no task sees another's change."""
+"""A large value that many tasks take is shared by its slots, and no task sees another's change."""
 
 import contextlib
 import os
@@ -7,6 +7,7 @@ import socket
 import sys
 import time
 
+import cloudpickle
 import numpy as np
 import pytest
 from dask import delayed
@@ -16,13 +17,15 @@ from slackwater.bench.audit import process_tree
 from tests.cluster.rig import MIB, Rig, eventually
 
 ENTRIES = 150_000
-GENERATOR = np.random.default_rng()
 
 
 @pytest.fixture(scope="module")
 def rig():
+    """This module goes by value, as a script does: a process that imported it is not forked."""
+    cloudpickle.register_pickle_by_value(sys.modules[__name__])
     with Rig(1, slots=4, cap=768 * MIB) as rig:
         yield rig
+    cloudpickle.unregister_pickle_by_value(sys.modules[__name__])
 
 
 class Table:
@@ -35,6 +38,7 @@ class Table:
 
     def __setstate__(self, state):
         vars(self).update(state)
+        sys.generator = np.random.default_rng()
         with open(self.log, "a") as log:
             log.write("x")
 
@@ -88,7 +92,7 @@ def test_a_task_that_changes_it_changes_only_its_own_view(rig, log):
 
 def draw(_, table):
     table.rows.clear()  # so each task has a new fork
-    return GENERATOR.random(), np.random.random()
+    return sys.generator.random(), np.random.random()
 
 
 def test_forks_do_not_repeat_each_others_random_numbers(rig, log):

@@ -57,9 +57,8 @@ def test_state_that_no_watch_sees_reaches_no_other_task(client, kind, entries):
 class Rows:
     """Tells one load of it from another."""
 
-    def __init__(self, count, is_watchable=True):
+    def __init__(self, count):
         self.rows = collections.defaultdict(list, {f"row-{i}": [i] for i in range(count)})
-        self.other = None if is_watchable else iter([1])
 
     def __setstate__(self, state):
         vars(self).update(state, load=os.urandom(8))
@@ -93,12 +92,13 @@ def test_a_task_that_caches_a_changed_value_finds_it_as_it_left_it(client):
 
 def test_forks_that_serve_one_task_each_come_to_inherit_its_imports(client):
     def use(value, i):
-        had_it = "tblib" in sys.modules
-        return __import__("tblib") and had_it, os.getpid()
+        had_it = "requests" in sys.modules
+        return __import__("requests") and had_it, os.getpid()
 
-    had_it, pids = zip(
-        *one_by_one(client, use, client.submit(Rows, 200_001, False), 16)[-4:], strict=True
-    )
+    def make():
+        return {f"row-{i}": [i] for i in range(200_000)}, iter([1])  # which can't be watched
+
+    had_it, pids = zip(*one_by_one(client, use, client.submit(make), 16)[-4:], strict=True)
     assert all(had_it) and len(set(pids)) == 4
 
 
@@ -123,17 +123,53 @@ def test_a_persisted_text_index_is_not_built_for_each_look_up(client):
         assert set(found) == {number} and any(was_built)
 
 
-@pytest.mark.parametrize("can_fork", [True, False])
-def test_a_model_cached_on_the_worker_is_not_loaded_again_and_again(can_fork):
+def test_a_cached_model_that_does_not_fit_each_slot_stays_in_the_process_that_loaded_it():
     def score(i):
         if not hasattr(worker := get_worker(), "model"):
-            worker.model, worker.load = b"m" * (270 * MIB), os.urandom(8)
-            worker.file = can_fork or os.open(sys.executable, os.O_RDONLY)
+            worker.model, worker.loaded_by = b"m" * (270 * MIB), os.getpid()
         time.sleep(0.03)
-        return worker.load, os.getpid()
+        return i, worker.loaded_by == os.getpid()
 
-    with Rig(1, slots=4, cap=800 * MIB) as rig:
-        seen = set(rig.client.gather(rig.client.map(score, range(120))))
-    loads = {load for load, _ in seen}
-    assert len(loads) <= 6
-    assert (len(seen) > len(loads)) == can_fork
+    with Rig(1, slots=4, cap=800 * MIB) as rig:  # which checks the cap
+        assert rig.client.submit(score, -1).result() == (-1, True)
+        scores = rig.client.gather(rig.client.map(score, range(40)))
+    assert scores == [(i, True) for i in range(40)]
+
+
+@pytest.mark.parametrize("kind", ["table", "database"])
+def test_no_task_inherits_what_another_process_had_batched(client, kind):
+    def add_row(_, value=None):
+        (batch := vars(get_worker()).setdefault("batch", [])).append(os.getpid())
+        time.sleep(0.06)
+        return set(batch) == {os.getpid()}
+
+    assert all(client.gather(client.map(add_row, range(9), pure=False)))
+    if kind == "table":
+        value = client.submit(lambda: {i: f"name {i}" for i in range(400_000)})
+    else:
+        value = client.submit(sqlite3.connect, ":memory:")
+    assert all(client.gather(client.map(add_row, range(12), value=value)))
+
+
+NAMER = """
+import uuid
+NAME = uuid.uuid4()
+class Table(dict): pass
+def make(kind): return kind((i, f"name {i}") for i in range(400_000))
+def name(_, table):
+    __import__("time").sleep(0.06)
+    return NAME, __import__("os").getpid()
+"""
+
+
+@pytest.mark.parametrize("has_its_class", [False, True])
+def test_processes_that_share_a_value_each_import_the_users_module(
+    tmp_path, monkeypatch, has_its_class
+):
+    (tmp_path / f"namer_{has_its_class}.py").write_text(NAMER)
+    monkeypatch.syspath_prepend(tmp_path)
+    namer = __import__(f"namer_{has_its_class}")
+    with Rig(1, slots=3, cap=768 * MIB) as rig:
+        [table] = rig.client.scatter([namer.make(namer.Table if has_its_class else dict)])
+        seen = set(rig.client.gather(rig.client.map(namer.name, range(18), table=table)))
+    assert len(seen) == len(dict(seen))

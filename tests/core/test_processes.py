@@ -54,6 +54,8 @@ class Forking(Busy):
             if isinstance(order.message, Hold | Import):
                 self.imports += isinstance(order.message, Import)
                 self.comes_up(each.index, self.held[each.index][0])
+            elif deferred := [it.key for it in getattr(order.message, "inputs", ()) if it.defer]:
+                self.says(each.index, Loaded(deferred, False, False, has_deferred=True))
             elif each.task and (each.offered or each.lacks(each.taken)):
                 keys = [value.key for value in each.lacks(each.taken)]
                 self.loads += keys
@@ -173,13 +175,13 @@ def test_occasional_plain_tasks_keep_their_process_beside_a_job_on_a_value():
         node.end(plain)
 
 
-def test_a_value_is_shared_although_earlier_tasks_left_connections_in_every_process():
+def test_a_value_is_shared_but_not_by_a_process_that_has_run_a_task():
     node = Forking(4)
     for process in [node.start() for _ in range(4)]:
         node.end(process)
-        node.unforkable.add(process)
     table = node.acquire(5 * MIB)
-    assert all(node.start(table).holder for _ in range(4)) and len(node.loads) == 2
+    assert all(node.start(table).holder for _ in range(4)) and len(node.loads) == 1
+    assert not any(each.is_used for each in node.slots.parents)
 
 
 def test_a_loop_of_new_values_leaves_no_pile_of_holders():

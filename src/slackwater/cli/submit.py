@@ -11,10 +11,12 @@ import sys
 import time
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 from slackwater.cli.jobs import typed, wait
 from slackwater.cli.questions import connected, printed_as_json
 from slackwater.client import Client, work
+from slackwater.client.archives import Archive
 from slackwater.client.driver import WORKING_FOLDER, Program, ask, run_script
 from slackwater.client.errors import ClusterError
 from slackwater.client.spans import checked_name, span
@@ -24,6 +26,7 @@ from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import sendable
 from slackwater.protocol.clients import Options
 from slackwater.protocol.environments import COMPARED
+from slackwater.protocol.kits import SCRIPT_VARIABLE
 from slackwater.protocol.scripts import DRIVER_DEPTH, MOST_ID_CHARS
 
 MOST_RESTARTS = 1_000
@@ -34,14 +37,19 @@ _JOB_NUMBER = re.compile(r"\d+-\d+")
 def submit(options: argparse.Namespace) -> int:
     program, placing, id = _program(options), _placing(options), _checked_id(options.id)
     variables = dict(map(_variable, options.env))
-    packages = [*options.package, *filter(None, [options.working_dir])]
+    packages = [*filter(None, [options.working_dir]), *options.package]
     try:
         name = checked_name(options.name or os.path.basename(os.fsdecode(program.path)))
     except ValueError as error:
         raise SettingError(str(error)) from None
     if not 0 <= options.restarts <= MOST_RESTARTS:
         raise SettingError(f"restarts must be from 0 to {MOST_RESTARTS:,}, not {options.restarts}")
-    digest = hashlib.sha256(ascii((program, sorted(variables.items()))).encode()).hexdigest()[:32]
+    shipped = [Archive(each).digest() for each in packages if id]
+    described = ascii((program, sorted(variables.items()), *shipped))
+    digest = hashlib.sha256(described.encode()).hexdigest()[:32]
+    top, _, within = os.path.dirname(program.path).partition(b"/")
+    if os.fsdecode(top) == WORKING_FOLDER:
+        variables[SCRIPT_VARIABLE] = quote(program.package + b"/" + within)
 
     def send(client: Client) -> Any:
         with client.job_environment(variables, packages), span(name):

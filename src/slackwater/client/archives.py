@@ -7,6 +7,8 @@ import stat
 from collections.abc import Iterator
 from pathlib import Path
 
+from xxhash import xxh3_128
+
 from slackwater.client.errors import LimitExceeded
 from slackwater.config.limits import MAX_PACKAGE_BYTES, MAX_PACKAGE_FILES, MIB
 from slackwater.protocol.kits import ENTRY
@@ -41,6 +43,12 @@ class Archive:
                 )
         if not self._paths:
             raise ValueError(f"{root} is not a file or a folder")
+
+    def digest(self) -> str:
+        digest = xxh3_128()
+        for part in self._parts():
+            digest.update(part)
+        return digest.hexdigest()
 
     def pieces(self) -> Iterator[bytes]:
         gathered = bytearray()

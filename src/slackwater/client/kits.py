@@ -23,8 +23,14 @@ class Kits:
     """A block's own win over what the client has uploaded, and that over its task's kit."""
 
     def __init__(self, inherits: bool) -> None:
-        self.uploaded: dict[str, Package] = {}
+        self.uploaded: dict[str, Package] = {}  # oldest first
         self._inherits = inherits
+
+    @property
+    def has_packages(self) -> bool:
+        """Outside any block."""
+        inherited = self._inherits and os.environ.get(KIT_VARIABLE)
+        return bool(self.uploaded or (inherited and _read(inherited).packages))
 
     @contextmanager
     def block(self, kit: Kit) -> Iterator[None]:
@@ -40,9 +46,12 @@ class Kits:
         if not (blocks or inherited or self.uploaded):
             return b""
         layers = [_read(inherited)] if inherited else []
-        layers += [Kit({}, [*self.uploaded.values()]), *(kit for of, kit in blocks if of is self)]
+        uploaded = list(reversed(self.uploaded.values()))
+        layers += [Kit({}, uploaded), *(kit for of, kit in blocks if of is self)]
         variables = {name: value for each in layers for name, value in each.variables.items()}
-        packages = {package.name: package for each in layers for package in each.packages}
+        packages: dict[str, Package] = {}
+        for package in (package for each in reversed(layers) for package in each.packages):
+            packages.setdefault(package.name, package)
         kit = Kit(dict(sorted(variables.items())), list(packages.values()))
         return encode(kit) if variables or packages else b""
 

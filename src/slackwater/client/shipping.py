@@ -64,16 +64,17 @@ class Shipping(Connection):
         Modules are imported when a task first needs them, whatever `load` is.
         """
         path = Path(filename)
-        if path.is_dir() or path.stat().st_size > MAX_FILE_BYTES:
+        is_small = not path.is_dir() and path.stat().st_size <= MAX_FILE_BYTES
+        if is_small:
+            contents = path.read_bytes()
+            self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
+            others = {name: it for name, it in self._uploaded.items() if name != path.name}
+            self._uploaded = others | {path.name: token_of(contents)}
+        if not is_small or self.kits.has_packages:  # only a package can come before those
             shipped = self._ship(archive := Archive(path))
+            self._uploads.pop(archive.name, None)
             self._uploads[archive.name] = archive.root, shipped
-            self.kits.uploaded[archive.name] = shipped.package
-            return
-        contents = path.read_bytes()
-        self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
-        self._uploaded = self._uploaded | {path.name: token_of(contents)}
-        self.kits.uploaded.pop(path.name, None)
-        self._uploads.pop(path.name, None)
+            self.kits.uploaded = {name: each.package for name, (_, each) in self._uploads.items()}
 
     @cached_property
     def _shipped(self) -> dict[str, _Shipped]:
@@ -92,12 +93,9 @@ class Shipping(Connection):
     def _ship(self, archive: Archive) -> _Shipped:
         session, earlier = self.session, self._shipped.get(archive.name)
         is_there = earlier and all(each.status == "finished" for each in earlier.pieces)
-        if earlier and is_there and earlier.session is session:
-            present = xxh3_128()
-            for piece in archive.pieces():
-                present.update(piece)
-            if present.hexdigest() == earlier.package.digest:
-                return earlier
+        is_there = is_there and earlier and earlier.session is session
+        if earlier and is_there and archive.digest() == earlier.package.digest:
+            return earlier
         digest, token, stamps = xxh3_128(), unique_token(), list[tuple[int, int]]()
 
         def literals() -> Iterator[tuple[tuple[str, int], Packed]]:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import struct
 from typing import Annotated
+from urllib.parse import unquote
 
 from msgspec import Meta
 from msgspec.msgpack import Decoder
@@ -16,6 +17,7 @@ from slackwater.protocol.base import Message, Record
 
 KIT_FILE = ".slackwater-kit"
 KIT_VARIABLE = "_SLACKWATER_KIT"  # in a task, the path of its kit, for the clients that it starts
+SCRIPT_VARIABLE = "_SLACKWATER_SCRIPT"  # see `Kit.script_folder`; quoted as in a URL
 # In an archive, before each path and its bytes: the length of the path, its mode, and their count.
 ENTRY = struct.Struct("<HIQ")
 
@@ -31,11 +33,16 @@ class Package(Record):
 
 class Kit(Record):
     variables: dict[str, str] = {}
-    packages: list[Package] = []
+    packages: list[Package] = []  # in the order of the import path
 
     @property
     def keys(self) -> list[int]:
         return [key for each in self.packages for key, _, _ in each.pieces]
+
+    @property
+    def script_folder(self) -> str:
+        """That of a submitted script, which begins with its package's name, or ""."""
+        return unquote(self.variables.get(SCRIPT_VARIABLE, ""), errors="surrogateescape")
 
 
 _KIT = Decoder(Kit)

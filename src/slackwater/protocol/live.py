@@ -9,7 +9,6 @@ COSTLY_BYTES = 16 * KIB  # to parse or copy: about 0.2 ms
 # As stored. From this size the worker learns what a value takes when loaded, which may be 20 times
 # as much, and processes may share one copy.
 LARGE_VALUE = 512 * KIB
-CACHE_KEY = -1  # of a pretended input, which stands for all that tasks have left in the process
 MOST_UNDONE = 64 * MIB  # as stored: looking through a larger value costs more than a new fork
 
 
@@ -22,10 +21,11 @@ class Loaded(Message):
     costly: list[int]  # the keys of those that it keeps, and has not inherited
     fresh: bool  # it has only just loaded one of them
     forkable: bool
+    has_deferred: bool = False  # it has loaded nothing: `costly` is those that it leaves to another
 
 
 class Hold(Message):
-    """Leave the task to a fork. This process is a parent from now on, and answers with Idle."""
+    """Leave the task to another. This process runs no more of them, and answers with Idle."""
 
 
 class Stale(Message):

@@ -30,6 +30,7 @@ class Placed(Record):
     is_partition: bool = False  # one of many that are kept, for queries that are yet to come
     is_changed: bool = False  # by most tasks, so keep what is needed to undo that
     imports: tuple[str, ...] = ()  # for its holder to make, as each fork has had to
+    defer: bool = False  # if it has many objects, leave it to a process that can be forked
 
 
 class Identity(Record):
@@ -74,7 +75,6 @@ class Execute(Message):
     repeats: bool = False  # as in Run
     progress: bytes = b""  # as in Run
     own_files: bytes = b""  # as in Run
-    watched: tuple[int, ...] = ()  # inputs that stay, and that twins have or might have copies of
     most_held: int = 0  # if it was dealt: a process that is left holding more takes no offer
     group: int = 0  # as in Run
     rings: bool = False  # the worker must hear of its end at once
@@ -203,7 +203,6 @@ class Result(Message):
     had_effect: bool = False  # see Done.had_effect
     progress: bytes = b""  # see Done.progress
     own_files: bytes = b""  # see Done.own_files
-    may_have_twins: bool = False  # what was `watched` is unchanged, and the process can be forked
 
 
 class Raising(Message):

@@ -5,31 +5,25 @@ from __future__ import annotations
 import contextlib
 import importlib.util
 import os
-import re
 import shutil
 import sys
-from functools import cache
-from itertools import dropwhile
-from pathlib import Path
-from types import ModuleType
+from collections.abc import Iterator
 
 from slackwater import program
-from slackwater.protocol.kits import KIT_FILE
+from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.slots import INSTALLED
 from slackwater.task import s3_models
 from slackwater.task.reloads import Reloads
 
 ARCHIVES = (".zip", ".egg", ".whl")
 MODULES = (".py", ".pyc", ".so")
-_IMPORT = re.compile(r"^[ \t]*(?:from +(\w+)|import +(.+))", re.MULTILINE)
+_VITAL = {*sys.stdlib_module_names, "slackwater"}
 _VIEW = 200  # a descriptor that is the process's own folder of links, in every process
-KEPT_VERSIONS = 4  # sets of modules put aside, so that users who take turns import only once
 
 
 class Code:
-    """Modules stay imported until a task needs another version of one of them.
+    """Each module comes from the first of the files that has it.
 
-    All uploaded modules are then put aside together, because they may refer to each other.
     The files in use are linked into one folder, named after the process, so that a module finds
     its data beside it. All processes share `local_directory`, where each file's name leads to the
     version of whichever process opens it.
@@ -38,14 +32,12 @@ class Code:
     def __init__(self, folder: str) -> None:
         self._folder = os.path.abspath(folder)
         self._files: tuple[str, ...] = ()
-        self._modules: dict[str, set[str]] = {}  # the top-level modules in each file in use
-        self._hiding: set[str] = set()  # those of them that are installed too
-        self._inherited: set[str] = set()  # those that were imported before this was forked
-        self._hidden: dict[str, ModuleType] = {}  # the installed ones, if they were imported
-        self._aside: dict[tuple[str, ...], dict[str, ModuleType]] = {}
-        self._taken: dict[int, tuple[str, ModuleType]] = {}  # put aside, but libraries have them
+        self._sources: dict[str, str] = {}  # the file that each top-level module comes from
+        self._in_use: list[str] = []  # the files, without those whose one module is hidden
+        self._roots: set[str] = set()  # those that have modules inside: archives and plain folders
+        self._of_set_up: set[str] = set()  # the uploaded modules that no task here has imported
         self._reloads = Reloads()
-        self._has_served = False  # since it was forked
+        self.own_path: list[str] = []  # what comes before the installed modules
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
         self.local_directory = os.path.join(self._folder, "local")
@@ -55,7 +47,6 @@ class Code:
 
     def obstacle(self) -> str:
         """Comes before each task."""
-        self._has_served = True
         if self._unlinked:
             self._link_files()
         return self._unlinked or self.reload()
@@ -64,77 +55,70 @@ class Code:
         """Comes before any user's code, which may use a replaced module. Says why it can't."""
         return self._reloads.run()
 
-    def would_leak(self, files: tuple[str, ...]) -> bool:
-        """Whether libraries may have imported a module that is to go, and would keep it."""
-        own = files[: files.index(INSTALLED)] if INSTALLED in files else files
-        if self._imported(but=own) & self._hiding:
-            return True
-        if self._has_served and files != self._files:
-            coming = set().union(*map(self._modules_in, own)).difference(*self._modules.values())
-            if not coming.isdisjoint(sys.modules):
-                return True
-        return bool(self._in_libraries(self._imported(but=files)))
-
-    def _in_libraries(self, uploads: set[str]) -> set[str]:
-        """Those of these imported modules that an installed library's source imports."""
-        if not uploads:
-            return set()
-        # A module is put last as its import ends, so those that took one come after it.
-        later = dropwhile(lambda name: name not in uploads, list(sys.modules))
-        harmless = sys.stdlib_module_names.union(*self._modules.values())
-        libraries = (name for name in later if name.partition(".")[0] not in harmless)
-        return uploads & set().union(*map(_imports_of, libraries))
-
-    def _imported(self, but: tuple[str, ...] = ()) -> set[str]:
-        """The uploaded modules that this very process has imported, but for those files'."""
-        names = set().union(*(each for file, each in self._modules.items() if file not in but))
-        return {name for name in names - self._inherited if name in sys.modules}
-
-    def use(self, files: tuple[str, ...]) -> None:
+    def use(self, files: tuple[str, ...], for_task: bool = False, afresh: bool = False) -> None:
+        """What tasks have imported runs `afresh` if one of their files goes, as it may have read
+        that. Of what set-up has imported, only a module whose own file changes does."""
         if files == self._files:
             return
-        self._reloads.undo()
+        afresh |= not set(_own(self._files)) - set(files) <= set(filter(_is_kit, self._files))
+        stale = self._imported() - self._of_set_up if for_task and afresh else set()
         sys.path[:] = [entry for entry in sys.path if entry not in self._path]
-        old, new, hiding = self._modules, {}, set()
-        for place, file in enumerate(files):
-            modules = self._modules_in(file)
-            installed = set(filter(_is_installed, modules))
-            if INSTALLED not in files[:place]:
-                hiding |= installed
-            elif installed and not file.endswith(ARCHIVES):
-                continue
-            else:
-                modules -= installed
-            new[file] = modules
-        changed = [names for file, names in old.items() if new.get(file) != names]
-        changed += [names for file, names in new.items() if old.get(file) != names]
-        uploaded = set().union(*old.values())
-        if not (uploaded & set().union(*changed)).isdisjoint(sys.modules):
-            for name in self._in_libraries(uploaded & sys.modules.keys()):
-                self._taken[id(sys.modules[name])] = name, sys.modules[name]
-            self._aside[self._files] = _take_modules(uploaded, sys.modules)
-        self._hidden |= _take_modules(hiding - uploaded, sys.modules)
-        sys.modules.update(_take_modules(self._hiding - hiding, self._hidden))
-        sys.modules.update(self._aside.pop(files, {}))
-        if len(self._aside) > KEPT_VERSIONS:
-            del self._aside[next(iter(self._aside))]
-        self._files, self._modules, self._hiding = files, new, hiding
-        self._inherited -= set().union(*changed)
+        old, self._files = self._sources, files
+        self._choose_sources()
         self._link_files()
-        self._reloads.plan(self._replaced())
+        new, own = self._sources, _own(files)
+        changed = stale.union(name for name, _ in old.items() ^ new.items())
+        # A module is put last as its import ends, so it comes after those that it needs.
+        for name in dict.fromkeys([*filter(changed.__contains__, list(sys.modules)), *changed]):
+            file = new.get(name, "")
+            # Not a folder, which may well have another version of what a shared library needs.
+            in_place = file in own and file.endswith(MODULES + ARCHIVES) and name not in _VITAL
+            self._reloads.leave(name, old.get(name, ""))
+            self._reloads.enter(name, file, in_place, afresh=name in stale and bool(file))
+        self._reloads.forget(lambda file: not os.path.exists(os.path.join(self._folder, file)))
         program.forget_functions()
 
-    def _replaced(self) -> list[tuple[str, ModuleType]]:
-        """The modules, perhaps still in use, whose place one of the user's own files has taken.
+    def has(self, module: str) -> bool:
+        return module.partition(".")[0] in self._sources
 
-        Not by a folder, which may well have another version of what a shared library needs.
-        """
-        own = self._files[: (*self._files, INSTALLED).index(INSTALLED)]
-        names = set().union(*(self._modules[e] for e in own if e.endswith(MODULES + ARCHIVES)))
-        names -= {*sys.stdlib_module_names, "slackwater", "__main__"}
-        former = [*self._hidden.items(), *self._taken.values()]
-        gone = ((name, it) for name, it in former if it is not sys.modules.get(name))
-        return [(name, it) for name, it in gone if name in names]
+    @contextlib.contextmanager
+    def setting_up(self) -> Iterator[None]:
+        before = self._imported()
+        yield
+        self._of_set_up |= self._imported() - before
+
+    def kit_of(self, files: tuple[str, ...]) -> tuple[Kit, str]:
+        """With its path, if there is one."""
+        if not (files and _is_kit(files[0])):
+            return Kit(), ""
+        with open(path := os.path.join(self._folder, files[0]), "rb") as file:
+            return read_kit(file.read()), path
+
+    def _imported(self) -> set[str]:
+        return self._sources.keys() & sys.modules.keys()
+
+    def _choose_sources(self) -> None:
+        files, self._sources, self._in_use, self._roots = list(self._files), {}, [], set()
+        package, _, within = self.kit_of(self._files)[0].script_folder.partition("/")
+        if home := next((e for e in _own(self._files) if e.partition("/")[2] == package), None):
+            files.insert(files.index(home), f"{home}/{within}")
+            self._roots.add(f"{home}/{within}")
+        is_own, bare = True, dict[str, str]()  # folders that any other module of their name hides
+        for file in files:
+            is_own &= file != INSTALLED
+            path = os.path.join(self._folder, file)
+            is_plain = file != INSTALLED and os.path.isdir(path) and not _is_package(path)
+            if is_plain or file.endswith(ARCHIVES):
+                self._roots.add(file)
+            modules = _modules_in(path, file in self._roots) if file != INSTALLED else {}
+            is_hidden = bool(modules) and file not in self._roots
+            for name, is_whole in modules.items():
+                if name not in self._sources and ((is_own and is_whole) or not _is_installed(name)):
+                    (self._sources if is_whole else bare).setdefault(name, file)
+                    is_hidden = False
+            if not is_hidden:
+                self._in_use.append(file)
+        self._sources = bare | self._sources
 
     def import_installed(self, modules: list[str]) -> None:
         """With no upload in sight, as every user's tasks will have these."""
@@ -148,8 +132,7 @@ class Code:
         self.use(files)
 
     def after_fork(self) -> None:
-        self._has_served = False
-        self._inherited |= self._imported()
+        self._of_set_up |= self._imported()
         self._link_files()  # the parent's links go when it does
 
     def _link_files(self) -> None:
@@ -159,19 +142,19 @@ class Code:
             return
         view = os.path.join(self._folder, str(os.getpid()))
         shutil.rmtree(view, ignore_errors=True)
-        own = self._files[: (*self._files, INSTALLED).index(INSTALLED)]
+        own = _own(self._files)
         installed = [entry for entry in sys.path if entry not in self._path]
         path = [view]
-        for file in self._modules:
-            source = os.path.join(self._folder, file)
+        for file in self._in_use:
+            source = os.path.normpath(os.path.join(self._folder, file))
             link = os.path.join(view, os.path.basename(source))
-            path += installed if file == INSTALLED else [source] * file.endswith(ARCHIVES)
-            if is_folder := file != INSTALLED and os.path.isdir(source):
-                # Not by way of the links, or a fork's packages would lead to its parent's.
-                at = path.index(view)
-                path[at:at] = [source] * (not _is_package(source)) + [os.path.dirname(source)]
+            is_folder = os.path.isdir(source)
+            if file == INSTALLED or file in self._roots:
+                path.append(file and source)
+            elif is_folder:  # not by way of the links, or a fork's would lead to its parent's
+                path.insert(0, os.path.dirname(source))
             try:
-                if file != INSTALLED and not file.endswith(KIT_FILE):
+                if file != INSTALLED and file in self._files and not _is_kit(file):
                     os.makedirs(view, exist_ok=True)
                     (os.symlink if is_folder else os.link)(source, link)
                     self._show(link)
@@ -184,8 +167,8 @@ class Code:
         with contextlib.suppress(OSError):  # it has no file
             os.dup2(opened := os.open(view, os.O_PATH), _VIEW, inheritable=False)
             os.close(opened)
-        self._path = [entry for entry in path if entry not in installed]
-        sys.path[:] = dict.fromkeys(path + installed)
+        self._path, self.own_path = list(filter(None, path)), list(_own(tuple(path)))
+        sys.path[:] = dict.fromkeys(self.own_path + installed + self._path)
         importlib.invalidate_caches()
 
     def _make_local_directory(self) -> None:
@@ -197,51 +180,42 @@ class Code:
         with contextlib.suppress(FileExistsError):
             os.symlink(f"/proc/self/fd/{_VIEW}/{name}", os.path.join(self.local_directory, name))
 
-    def _modules_in(self, file: str) -> set[str]:
-        path = os.path.join(self._folder, file)
-        if file != INSTALLED and os.path.isdir(path):
-            inside = [] if _is_package(path) else [each.path for each in os.scandir(path)]
-            return set(filter(None, map(_module_at, [path, *inside])))
-        if not file.endswith(ARCHIVES):
-            return {os.path.basename(file).partition(".")[0]} if file.endswith(MODULES) else set()
-        import zipfile  # few processes need it
 
-        with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
-            code = (name for name in archive.namelist() if name.endswith((".py", ".pyc")))
-            return {name.partition("/")[0].partition(".")[0] for name in code}
-        return set()
+def _own(files: tuple[str, ...]) -> tuple[str, ...]:
+    return files[: (*files, INSTALLED).index(INSTALLED)]
 
 
-@cache
-def _imports_of(module: str) -> frozenset[str]:
-    """The top-level names in its source's `import` statements."""
-    with contextlib.suppress(Exception):  # it has no source
-        path = object.__getattribute__(sys.modules[module], "__file__")  # even if it is lazy
-        found = _IMPORT.findall(Path(path).read_text("utf-8")) if path.endswith(".py") else ()
-        return frozenset(re.findall(r",\s*(\w+)", ",".join(["", *map("".join, found)])))
-    return frozenset()
+def _is_kit(file: str) -> bool:
+    return file.endswith(KIT_FILE)
+
+
+def _modules_in(path: str, is_root: bool) -> dict[str, bool]:
+    """Top-level ones. Each says whether it is whole, and not a folder without `__init__.py`."""
+    if os.path.isdir(path) or not path.endswith(ARCHIVES):
+        inside = [each.path for each in os.scandir(path)] if is_root and os.path.isdir(path) else []
+        found = map(_module_at, inside if is_root and _is_package(path) else [path, *inside])
+        return {name: is_whole for name, is_whole in sorted(found) if name not in ("", "__main__")}
+    import zipfile  # few processes need it
+
+    with contextlib.suppress(OSError, zipfile.BadZipFile), zipfile.ZipFile(path) as archive:
+        code = (name for name in archive.namelist() if name.endswith((".py", ".pyc")))
+        names = (name.partition("/")[0].partition(".")[0] for name in code)
+        return {name: True for name in names if name != "__main__"}
+    return {}
 
 
 def _is_package(folder: str) -> bool:
     return os.path.exists(os.path.join(folder, "__init__.py"))
 
 
-def _module_at(path: str) -> str:
-    """Any folder can be imported, but only a package hides an installed module."""
+def _module_at(path: str) -> tuple[str, bool]:
     name = os.path.basename(path)
-    if not os.path.isdir(path):
-        name = name.partition(".")[0] * name.endswith(MODULES)
-    elif not (name.isidentifier() and (_is_package(path) or not _is_installed(name))):
-        return ""
-    return "" if name == "__main__" else name
+    if os.path.isdir(path):
+        return name * name.isidentifier(), _is_package(path)
+    return name.partition(".")[0] * name.endswith(MODULES), True
 
 
 def _is_installed(name: str) -> bool:
     return any(
         finder.find_spec(name, None) for finder in sys.meta_path if hasattr(finder, "find_spec")
     )
-
-
-def _take_modules(packages: set[str], table: dict[str, ModuleType]) -> dict[str, ModuleType]:
-    names = [name for name in table if name.partition(".")[0] in packages]
-    return {name: table.pop(name) for name in names}

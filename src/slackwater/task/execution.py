@@ -96,7 +96,7 @@ class Execution:
         self._name, self._doing = steps[0].name, "an input can't be loaded on the worker"
         if staying.kept and (refusal := staying.refusal(order.key, steps[-1].name)):
             return refusal
-        if (seconds := self._kept.load_reused(inputs, steps[0], self._ask)) is None:
+        if (seconds := self._kept.load_reused(inputs, self._ask)) is None:
             return None
         self._link.seconds_waited = seconds
         if inputs:

@@ -90,13 +90,13 @@ def prepare_libraries() -> None:
             ctypes.CDLL(path, os.RTLD_NOLOAD).omp_pause_resource_all(_OMP_PAUSE_HARD)
 
 
-def can_fork_after_tasks(rebuilt: tuple[str, ...] = ()) -> bool:
-    """False if they have left threads that a fork would lack, or files that it would share."""
+def can_fork_after_loading() -> bool:
+    """False if that has left threads that a fork would lack, or files that it would share."""
     prepare_libraries()
     # Such as mmap.mmap(-1, size), through which a fork would write to its parent.
     if re.search(rb"(?m)^\S+ rw.s (?!.*/memfd:slackwater-)", Path("/proc/self/maps").read_bytes()):
         return False
-    is_alone = threading.active_count() == 1 and not foreign_pool(rebuilt)
+    is_alone = threading.active_count() == 1 and not foreign_pool()
     return is_alone and _own_files.issuperset(open_files().values())
 
 
@@ -107,20 +107,18 @@ def note_own_files(spill_path: str) -> None:
     _own_files.update(open_files().values(), [(spill_file.st_dev, spill_file.st_ino)])
 
 
-def foreign_pool(rebuilt: tuple[str, ...] = ()) -> str:
+def foreign_pool() -> str:
     """The name of a native thread that a fork would wait for in vain, or "".
 
     The pools that don't survive a fork (Rust's, gRPC's, XLA's) all name their threads. Those
-    that do (OpenBLAS's, Arrow's) leave them unnamed, but for a few. The fork is to make
-    those that are `rebuilt` anew.
+    that do (OpenBLAS's, Arrow's) leave them unnamed, but for a few.
     """
-    harmless = *_HARMLESS, *rebuilt
     python = {thread.native_id for thread in threading.enumerate()}
     own = Path("/proc/self/comm").read_text().strip()
     for thread in Path("/proc/self/task").iterdir():
         with contextlib.suppress(OSError):
             name = (thread / "comm").read_text().strip()
-            if int(thread.name) not in python and name != own and not name.startswith(harmless):
+            if int(thread.name) not in python and name != own and not name.startswith(_HARMLESS):
                 return name
     return ""
 

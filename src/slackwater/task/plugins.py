@@ -98,7 +98,6 @@ class Plugins:
         self._gathering: list[str] = []
         self._failed: dict[str, str] = {}
         self._taken: list[str] = []
-        self._has_served = False
 
     def use(self, context: Context, before_set_up: Callable[[], object]) -> None:
         self._adopt(context.owes)
@@ -152,7 +151,6 @@ class Plugins:
 
     def require(self, context: Context) -> str:
         """Tries once more what a task needs, as its fault may have passed. Returns `failure`."""
-        self._has_served = self.serves_tasks
         if not errors:
             return ""
         for source in [it for it in context.needs if it in errors and it not in context.once]:
@@ -190,10 +188,6 @@ class Plugins:
             )
         return ""
 
-    def hold_tasks_data(self) -> bool:
-        """Whether tasks may have gathered rows here, which each fork would write out again."""
-        return self._told.owes != [] and self._has_served
-
     def close(self, owes: list[str]) -> Applied:
         self._adopt(owes)
         for source in reversed(list(self._applied)):
@@ -201,7 +195,7 @@ class Plugins:
         return Applied([], self._failed)
 
     def after_fork(self) -> None:
-        self._told, self._latest, self._has_served = Applied([]), [], False
+        self._told, self._latest = Applied([]), []
         for applied in self._applied.values():
             applied.is_own = False
             for _, watch in applied.bulk:

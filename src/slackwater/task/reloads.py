@@ -1,7 +1,8 @@
 """Runs an upload in the module that it replaces, which libraries may still refer to.
 
-That is Dask's reload in place, so the module has one set of globals. Here it can be undone for
-another user's task.
+A process serves one set of uploads, so this is only for what set-up has imported, and for processes
+that keep unpicklable results. It is Dask's reload in place, so the module has one set of globals.
+Here it can be undone for another user.
 """
 
 from __future__ import annotations
@@ -9,77 +10,95 @@ from __future__ import annotations
 import contextlib
 import importlib.util
 import sys
+from collections.abc import Callable
 from importlib.machinery import ExtensionFileLoader, PathFinder
 from types import ModuleType
 from typing import Any, NamedTuple
 
 
-class _State(NamedTuple):
+class _Version(NamedTuple):
+    """A top-level module, as it was last seen under one file."""
+
+    file: str  # empty if it is installed
     module: ModuleType
-    kind: type[ModuleType]
     names: dict[str, Any]
-
-    @classmethod
-    def of(cls, module: ModuleType) -> _State:
-        return cls(module, type(module), dict(vars(module)))
-
-    def restore(self) -> None:
-        self.module.__class__ = self.kind
-        (names := vars(self.module)).update(self.names)
-        for name in names.keys() - self.names.keys():
-            del names[name]
-
-
-class _Undone(ModuleType):
-    """Has a reloaded module's place in `sys.modules`, to be put aside with its user's others."""
-
-    def __init__(self, name: str, state: _State) -> None:
-        super().__init__(name)
-        self.state = state
+    entries: dict[str, ModuleType]  # its own and its parts', in `sys.modules`
 
 
 class Reloads:
     def __init__(self) -> None:
-        self._before: dict[ModuleType, tuple[str, _State]] = {}
-        self._due: list[tuple[str, ModuleType]] = []
-        self._names: set[str] = set()  # of all that were ever undone
+        self._first: dict[str, _Version] = {}  # whose module other code may refer to
+        self._left: dict[str, dict[str, _Version]] = {}  # by name and file, the latest last
+        self._due: dict[str, tuple[ModuleType, _Version | None]] = {}
 
-    def plan(self, replaced: list[tuple[str, ModuleType]]) -> None:
-        """What was undone, and is back in `sys.modules`, is not run again."""
-        for name in self._names:
-            if type(undone := sys.modules.get(name)) is _Undone:
-                module = sys.modules[name] = undone.state.module
-                self._before[module] = name, _State.of(module)
-                undone.state.restore()
-        plain = ((name, module) for name, module in replaced if type(module) is ModuleType)
-        self._due = [(name, module) for name, module in plain if module not in self._before]
+    def leave(self, name: str, file: str) -> None:
+        """The module is to come from this file no longer."""
+        if self._due.pop(name, None) or (module := sys.modules.get(name)) is None:
+            return
+        parts = [each for each in list(sys.modules) if each.partition(".")[0] == name]
+        entries = {each: sys.modules.pop(each) for each in parts}
+        left = self._left.setdefault(name, {})
+        left.pop(file, None)
+        left[file] = _Version(file, module, _names_of(module), entries)
+        if (first := self._first.get(name)) is None or first.file == file:
+            self._first[name] = left[file]
+        else:
+            _restore(first.module, first.names)
+
+    def enter(self, name: str, file: str, in_place: bool, afresh: bool) -> None:
+        """A version that comes back has the globals that set-up gave it, unless it starts `afresh`.
+
+        It runs again if another upload has run since, and may have registered with libraries.
+        """
+        if (first := self._first.get(name)) is None:
+            return
+        left = None if afresh else self._left[name].get(file)
+        latest = next(filter(None, reversed(self._left[name])), "")
+        module = (left or first).module
+        in_place &= type(module) is ModuleType
+        if left and (file in ("", latest) or (file == first.file and not in_place)):
+            _restore(module, left.names)
+            sys.modules.update(left.entries)
+        elif in_place:
+            self._due[name] = module, left
+
+    def forget(self, is_gone: Callable[[str], bool]) -> None:
+        for left in self._left.values():
+            for file in list(filter(is_gone, list(filter(None, left))[:-1])):
+                del left[file]
 
     def run(self) -> str:
         """Says why it can't."""
-        while self._due:
-            name, module = self._due[-1]
-            before = _State.of(module)
+        for name, (module, left) in list(self._due.items()):
+            before = _names_of(module)
             try:
                 _reload(name, module)
             except (Exception, SystemExit) as error:
-                before.restore()
+                _restore(module, before)
                 if sys.modules.get(name) is module:
                     del sys.modules[name]
                 return (
                     f"the uploaded {name} replaces a module that is in use, and importing "
                     f"it raised {error!r}. Upload a version that can be imported"
                 )
-            self._before.setdefault(module, (name, before))
-            self._due.pop()
+            if left:
+                _restore(module, left.names)
+                sys.modules.update(left.entries)
+            del self._due[name]
         return ""
 
-    def undo(self) -> None:
-        for module, (name, before) in self._before.items():
-            if sys.modules.get(name) is module:
-                sys.modules[name] = _Undone(name, _State.of(module))
-                self._names.add(name)
-            before.restore()
-        self._before, self._due = {}, []
+
+def _names_of(module: ModuleType) -> dict[str, Any]:
+    """Only a plain one is reloaded in place."""
+    return dict(vars(module)) if type(module) is ModuleType else {}
+
+
+def _restore(module: ModuleType, saved: dict[str, Any]) -> None:
+    if saved:
+        module.__class__ = ModuleType
+        (names := vars(module)).update(saved)
+        for name in names.keys() - saved.keys():
+            del names[name]
 
 
 def _reload(name: str, module: ModuleType) -> None:

@@ -23,7 +23,6 @@ from slackwater.task import (
     file_systems,
     forking,
     inherited_files,
-    model_files,
     scopes,
 )
 from slackwater.task import worker as current_worker
@@ -45,6 +44,10 @@ _MISSED = (
     "may have had an effect, or holds much, so it is not made again for users whose own set-up is "
     "in use or came from client.run. Their tasks see only its environment variables"
 )
+_CLASH = (
+    "it takes a result that can't be pickled, and in the process that keeps it, the installed "
+    "module {} has read another job's {} on import. Make that result once for each set of variables"
+)
 
 _has_called = False  # since set-up began, it has run a function given to `client.run`
 
@@ -64,19 +67,19 @@ class SetUp:
         self._tell = tell
         after_import("fsspec.asyn", file_systems.survive_forks, needed_by="fsspec")
         after_import("sqlalchemy", descriptors.reconnect_pools, needed_by="sqlalchemy")
-        after_import("onnxruntime", model_files.note_sources, needed_by="onnxruntime")
         after_import("botocore.validate", claims.claim_objects, needed_by="botocore")
         after_import("fsspec.spec", claims.claim_remote_files, needed_by="fsspec")
         after_import("pyarrow._s3fs", claims.claim_arrows_objects, needed_by="pyarrow.fs")
         after_import("pyarrow.dataset", claim_datasets, needed_by="pyarrow.dataset")
         self.code = Code(folder)
-        self.variables = Variables(folder)
+        self.variables = Variables()
         self.seeds = Seeds()
         self._worker = current_worker.current = Worker()
         current_worker.folder.path = self.code.local_directory
         self.plugins = Plugins(os.path.abspath(folder), self._worker, link)
         self._context = Context(Identity())
         self._repeated = 0
+        self._clash = ""  # between this job's variables and an earlier one's
         self._connections: set[int] = set()  # that set-up opened
         self._shares_connections = False  # that no repeat opens again
         self._connected_before: set[int] = set()
@@ -88,11 +91,16 @@ class SetUp:
         """False if a repeat has left this process half set up, and a new fork would be whole."""
         self._worker.describe(context.identity)
         self.variables.lift()
-        self.code.use(context.code)
-        self.plugins.use(context, self.code.reload)
-        for repeat in context.repeats[self._repeated :]:
-            self.code.reload()
-            attempt("client.run", partial(_repeat, repeat))
+        kit, kit_path = self.code.kit_of(context.code)
+        outdated = self.variables.outdated_by(kit)
+        installed = (each for each in outdated.items() if not self.code.has(each[0]))
+        self._clash = next((_CLASH.format(*each) for each in installed), "")
+        self.code.use(context.code, self.plugins.serves_tasks, afresh=bool(outdated))
+        with self.code.setting_up():
+            self.plugins.use(context, self.code.reload)
+            for repeat in context.repeats[self._repeated :]:
+                self.code.reload()
+                attempt("client.run", partial(_repeat, repeat))
         self._repeated = len(context.repeats)
         for name, value in context.environment.items():
             if self._context.environment.get(name, False) == value:
@@ -103,7 +111,7 @@ class SetUp:
             else:
                 os.environb[name] = self._environment_before[name] = value
         if self.plugins.serves_tasks:
-            self.variables.apply(context.code)
+            self.variables.apply(kit, kit_path, self.code.own_path)
         self._context = context
         program.keep_class_attributes()
         return self._report()
@@ -127,7 +135,8 @@ class SetUp:
         """Why the next task would lack set-up that it needs, or ""."""
         context = self._context
         is_retry = bool(errors)
-        obstacle = context.refusal or self.code.obstacle() or self.plugins.require(context)
+        obstacle = context.refusal or self._clash or self.code.obstacle()
+        obstacle = obstacle or self.plugins.require(context)
         if is_retry:
             self._report()
         return obstacle

@@ -15,7 +15,6 @@ from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.libraries import Import
-from slackwater.protocol.live import Stale
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
     Close,
@@ -23,7 +22,6 @@ from slackwater.protocol.slots import (
     Forget,
     Fork,
     Idle,
-    Outcome,
     Prepare,
     Raised,
     Raising,
@@ -48,7 +46,6 @@ from slackwater.task.prefault import Prefaulter
 from slackwater.task.readers import Readers
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
-from slackwater.task.twins import Originals
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
@@ -76,7 +73,7 @@ class Slot:
         self._kept = Kept(
             ArenaMap(arena, arena_bytes),
             SpillFile(spill_path, lambda: self._allowance.page),
-            self._setup.plugins.hold_tasks_data,
+            lambda: self._imports.has_users_modules,
         )
         self._allowance = Allowance(gate)
         self._effects = Effects(self._allowance, files.removesuffix("-files"))  # or the spill file
@@ -84,8 +81,6 @@ class Slot:
         self._imports = ImportClock(self._link)
         self._readers = Readers(self._link)
         self._zombies_counted_at = 0.0
-        self._is_twin = False
-        self._originals: Originals | None = None
         program.laps.waited = self._waited
 
     def serve(self) -> NoReturn:
@@ -131,8 +126,6 @@ class Slot:
         self._shrink()
 
     def _fork(self, order: Fork) -> None:
-        if staying.kept:
-            self._setup.seeds.after_tasks()
         in_child = forking.fork(order.address, *self._descriptors)
         if in_child:
             self._allowance.move_to(order.gate)
@@ -142,14 +135,14 @@ class Slot:
             leave_stopping_to_the_worker()
             forking.note_own_files(self._kept.spill_file.path)
             self._kept.after_fork()
-            self._is_twin = bool(staying.kept)
+            self._imports.after_fork()
             self._prefaulter = Prefaulter(self._allowance)
             self._send_at_rest(Idle())
         else:  # a fork's page faults pass for growth
             self._allowance.rest(task_has_ended=True)
 
-    def _give_up(self, words: Stale | None = None) -> NoReturn:
-        self._link.send(words or self._kept.last_words())
+    def _give_up(self) -> NoReturn:
+        self._link.send(self._kept.last_words())
         while True:
             if isinstance(order := self._link.receive(), Close):
                 self._close(order)
@@ -181,24 +174,10 @@ class Slot:
         longer: float = for_memory if for_memory > for_imports else for_imports
         return self._link.seconds_waited + longer
 
-    def _check_originals(self, order: Execute, originals: Originals, outcome: Outcome) -> None:
-        """A twin can't keep a result, as later tasks may take that together with the originals."""
-        keeps = order.key in staying.kept
-        if not self._is_twin:
-            self._originals = None
-            if isinstance(outcome, Result) and not (keeps or outcome.had_effect):
-                has_rows = self._setup.plugins.hold_tasks_data()
-                outcome.may_have_twins = not has_rows and originals.may_have_twins()
-            originals.stop()
-        elif keeps or not originals.are_unchanged():
-            self._give_up(Stale(list(order.watched)))
-
     def _execute(self, order: Execute) -> None:
         link, allowance, imports = self._link, self._allowance, self._imports
         may_end = not (order.sets_up or staying.kept)
         self._setup.plugins.serves_tasks = not order.sets_up
-        if order.context and may_end and self._setup.code.would_leak(order.context.code):
-            self._give_up()
         if (began := time.monotonic()) > self._zombies_counted_at + ZOMBIE_SECONDS and may_end:
             self._zombies_counted_at = began
             if has_many_zombies():  # they go with this process
@@ -218,11 +197,6 @@ class Slot:
                 link.task = None
                 allowance.rest(task_has_ended=True)
                 self._give_up()
-        if order.watched and self._originals is None:
-            self._originals = Originals(order.watched, self._is_twin)
-            program.laps.start()
-            if self._is_twin and not self._originals.are_unchanged():
-                self._give_up(Stale())
         worker.task = task = worker.Task(link, order.sets_up)
         task.has_elders, staying.is_touched = order.has_elders, False
         finalisers.begin_task()
@@ -273,8 +247,6 @@ class Slot:
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
             staying.note_failure(task, outcome.failure)
-        if self._originals:
-            self._check_originals(order, self._originals, outcome)
         allowance.rest(task_has_ended=True)
         link.finish(outcome, allowance.page)
         self._kept.check()

@@ -4,25 +4,53 @@ from __future__ import annotations
 
 import os
 import time
+from typing import ClassVar
 
-from slackwater.protocol.kits import KIT_FILE, KIT_VARIABLE, read_kit
+from slackwater.protocol.kits import KIT_VARIABLE, Kit
+from slackwater.task.imports import being_imported, is_library
+
+
+class _Noting(os._Environ):  # type: ignore[type-arg]
+    """Stands in for the class of `os.environ`, once the process has had a job's variables."""
+
+    names: ClassVar[set[str]] = set()
+    reads: ClassVar[dict[tuple[str, str], str | None]] = {}  # by a module's top level, and name
+
+    def __getitem__(self, name: str) -> str:
+        value: str | None = None
+        try:
+            return (value := str(super().__getitem__(name)))
+        finally:
+            if name in self.names and (module := next(being_imported(), "")):
+                self.reads[module, name] = value
 
 
 class Variables:
-    def __init__(self, folder: str) -> None:
-        self._folder = os.path.abspath(folder)
+    def __init__(self) -> None:
         self._covered: dict[str, str | None] = {}
 
-    def apply(self, code: tuple[str, ...]) -> None:
-        if code and code[0].endswith(KIT_FILE):
-            with open(path := os.path.join(self._folder, code[0]), "rb") as file:
-                variables = read_kit(file.read()).variables | {KIT_VARIABLE: path}
-            self._covered = {name: os.environ.get(name) for name in variables}
-            _set(dict(variables))
+    def apply(self, kit: Kit, kit_path: str, import_path: list[str]) -> None:
+        variables = kit.variables | ({KIT_VARIABLE: kit_path} if kit_path else {})
+        if import_path:  # for the task's programs
+            entries = *import_path, os.environ.get("PYTHONPATH")
+            variables["PYTHONPATH"] = os.pathsep.join(filter(None, entries))
+        self._covered = {name: os.environ.get(name) for name in variables}
+        _set(dict(variables))
+        if kit.variables:
+            _Noting.names.update(kit.variables)
+            os.environ.__class__ = _Noting
 
     def lift(self) -> None:
         covered, self._covered = self._covered, {}
         _set(covered)
+
+    def outdated_by(self, kit: Kit) -> dict[str, str]:
+        """After `lift`: the modules that were imported with another value, and of what variable."""
+        return {
+            module: name
+            for (module, name), value in _Noting.reads.items()
+            if value != kit.variables.get(name, os.environ.get(name)) and not is_library(module)
+        }
 
 
 def _set(variables: dict[str, str | None]) -> None:

@@ -22,6 +22,10 @@ STORING_SECONDS = 30.0  # for which tasks wait for a file that the disk refuses
 EVERYONE = 0  # in place of the user who owns a plugin
 
 Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
+# A digest of a job's variables, and its files. A module may keep any of them as it is imported, so
+# a process serves one outfit for life.
+Outfit = tuple[str, Code]
+PLAIN: Outfit = "", ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +49,7 @@ class _Plugin:
 @dataclass(frozen=True, slots=True)
 class _Kit:
     installs: list[Install]  # of itself, and then of its packages
-    variables: str  # their digest, with its packages: any module may keep either as it is imported
+    variables: str  # their digest
 
 
 class Files:
@@ -75,6 +79,8 @@ class Files:
     def add(self, file: File) -> None:
         digest = xxh3_128(file.name.encode() + b"/")
         digest.update(file.content)
+        if file.name.endswith(PLUGIN_SUFFIX):  # each registration is set up
+            digest.update(b"/%d" % file.version)
         name, folder = file.name.rpartition("/")[2], digest.hexdigest()
         if name == KIT_FILE:
             return self._add_kit(file, folder)
@@ -93,8 +99,7 @@ class Files:
     def _add_kit(self, file: File, folder: str) -> None:
         kit = read_kit(file.content)
         installs = [Install(each.digest, each.name, b"", each) for each in kit.packages]
-        packages = [each.digest for each in kit.packages]
-        variables = xxh3_128(repr((kit.variables, packages)).encode()).hexdigest()
+        variables = xxh3_128(repr(kit.variables).encode()).hexdigest()
         self._unconfirmed.discard(file.version)
         own = Install(folder, KIT_FILE, file.content)
         self._kits[file.version] = _Kit([own, *installs], variables)
@@ -111,10 +116,15 @@ class Files:
             self._unstored.add(folder)
             self._emit(install)
 
-    def variables_of(self, run: Run) -> str:
-        return kit.variables if self._kits and (kit := self._kits.get(run.files)) else ""
+    def outfit_of(self, run: Run) -> Outfit:
+        if self._kits and (kit := self._kits.get(run.files)):
+            return kit.variables, self._of(run)[1:]  # two clients' equal kits have different files
+        return "", self._of(run) if self._versions else ()
 
-    def may_be_wanted(self, variables: str | None) -> bool:
+    def may_be_wanted(self, outfit: Outfit | None) -> bool:
+        variables, code = outfit or PLAIN
+        if any(path and path.partition("/")[0] not in self._installed for path in code):
+            return False
         return not variables or any(each.variables == variables for each in self._kits.values())
 
     def registered(self) -> list[tuple[str, str]]:
@@ -224,12 +234,14 @@ class Files:
         return any(path.partition("/")[0] in self._unstored for path in paths)
 
     def _resolve(self, newest: int, session: int, user: int) -> Code:
+        """In the order of the import path: the kit, then the nearest uploader, and the newest."""
         seen = [each for at, each in sorted(self._versions.items()) if at[0] <= newest]
         installs = kit.installs if (kit := self._kits.get(newest)) else []
         shipped = {each.name: f"{each.folder}/{each.name}" for each in installs}
         seen = [each for each in seen if each.name not in shipped]
         seen.sort(key=lambda each: (each.session == session, each.user == user))
-        chosen = sorted({each.name: each for each in seen}.values(), key=lambda each: each.name)
+        best = {each.name: each for each in seen}
+        chosen = [each for each in reversed(seen) if best[each.name] is each]
         paths = {f"{e.folder}/{e.name}": e.session == session or e.user == user for e in chosen}
         others = [path for path, is_own in paths.items() if not is_own]
         own = (*shipped.values(), *filter(paths.get, paths))

@@ -103,8 +103,6 @@ class Slots(Pool):
             return None
         values = self.sharing.values_of(task) if task.reused else []
         holder = self.sharing.holder_for(task, values) if values else None
-        if values and not holder and self.sharing.caches.wants_holder(values):
-            return None  # only a process that is at rest can be asked to become one
         able = [each for each in self.all if each.suit in self.suits and each.line == line.number]
         if not (able := [each for each in able if self._is_of(each, holder, line)]):
             return None
@@ -136,14 +134,12 @@ class Slots(Pool):
             order.is_missed = not line.parent and bool(self.setup.lasting_lines())
             line.began(context)
         else:
-            self.note_variables(slot, task)
+            self.note_outfit(slot, task)
             if task.stored:
                 self.sharing.mark(task, placed or [])
             if task.reused:
                 self.sharing.place(slot, task, [] if placed is None else placed)
-            if slot.kept or slot.twin_of:
-                self.twins.prepare(slot, task, order, self.queue)
-            elif not slot.is_spent:
+            if not (slot.kept or slot.is_spent):
                 slot.suit = order.suit = self._suit_of(slot)
                 leeway = 0 if slot.leak > LEAST_LEFT_BEHIND else self._bloat // 2
                 order.most_held = slot.held + max(leeway, LEAST_LEFT_BEHIND)
@@ -287,10 +283,8 @@ class Slots(Pool):
         if task is not None:
             slot.is_used = True
         if slot.is_used and slot.held != slot.base:
-            if task and slot.held - slot.base > LEAST_LEFT_BEHIND:
-                if slot.held - slot.base > self._ledger.usable // 4:
-                    self._caching.append(session_of(task.run.key))
-                self.sharing.caches.note_gain(slot, task, self.queue)
+            if task and slot.held - slot.base > max(LEAST_LEFT_BEHIND, self._ledger.usable // 4):
+                self._caching.append(session_of(task.run.key))
             slot.note_gain()
         is_new = task is not None and not (task.run.user in slot.users or task.run.sets_up)
         if task and is_new and self.setup.has_own(slot, task.run.user):

@@ -99,9 +99,6 @@ class Tasks:
                     self.restart(task, Reason.MOVED, has_run=False)
             case Costly():
                 self._slots.sharing.partitions.note_costly(message)
-            case Stale() if slot.twin_of:
-                self._slots.twins.give_up(slot.twin_of)
-                self._stop(slot, Reason.TWIN if message.changed else Reason.MOVED)
             case Stale():
                 self._slots.sharing.went_stale(slot, message)
                 self._stop(slot, Reason.MOVED)
@@ -172,7 +169,6 @@ class Tasks:
         self.assigned[run.key] = task
         if stored:
             self._slots.sharing.partitions.add_to(task)
-        self._slots.sharing.caches.add_to(task)
         if task.reused:
             self._slots.sharing.strike_cheap(task)
         if not is_current:
@@ -259,8 +255,6 @@ class Tasks:
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
-        if slot.kept:
-            self._slots.twins.finished(slot, task, result)
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             slot.kept.append(copy)

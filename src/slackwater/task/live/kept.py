@@ -10,13 +10,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from slackwater import program
-from slackwater.protocol.live import CACHE_KEY, LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Stale
+from slackwater.protocol.live import LARGE_VALUE, MOST_UNDONE, Hold, Loaded, Stale
 from slackwater.protocol.slots import Placed
+from slackwater.serialization import is_plain_data, pickle_bytes
 from slackwater.system.collector import collector_paused
 from slackwater.task import descriptors, forking, staying
 from slackwater.task.draws import Given, Noting
-from slackwater.task.imports import import_quietly, installed_modules
+from slackwater.task.imports import import_quietly, library_modules
 from slackwater.task.live import native
 from slackwater.task.live.loading import CHEAP, LEAST_LAID_OUT, load_if_costly
 from slackwater.task.mapping import ArenaMap
@@ -60,7 +60,7 @@ class Kept:
     def __init__(
         self, arena: ArenaMap, spill_file: SpillFile, must_stay: Callable[[], bool]
     ) -> None:
-        """`must_stay` says that the process has data that each of its forks would repeat."""
+        """`must_stay` says that the process may have state that each of its forks would repeat."""
         self._must_stay = must_stay
         self.code: tuple[str, ...] = ()
         self.arena = arena
@@ -85,7 +85,7 @@ class Kept:
 
     def last_words(self) -> Stale:
         """With what a better holder would need to know, if there could be one."""
-        modules = installed_modules() if self._spoilt else {}
+        modules = library_modules() if self._spoilt else {}
         could_undo = any(each.could_undo for each in self._spoilt)
         if could_undo or max(modules.values(), default=-1) >= self._modules:
             return Stale(list(self._changed), list(modules))
@@ -95,11 +95,11 @@ class Kept:
         return bool(self._values) and self._check(self._name(placed))
 
     def load_reused(
-        self, inputs: Collection[Placed], first: program.Step, ask: Callable[[Loaded], object]
+        self, inputs: Collection[Placed], ask: Callable[[Loaded], object]
     ) -> float | None:
         """Comes before a task starts, and offers the large values to the worker.
 
-        Returns the seconds spent, or None if this process is stale or is now a parent.
+        Returns the seconds spent, or None if this process leaves the task to another.
         """
         if self._values:
             self._make_way(inputs)
@@ -110,6 +110,9 @@ class Kept:
         lacking = [each for each in reused if not (self.has(each) or each.is_absent)]
         if self.must_end:
             return None
+        if deferred := [each.key for each in lacking if each.defer and self._has_objects(each)]:
+            ask(Loaded(deferred, fresh=False, forkable=False, has_deferred=True))
+            return None
         started = time.perf_counter()
         with collector_paused():
             new = [each for each in lacking if self.has(each) or self._load(each)]
@@ -117,13 +120,12 @@ class Kept:
                 found = {name: self._values.get(name) for name in map(self._name, reused)}
                 own = {n: v for n, v in found.items() if v and v.is_large and not v.inherited}
                 if own and is_offering:  # or else each fork would do this
-                    first.import_code()
                     import_quietly(name for each in reused for name in each.imports)
                     for kept in own.values():
                         kept.watch.prime()
-                keys = [key for key, _, _ in own] + [e.key for e in reused if e.key == CACHE_KEY]
+                keys = [key for key, _, _ in own]
                 is_wanted = bool(keys) and not all(each.is_partition for each in reused)
-                forkable = is_wanted and forking.can_fork_after_tasks() and not self._must_stay()
+                forkable = is_wanted and not self._must_stay() and forking.can_fork_after_loading()
                 if isinstance(ask(Loaded(keys, fresh, forkable)), Hold):
                     self._bequeath(own)
                     return None
@@ -140,6 +142,12 @@ class Kept:
         if kept.watch.undoing:
             kept.watch.undoing.note_references()
         return kept.value
+
+    def _has_objects(self, placed: Placed) -> bool:
+        if placed.on_disk:
+            return False
+        stored = self.arena.read(placed.offset, placed.size)
+        return not is_plain_data(stored) and pickle_bytes(stored) >= LARGE_VALUE
 
     def _load(self, placed: Placed) -> bool:
         """False if it is not worth keeping."""

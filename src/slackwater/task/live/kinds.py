@@ -15,7 +15,6 @@ from collections import OrderedDict, defaultdict
 from typing import Any
 
 from slackwater.program import is_importable
-from slackwater.task.live.handles import handle_for
 
 _LEAF = 0  # it can't change
 _FIXED = 1  # nor can this, but its members may
@@ -74,7 +73,7 @@ _METHOD_CACHE = type(functools.cache(id))
 
 def classify(kind: type, undoes: bool = False) -> int:
     """How native/live/walk.c is to watch its objects, whatever they choose to pickle."""
-    if issubclass(kind, enum.Enum) or is_arrow_data(kind) or handle_for(kind):
+    if issubclass(kind, enum.Enum) or is_arrow_data(kind):
         return _OTHER
     if is_leaf(kind):
         return _LEAF

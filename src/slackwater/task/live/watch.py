@@ -22,7 +22,6 @@ from typing import Any
 from slackwater.program import pickled_classes
 from slackwater.serialization import class_data
 from slackwater.task.live import opaque
-from slackwater.task.live.handles import Handle, handle_for
 from slackwater.task.live.kinds import (
     SCALARS,
     classify,
@@ -42,7 +41,7 @@ _DECLARATIONS = ("__annotat", "__dataclass_", "_abc_impl")  # in a class, by how
 class Watch:
     """Keeps the value's members alive."""
 
-    def __init__(self, value: Any, undoes: bool = False, takes_handles: bool = False) -> None:
+    def __init__(self, value: Any, undoes: bool = False) -> None:
         """One that `undoes` changes needs more memory, and each check reads all containers."""
         self.sees_all = True  # or else `is_intact` means nothing
         self.outlasts_loads = False  # a new load in this process would not undo every change
@@ -52,7 +51,6 @@ class Watch:
         weakref.finalize(self, native.watch_free, self._watch)
         self._mark = functools.partial(native.watch_mark, self._watch)  # a layer, start and size
         self._kinds = functools.cache(functools.partial(classify, undoes=undoes))
-        self.handles: list[Handle] = []  # which are left to the caller to watch
         self._containers: list[Any] = []
         self.undoing: Undoing | None = None
         self._members: list[Any] = []
@@ -69,7 +67,6 @@ class Watch:
             self._survey()
             self._walk(*(dicts := self._drop_dicts()))
             self._survey()
-            self.sees_all &= takes_handles or not self.handles
             if undoes and self.sees_all:
                 self.undoing = Undoing(self._containers, self._members)
             started = time.thread_time()
@@ -91,9 +88,6 @@ class Watch:
             if isinstance(index, pandas.Index):
                 with contextlib.suppress(Exception):  # a task that looks one up will see it too
                     index.get_indexer_for(index[-1:])
-
-    def has_lock(self) -> bool:
-        return any(kind.__module__ == "_thread" for kind in set(map(type, self._members)))
 
     def restore_classes(self) -> None:
         """As a new load would. All pickles of a class by value set the attributes of one class."""
@@ -192,16 +186,12 @@ class Watch:
         elif isinstance(other, types.ModuleType):
             self.sees_all &= sys.modules.get(other.__name__) is other
         elif kind is types.BuiltinMethodType:
-            self.sees_all &= not handle_for(type(other.__self__))  # its calls would not be counted
             self._walk(other.__self__)
         elif kind is types.FunctionType:
             self._watch_function(other)
         elif (kind.__module__, kind.__name__) == ("sklearn.tree._tree", "Tree"):
             self._mark(_HEADS, id(other) + 16, kind.__basicsize__ - 16)
             self._walk(other.__getstate__())  # views of its own memory
-        elif handle := handle_for(kind):
-            self.handles.append(handle(other))
-            self._walk(*self.handles[-1].parts())
         elif is_shown_by_pickle(kind):
             self._opaque.append(other)
         else:

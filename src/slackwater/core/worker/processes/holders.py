@@ -5,7 +5,7 @@ from __future__ import annotations
 from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
 from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.store import Store
-from slackwater.protocol.live import CACHE_KEY, Hold
+from slackwater.protocol.live import Hold
 
 BUSY_SECONDS = 0.3  # after its last use
 UNUSED_SECONDS = 2.0  # after which a holder goes, if its memory is wanted
@@ -117,7 +117,7 @@ class Holders:
 
     def _is_released(self, value: Value) -> bool:
         key = value.key
-        return not (key in self._store.copies or key in self._store.uses or key == CACHE_KEY)
+        return not (key in self._store.copies or key in self._store.uses)
 
     def _family(self, holder: Holder) -> list[Holder]:
         """It and the holders that descend from it."""

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.state.native import laid_out
-from slackwater.core.worker.files import Files
+from slackwater.core.worker.files import PLAIN, Files
 from slackwater.core.worker.processes.line import Line
 from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
 from slackwater.core.worker.processes.sharing import Sharing
 from slackwater.core.worker.processes.tree import Tree, size_at_start
-from slackwater.core.worker.processes.twins import Twins
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Hold, Loaded
@@ -41,7 +40,7 @@ class Pool:
         self.tell, self.at = tree.tell, tree.by_index.__getitem__
         self.setup = SetUp(tree, self.files, store)
         self.sharing = Sharing(tree, self.setup, self.files, store, count)
-        self.holders, self.twins = self.sharing.holders, Twins(tree, store, count)
+        self.holders = self.sharing.holders
         self._store, self._ledger = store, store.ledger
         self._kept = min(count, MOST_FRESH)  # fewer, once a task has needed their memory
         self._start_ahead()
@@ -77,7 +76,7 @@ class Pool:
         if self.least_depth and task.run.depth < self.least_depth:
             return None
         if task.stored and (keeper := self.keeper_for(task)):
-            return self.twins.idle_for(keeper, task)
+            return keeper if keeper.is_idle else None
         values = self.sharing.values_of(task) if task.reused else None
         holder, must_be_new = None, False
         if values:
@@ -90,15 +89,14 @@ class Pool:
             if self.sharing.must_take_turns(task, values):
                 return None
             holder = self.sharing.holder_for(task, values)
-            # Only a new process shows whether it is the value that can't be forked.
-            must_be_new = any(each.refusals and not each.is_apart for each in values)
+            must_be_new = any(each.needs_new_process and not each.is_apart for each in values)
             must_be_new &= not (holder and holder.values.issuperset(values))
         is_full = bool(setup.common.repeated) and setup.is_full(line)
-        variables = None, self.files.variables_of(task.run)
+        outfit = None, self.files.outfit_of(task.run)
         for each in self.all:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
             is_ready = is_ready and not (is_full and not each.repeated_size)
-            is_ready = is_ready and each.variables in variables
+            is_ready = is_ready and each.outfit in outfit
             if is_ready and self._is_of(each, holder, line) and each.is_open_to(user):
                 return each
         if not is_full:
@@ -117,29 +115,35 @@ class Pool:
                     return True
         return self.files.holds_up(task.run)
 
-    def note_variables(self, process: Process, task: Task) -> None:
-        """One that has to serve two kits, as it keeps an input, takes no task that it need not."""
-        variables = self.files.variables_of(task.run)
-        process.is_spent |= process.variables not in (None, variables)
-        process.variables = variables
+    def note_outfit(self, process: Process, task: Task) -> None:
+        """One that must serve two outfits, as it keeps an input, takes no task that it need not."""
+        outfit = self.files.outfit_of(task.run)
+        process.is_spent |= process.outfit not in (None, outfit)
+        process.outfit = outfit
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
+        if said.has_deferred:
+            for value in process.offered:
+                value.needs_new_process |= value.key in said.costly
+            process.values.difference_update(process.offered)
+            process.task, process.taken, process.offered = None, [], []
+            self.tree.order(process, Hold())
+            return False
         values = self.sharing.loaded(process, task, said)
-        if process.is_sound and not process.kept and self.sharing.are_worth_sharing(values):
-            if said.forkable:
+        may_hold = process.is_sound and not process.kept
+        if may_hold and self.sharing.are_worth_sharing(process, values):
+            if said.forkable and not process.is_used:  # or each fork would repeat what tasks left
                 holder = self.holders.promote(process, values, task.run.user)
                 self._start(holder, self.setup.everyones).claim = task
                 return False
             for value in values:
-                value.refusals += 1
-                value.is_apart = value.refusals > 1
-            if not all(value.is_apart for value in values):  # earlier tasks may be the cause
-                if process.owes:  # it leaves its task first, so that it can tear plugins down
-                    process.task, process.is_spent = None, True
-                    self.tree.order(process, Hold())
-                else:
-                    self.end(process)
+                value.needs_new_process = True
+                if not process.is_used:  # the cause is the value, or what was imported for it
+                    value.is_apart, value.imports = not value.imports, ()
+            if not all(value.is_apart for value in values):
+                process.task, process.is_spent = None, True
+                self.tree.order(process, Hold())  # it leaves its task, so that it can end in order
                 return False
         self.tree.tell(process, Granted())
         return True
@@ -185,10 +189,10 @@ class Pool:
         for each in self._idle() if len(self.all) > most else ():
             # The last fork of an image may have cached what its next task needs.
             others = (other for other in self.all if other is not each and not other.kept)
-            others = (e for e in others if (e.variables or "") == (each.variables or ""))
+            others = (e for e in others if (e.outfit or PLAIN) == (each.outfit or PLAIN))
             line = self.setup.lines.get(each.line)
             is_last = not any(line and self._is_of(other, each.holder, line) for other in others)
-            is_last = is_last and self.files.may_be_wanted(each.variables)
+            is_last = is_last and self.files.may_be_wanted(each.outfit)
             is_stale = not is_last and self._store.now > each.started + SPARE_SECONDS
             if len(self.all) > most and (is_short or is_stale) and not each.values:
                 self.end(each)
@@ -260,13 +264,10 @@ class Pool:
     def _is_of(self, process: Process, holder: Holder | None, line: Line) -> bool:
         """Whether it is a fork of this holder, or else as good as a fork of the line's template."""
         is_current = holder is not None or process.epoch == line.epoch
-        return process.holder is holder and is_current and not (process.is_spent or process.twin_of)
+        return process.holder is holder and is_current and not process.is_spent
 
     def _is_useless(self, process: Process) -> bool:
-        if (keeper := process.twin_of) is not None:
-            is_kept = {each.key for each in keeper.kept}.issuperset(keeper.twinned)
-            is_useless = not (is_kept and keeper.twin_groups and keeper in self.all)
-        elif process.holder is not None:
+        if process.holder is not None:
             is_useless = process.holder.is_retired
         elif (line := self.setup.lines.get(process.line)) is None:
             is_useless = True

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 
 from slackwater.core.worker.effects import Copy
+from slackwater.core.worker.files import Outfit
 from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
 from slackwater.protocol.base import Failure
@@ -46,16 +47,12 @@ class Process(Account):
     # What decides which tasks it suits.
     line: int = 0  # the number of the line that it descends from, or has come to serve
     epoch: int = 0  # the latest of the worker's set-ups that it has inherited
-    variables: str | None = None  # those of its tasks' kit, which its imports may have read
+    outfit: Outfit | None = None  # that of its tasks
     holder: Holder | None = None  # its origin, if that is one
     values: set[Value] = field(default_factory=set)  # that it has loaded for itself
     users: set[int] = field(default_factory=set)  # for whom it has values or caches
     kept: list[Copy] = field(default_factory=list)  # stubs of results that can't be pickled
     keeps_for: int | None = None  # the user whose task made the first of those
-    twin_of: Process | None = None  # its origin, if that keeps results: see twins.py
-    twinned: tuple[int, ...] = ()  # the keys of those that its own twins serve,
-    twin_groups: dict[int, float] = field(default_factory=dict)  # to these, with their seconds here
-    has_no_twins: bool = False
     is_used: bool = False  # a task has ended in it
     has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
@@ -94,7 +91,7 @@ class Process(Account):
     @property
     def is_sound(self) -> bool:
         """Whether it may serve further tasks on its values."""
-        return not (self.is_spent or self.twin_of or (self.holder and self.holder.is_retired))
+        return not (self.is_spent or (self.holder and self.holder.is_retired))
 
     @property
     def next_inputs(self) -> list[Input]:
@@ -116,7 +113,7 @@ class Process(Account):
 
     def is_open_to(self, user: int) -> bool:
         """A task can end its process, so it stays away from the results that others keep there."""
-        return (not self.kept or self.keeps_for == user) and self.twin_of is None
+        return not self.kept or self.keeps_for == user
 
     def lacks(self, values: list[Value]) -> set[Value]:
         return set(values).difference(self.values, self.holder.values if self.holder else ())
@@ -155,7 +152,7 @@ class Value:
     changes: int = 0  # forks that have ended because their tasks changed it
     renewals: int = 0  # of its holder, for that reason
     imports: tuple[str, ...] = ()  # as in Placed
-    refusals: int = 0  # by processes that could not be forked
+    needs_new_process: bool = False  # to load it, since it is known to be worth a holder
 
     @property
     def likely_size(self) -> int:

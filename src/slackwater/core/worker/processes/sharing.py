@@ -3,7 +3,8 @@
 The process that loads it becomes a holder, and task processes are forked from that. A fork copies
 the pages that it writes to, and reading an object writes to its reference count. Those copies are
 charged like any memory. A fork is replaced once it has copied much, or changed the value.
-A holder's fork may load another value, and become a holder of both.
+A holder's fork may load another value, and become a holder of both. No process that has run a task
+becomes one, since nothing shows what its modules' globals mean.
 """
 
 from __future__ import annotations
@@ -14,7 +15,6 @@ from collections.abc import Container
 from slackwater.config.limits import MIB
 from slackwater.core.state.native import native
 from slackwater.core.worker.files import Code, Files
-from slackwater.core.worker.processes.caches import Caches
 from slackwater.core.worker.processes.holders import Holders
 from slackwater.core.worker.processes.partitions import Partitions
 from slackwater.core.worker.processes.process import Holder, Process, Value, total_size
@@ -23,12 +23,7 @@ from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.live import (
-    CACHE_KEY,
-    MOST_UNDONE,
-    Loaded,
-    Stale,
-)
+from slackwater.protocol.live import MOST_UNDONE, Loaded, Stale
 from slackwater.protocol.slots import Placed
 from slackwater.protocol.tasks import Input
 
@@ -50,7 +45,6 @@ def _mark_kept(task: Task, inputs: list[Placed], values: Container[int], /) -> N
 class Sharing:
     def __init__(self, tree: Tree, setup: SetUp, files: Files, store: Store, slots: int) -> None:
         self.holders = Holders(tree, store)
-        self.caches = Caches(self.holders, files, store, slots)
         self.partitions = Partitions(tree, store)
         self._tree = tree
         self._setup = setup
@@ -72,15 +66,15 @@ class Sharing:
         found = [each for each in found if not each.is_partition or self.partitions.fits(each)]
         return [each for each in found if each.is_reused or each.uses or each.stored_size < small]
 
-    def are_worth_sharing(self, values: list[Value]) -> bool:
+    def are_worth_sharing(self, process: Process, values: list[Value]) -> bool:
         """Of values that one process has loaded. It sets them apart if they never will be."""
         if all(each.is_apart for each in values):
             return False
         size, usable = total_size(values), self._store.ledger.usable
         if any(each.loads > 2 for each in values) and size < usable // 3:
             return True  # tasks change it, and a fork undoes that faster than a load
-        if size * (self._slots - 1) >= min(LEAST_SAVED, usable // 16):
-            return any(each.is_reused for each in values)
+        if self._saves_much(size):
+            return not process.is_used or any(each.is_reused for each in values)  # now or never
         for value in values:
             value.is_apart = self._slots > 1
         return False
@@ -91,12 +85,12 @@ class Sharing:
         holders = [each for each in self.holders.sound() if setup.has_own(each.process, user)]
         if useful := [each for each in holders if not each.values.isdisjoint(values)]:
             return max(useful, key=lambda each: (total_size(each.values & set(values)), -each.size))
-        if not any(self._may_share(each) and each.key != CACHE_KEY for each in values):
+        if not any(map(self._may_share, values)):
             return None
         room = self._store.ledger.usable * 2 // 3 - sum(each.likely_size for each in values)
         for each in holders:
             is_own = each.process.users == {user} and setup.is_current(each.process)
-            is_own = is_own and each.process.variables == self._files.variables_of(task.run)
+            is_own = is_own and each.process.outfit == self._files.outfit_of(task.run)
             fits = each.size < room and len(each.values) < MOST_STACKED
             if is_own and fits and self.holders.is_light(each, values):
                 return each
@@ -166,16 +160,14 @@ class Sharing:
         self.holders.note_use(process.holder, task.run.user)
         new = [each for each in values if not (process.holder and each in process.holder.values)]
         new = [each for each in new if each.key not in task.loaded]
-        new = [each for each in new if each.key != CACHE_KEY or each in process.values]
         process.offered = [] if process.card else list(filter(self._may_share, new))
-        if any(each.key == CACHE_KEY for each in process.offered):
-            inputs.append(Placed(CACHE_KEY, 0, 0, 0, is_absent=True, keep=True))
         by_key = {value.key: value for value in values}
         for placed in inputs:
             if (kept := by_key.get(placed.key)) is not None:
                 placed.offer, placed.is_changed = kept in process.offered, kept.renewals > 0
-                # Those imports may be why a process could not be forked.
-                placed.imports = kept.imports if placed.offer and not kept.refusals else ()
+                placed.imports = kept.imports if placed.offer else ()
+                placed.defer = placed.offer and process.is_used
+                placed.defer &= self._saves_much(kept.size or 2 * kept.likely_size)
             elif placed.is_partition:
                 placed.keep = False
 
@@ -185,10 +177,8 @@ class Sharing:
         for value in set(process.offered).difference(values):
             value.is_cheap = True
         process.offered = []
-        for value in values:
-            value.is_apart |= value.key == CACHE_KEY and not said.forkable
-        if said.fresh and (loaded := [each for each in values if each.key != CACHE_KEY]):
-            for value in (new := [e for e in loaded if e not in process.values] or loaded):
+        if said.fresh and values:
+            for value in (new := [e for e in values if e not in process.values] or values):
                 value.size = max(value.size, (process.held - process.base) // len(new))
                 value.loads += 1
             process.values.update(values)
@@ -219,11 +209,14 @@ class Sharing:
             value.changes += value.key in said.changed
             most = max(FEW_CHANGES + value.stored_size // MOST_UNDONE, value.uses // 8)
             if value.changes > most and value.renewals < MOST_RENEWALS:
-                value.changes, value.refusals, value.imports = 0, 0, tuple(said.modules)
+                value.changes, value.needs_new_process, value.imports = 0, True, tuple(said.modules)
                 value.renewals += 1
                 for holder in self.holders.sound():
                     if value in holder.values:
                         self.holders.retire(holder)
+
+    def _saves_much(self, size: int) -> bool:
+        return size * (self._slots - 1) >= min(LEAST_SAVED, self._store.ledger.usable // 16)
 
     def _may_share(self, value: Value) -> bool:
         """With one slot, that is known only once tasks have made it load the value again."""
@@ -232,7 +225,7 @@ class Sharing:
     def _find(self, task: Task) -> list[Value]:
         """Also strikes the cheap ones from the task's `reused`."""
         code, found = self._files.code(task.run.files, session_of(task.run.key), task.run.user), {}
-        for each in (inputs := [each for each in task.reused if each.key != CACHE_KEY]):
+        for each in task.reused:
             name = each.key, each.checksum, code
             if (value := self._known.get(name)) is None:
                 value = self._known[name] = Value(each.key, each.size)
@@ -246,8 +239,8 @@ class Sharing:
             found[each.key] = value
         while len(self._known) > max(MOST_REMEMBERED, len(found)):
             self._known.popitem(last=False)
-        task.reused = [e for e in task.reused if e.key == CACHE_KEY or not found[e.key].is_cheap]
-        return [found[e.key] for e in inputs if not found[e.key].is_cheap] + self.caches.of(task)
+        task.reused = [each for each in task.reused if not found[each.key].is_cheap]
+        return [found[each.key] for each in task.reused]
 
 
 def _growth(process: Process, values: list[Value]) -> int:

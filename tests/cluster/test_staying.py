@@ -1,9 +1,8 @@
-"""Tasks that only read a result that can't be pickled run at once, and no change to it is lost."""
+"""Tasks that take a result that can't be pickled share the original, so no change is lost."""
 
 import os
 import signal
 import sqlite3
-import threading
 import time
 import types
 
@@ -45,7 +44,7 @@ def predict(session):
 @pytest.mark.parametrize(
     ("library", "make", "read"), [("sqlite3", database, count), ("onnxruntime", model, predict)]
 )
-def test_readers_use_several_processes(client, library, make, read, monkeypatch):
+def test_readers_run_in_the_process_that_keeps_it(client, library, make, read, monkeypatch):
     def task(i, value):
         time.sleep(SECONDS)
         return read(value), os.getpid(), np.random.random()
@@ -55,20 +54,9 @@ def test_readers_use_several_processes(client, library, make, read, monkeypatch)
     value = client.submit(make)
     seen = client.gather(client.map(task, range(TASKS), value=value))
     answers, pids, draws = map(set, zip(*seen, strict=True))
-    assert answers == {1} and len(pids) > 1 and len(draws) == TASKS
+    assert answers == {1} and len(pids) == 1 and len(draws) == TASKS
 
 
-@pytest.mark.parametrize("has_lock", [True, False])
-def test_tasks_that_share_a_lock_or_have_an_effect_run_one_at_a_time(client, has_lock, tmp_path):
-    def task(i, value):
-        time.sleep(SECONDS)
-        return (has_lock or (tmp_path / "file").write_text("x")) and os.getpid()
-
-    value = client.submit(lambda: (database(), has_lock and threading.Lock()))
-    assert len(set(client.gather(client.map(task, range(8), value=value)))) == 1
-
-
-@pytest.mark.filterwarnings("ignore:a task was stopped")
 @pytest.mark.parametrize("first", [0, TASKS // 2])
 @pytest.mark.parametrize(
     "change",
@@ -98,7 +86,7 @@ def s3_client():
 def test_readers_finish_when_the_original_is_lost(client, tmp_path):
     def task(i, value):
         time.sleep(SECONDS)
-        if i == TASKS // 2 and value[1] != os.getpid() and not (tmp_path / "killed").exists():
+        if i == TASKS // 2 and not (tmp_path / "killed").exists():
             (tmp_path / "killed").mkdir()  # a file would be an effect, which would have to stand
             os.kill(value[1], signal.SIGKILL)
         return value[0].meta.region_name
@@ -119,7 +107,6 @@ def test_readers_see_what_was_written_since_earlier_ones_ran(client):
         client.submit(lambda it: it.notes.append(1), value, pure=False).result()
 
 
-@pytest.mark.filterwarnings("ignore:a task was stopped")
 def test_a_result_that_must_stay_is_made_beside_the_original(client):
     def task(i, value):
         return time.sleep(SECONDS) if i < TASKS - 1 else value.connection.cursor()
@@ -129,7 +116,6 @@ def test_a_result_that_must_stay_is_made_beside_the_original(client):
     assert client.submit(lambda c, it: c.connection is it.connection, made[-1], value).result()
 
 
-@pytest.mark.filterwarnings("ignore:a task was stopped")
 def test_a_setting_that_a_late_reader_makes_lasts(client):
     def task(i, value):
         time.sleep(SECONDS)

@@ -1,0 +1,125 @@
+"""A task runs its own job's code: the newest, and nothing that an earlier job has imported."""
+
+import subprocess
+import sys
+import threading
+import zipfile
+
+import pytest
+
+from slackwater import get_worker
+from tests.cluster.rig import MIB, Rig
+
+
+@pytest.fixture
+def client():
+    with Rig(1, cap=384 * MIB) as rig:
+        yield rig.client
+
+
+@pytest.fixture
+def write(tmp_path):
+    def write(name, text):
+        (path := tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+        return path
+
+    return write
+
+
+def rate(client, *inputs):
+    return client.submit(lambda *_: __import__("rates").RATE, *inputs, pure=False).result(60)
+
+
+def test_the_newest_upload_wins_in_a_task_and_in_its_programs(client, write, tmp_path):
+    command = [sys.executable, "-c", "import rates; print(rates.RATE)"]
+    names = "a.zip", "b.zip", "rates.py", "c.zip", "lib", "rates.py", "more", "d.zip", "rates"
+    for number, name in enumerate(names):
+        text = f"RATE = {number}"
+        if name.endswith(".zip"):
+            with zipfile.ZipFile(tmp_path / name, "w") as archive:
+                archive.writestr("rates.py", text)
+        else:
+            write(name + {"rates.py": "", "rates": "/__init__.py"}.get(name, "/rates.py"), text)
+        client.upload_file(tmp_path / name)
+        assert rate(client) == number
+        assert int(client.submit(subprocess.check_output, command, pure=False).result()) == number
+
+
+def test_an_inner_blocks_package_wins(client, write):
+    first, outer, inner = (write(f"lib{n}/rates.py", f"RATE = {n}").parent for n in range(3))
+    client.upload_file(first)
+    with client.job_environment(packages=outer):
+        with client.job_environment(packages=inner):
+            assert rate(client) == 2
+        assert rate(client) == 1
+    assert rate(client) == 0
+
+
+@pytest.mark.parametrize("must_stay", [False, True])
+def test_a_module_reads_the_data_that_was_uploaded_last(client, write, must_stay):
+    lock = must_stay and client.submit(threading.Lock)
+    client.upload_file(write("rates.py", "RATE = open(__file__[:-2] + 'txt').read()"))
+    for text in "121":
+        client.upload_file(write("rates.txt", text))
+        assert rate(client, lock) == text
+
+
+@pytest.mark.parametrize("by_set_up", [False, True])
+def test_a_version_that_comes_back_registers_itself_again(client, write, by_set_up):
+    def look():
+        return __import__("rates").sys.registered
+
+    for number in 1, 2, 1:
+        client.upload_file(write("rates.py", f"import sys; sys.registered = {number}"))
+        if by_set_up:
+            client.run(look)
+        assert client.submit(look, pure=False).result(60) == number
+
+
+def test_what_set_up_did_to_a_module_lasts_until_that_module_is_edited(client, write):
+    def configure(dask_worker):
+        dask_worker.rates = __import__("rates")
+        dask_worker.rates.RATE = 100
+
+    client.upload_file(write("rates.py", "RATE = 1"))
+    client.register_worker_callbacks(configure)
+    for number in 1, 2:
+        client.upload_file(write("other.py", f"N = {number}"))
+        assert client.submit(lambda: __import__("other").N).result(60) == number
+        assert rate(client) == 100
+    client.upload_file(write("rates.py", "RATE = 22"))
+    assert client.submit(lambda: get_worker().rates.RATE).result(60) == rate(client) == 22
+
+
+READS_A_VARIABLE = "import os; RATE = os.getenv('RATE', 'usual')"
+
+
+def test_jobs_that_share_an_unpicklable_input_have_their_own_variables(client, write):
+    client.upload_file(write("rates.py", READS_A_VARIABLE))
+    lock = client.submit(threading.Lock)
+    for variables in {"RATE": "trial"}, {}, {"RATE": "trial"}:
+        with client.job_environment(variables):
+            assert rate(client, lock) == variables.get("RATE", "usual")
+
+
+def test_an_installed_module_that_has_read_another_jobs_variable_is_named(write, monkeypatch):
+    monkeypatch.syspath_prepend(write("rates.py", READS_A_VARIABLE).parent)
+    with Rig(1) as rig:
+        lock = rig.client.submit(threading.Lock)
+        with rig.client.job_environment({"RATE": "trial"}):
+            assert rate(rig.client, lock) == "trial"
+        with pytest.raises(RuntimeError, match="module rates has read another job's RATE"):
+            rate(rig.client, lock)
+
+
+def test_a_plugin_that_is_registered_again_is_set_up_again(client, write, tmp_path):
+    class Prices:
+        def setup(self, worker):
+            worker.price = (tmp_path / "price").read_text()
+
+    plugin = Prices()
+    for price in "10", "25":
+        write("price", price)
+        client.register_plugin(plugin, name="prices")
+        assert client.submit(lambda: get_worker().price, pure=False).result(60) == price
