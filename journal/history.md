@@ -44,7 +44,7 @@ release stopped the second run, and the job was recorded as cancelled, with no e
 
 | Option | Outcome |
 |---|---|
-| All news waits for the disk | Not built. Every result would pay for a sync, and jobs could not end while the disk is full |
+| All news waits for the disk | Not built at first, since jobs could not end while the disk is full. [It proved necessary](bugs/delivered-task-runs-again.md) |
 | Clients repeat what they heard when they reconnect | Chosen for results, whose ends workers remember too. It can't serve for errors: a script exits on one, and nobody else knows it |
 | A job's first error waits for the disk | Chosen. `submit(...).exception()` took a median of 8.8 and 9.4 ms, against 5.7 and 5.4, on a loaded machine |
 
@@ -83,7 +83,7 @@ latest news the client may have missed.
   interrupted was recorded with 16.2. Saving every 1 s or 1% gave 19.4.
 - The first version wrote its backlog whenever the disk had any room, in the transaction that jobs
   wait on. It now writes what fits an eighth of the room. Free space does not show a user's quota,
-  so the journal also leaves history out of a write that has failed.
+  so the journal also [puts history off](bugs/script-output-is-lost-after-a-full-disk.md) after a write has failed.
 - A span is an annotation, and annotated graphs are run unoptimised. Naming a job would have slowed
   it, so that annotation is passed over.
 - `submit(job_name=)` was not added: programs may pass that keyword to their own functions.

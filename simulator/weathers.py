@@ -12,10 +12,11 @@ from simulator import chaos
 from simulator.clock import Violation
 from simulator.faults import Faults
 from simulator.graphs import between
+from simulator.outside import Clear
 from simulator.pipelines import KINDS, Output, PipelineUser
 from simulator.work import Task
 from simulator.world import Pace, World
-from slackwater.config.limits import MIB
+from slackwater.config.limits import INLINE_BYTES, MIB
 from slackwater.protocol.base import session_of
 
 SPAN_SECONDS = 30.0
@@ -37,6 +38,10 @@ class OutsideWorld(World):
         self.on_start(task)
         if task.runs > 1 and self.weather is reclaimed and not self.retried:
             raise Violation(f"rule 6: {task} ran again, though every worker was given notice")
+        if task.finishes and task.size <= INLINE_BYTES and isinstance(task.deed, Clear):
+            result = self.scheduler.machine.cluster.result(task.key)
+            if result and result.checksum and self.scheduler.alive and not task.is_repeatable:
+                raise Violation(f"rule 1: {task} ran again, though its small result was known")
 
     def held(self, task: Task) -> None:
         if self.weather is no_scheduler:

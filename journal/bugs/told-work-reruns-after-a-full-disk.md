@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** No result waited for a failing disk. Workers' last 1,024 reports usually make up for that, but another job's small tasks had pushed these out.
 - **Fix:** Once a marked task has finished, its client's results wait until that is on record, however long the disk fails. Other clients' results still pass.
 - **Cost:** Such a client waits for the disk to be mended. Work that finished meanwhile may still run again after a restart, like unfinished work. So may a job that was fired and forgotten, and one whose effects were not seen. Stopping all tasks would prevent that, but a full disk would then stop the night.
-- **Still open:** [Those reruns](unrecorded-finishes-run-again.md), and [the like after a restored backup](restored-job-is-cut-short.md).
-- **Test:** `tests/core/test_unrecorded_effects.py`
+- **Since then:** [Every result waits](delivered-task-runs-again.md), marked or not, and [those reruns](unrecorded-finishes-run-again.md) are fixed. See also [the like after a restored backup](restored-job-is-cut-short.md).
+- **Test:** `tests/core/test_on_record.py`

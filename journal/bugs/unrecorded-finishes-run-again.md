@@ -1,10 +1,10 @@
-# Tasks that finish while the state disk is full silently run again
+# Tasks that finish while the journal fails silently run again
 
-Status: open
+Status: fixed
 
-- **Found by:** the record checker, as what [an earlier fix](told-work-reruns-after-a-full-disk.md) left
-- **Showed as:** A job of 9 tasks was fired and forgotten, and finished while the state disk refused writes. Another job then ran thousands of small tasks, and the scheduler was restarted. All 9 ran again, with no worker lost and no error.
-- **Cause:** A worker repeats only its last 1,024 finishes to a new scheduler, whether or not the earlier ones were stored. The scheduler goes on sending tasks while its disk fails.
-- **Fix:** None yet. A worker could keep each finish until it hears that it is stored, and start no task while it has no room for more. That has not been tried.
-- **Way round:** Make room on the disk before you restart the scheduler. A `once` task is not sent until that is on record.
-- **Test:** `tests/core/test_forgotten_finishes.py::test_a_task_that_finished_while_the_disk_was_full_does_not_run_again`
+- **Found by:** the record checker, as what [an earlier fix](told-work-reruns-after-a-full-disk.md) left, and then an independent test of the promises, under faults
+- **Showed as:** Nine fired tasks finished while the state disk was full, and ran again after a restart. When a leader was cut off from etcd for 9 s, 2,262 to 3,925 of 20,000 rows were doubled, and the job succeeded.
+- **Cause:** A worker repeated only its last 1,024 finishes to a new scheduler, whether or not the earlier ones were stored. The scheduler went on sending tasks while nothing could be recorded.
+- **Fix:** A worker keeps every outcome until the scheduler says that it is on record (`core/worker/reports.py`), and starts no task while 2 MiB of them wait. The scheduler sends no task while its disk fails or has hung for 10 s, or while a standby may be leading. Nor does it let a draining worker go then.
+- **Cost:** Jobs stop while the journal fails. One message each way for about 1,000 tasks. An outcome is still lost if its worker and the scheduler are both lost before it is on record.
+- **Test:** `tests/core/test_on_record.py`, `tests/core/test_reports.py`, and `tests/sim/test_stalls.py`, which also switches each rule off

@@ -12,6 +12,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import View
 from slackwater.core.replicas.orders import Orders
+from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
@@ -169,7 +170,14 @@ def always(*_):
 
 # What is switched off, and how that shows.
 RULES = {
-    "1: small results are not kept": ([(Keeping, "keep", nothing)], "rule 1"),
+    "1: small results are not kept": (
+        [
+            (Keeping, "_note_effect", nothing),
+            (tuning, "ALWAYS_KEPT_BYTES", 0),
+            (tuning, "MOST_KEPT_BYTES", 0),
+        ],
+        "rule 1",
+    ),
     "2: held results are undone": ([(Generations, "_is_too_late", nothing)], "rule 2: .* undone"),
     "2: small ones have one copy": ([(View, "newly_held", lambda *_: ())], "on one machine"),
     "3: peers renew no lease": ([(Leasing, "extend", nothing)], "rule 3"),

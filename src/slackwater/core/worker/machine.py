@@ -181,8 +181,8 @@ class WorkerMachine:
             greeting = self._enrolment.greeting(self._connecting, self._measure(), jury)
             self._leasing.connected(bool(self.assigned))
             self._connecting = None
-        elif self._outbox:
-            if self.store.newly_written:
+        else:
+            if self._outbox and self.store.newly_written:
                 self.store.report_moves()  # while the scheduler still knows whose results they are
             if question := self._tasks.reports.question():
                 self._outbox.append(question)
