@@ -5,6 +5,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
+import sys
 import tempfile
 from contextlib import closing
 from functools import partial
@@ -15,6 +16,7 @@ import pytest
 from task.fake_worker import Died, FakeWorker
 
 from slackwater.config.limits import MIB
+from slackwater.dask_compat.writing.drafts import save_array
 from tests.libraries.s3 import S3
 
 
@@ -108,8 +110,29 @@ def test_it_may_read_lock_log_and_use_temporary_files(worker, tmp_path):
             os.unlink(lock.name)
         with tempfile.TemporaryDirectory() as folder:
             replace(Path(shutil.copy(tmp_path / "rows", folder)))
+            os.symlink("rows", f"{folder}/link")
 
     assert not is_stopped(worker, read)
+
+
+def test_dasks_writer_may_run_again_though_its_last_run_left_no_stamps(worker, tmp_path):
+    save_array(path := str(tmp_path / "0.npy"), np.ones(3))
+    assert not is_stopped(worker, partial(save_array, path, np.ones(3)))
+    assert is_stopped(worker, lambda: (save_array(path + "2", np.ones(3)), os.remove(path)))
+
+
+@pytest.mark.xfail(strict=True, reason="writes to a map, after a first run that wrote no file")
+def test_it_is_stopped_before_it_writes_to_a_map_of_others(worker, tmp_path):
+    (path := tmp_path / "part").write_text("rows")
+    assert is_stopped(worker, lambda: np.memmap(path).fill(0))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing reads what a program sends to a server")
+def test_its_program_is_stopped_before_it_removes_an_object(worker):
+    with S3() as store:
+        store.objects["part"], url = b"rows", f"{store.options['endpoint_url']}/bucket/part"
+        line = f"from urllib.request import *; urlopen(Request({url!r}, method='DELETE'))"
+        assert is_stopped(worker, partial(subprocess.run, [sys.executable, "-c", line]))
 
 
 def sqlite(path, script):

@@ -18,6 +18,7 @@ from slackwater.config.limits import MIB
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.former.tiles import Told
 from slackwater.protocol.clients import Options, TaskSpec
+from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.serialization import serialize
 
 
@@ -105,6 +106,8 @@ class Effects:
             yield Fact.EFFECT, key, 0
         if is_kept:
             yield Fact.KEPT, key, _NONE.tobytes()
+        elif key in self._inputs:
+            yield Fact.OWN_FILES, key, UNSTAMPED
 
     def last_facts(self) -> Iterator[tuple[int, list[Told]]]:
         """By batch. No old folder says which tasks were running when it was left."""

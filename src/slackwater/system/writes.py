@@ -12,9 +12,11 @@ page: Page | None = None  # in a task process
 
 
 @contextmanager
-def unfenced() -> Iterator[None]:
-    """For a second run that writes only its own part of what it shares: see task/effects.py."""
-    if page is None or not page.spares_files:
+def unfenced(is_shared: bool = False) -> Iterator[None]:
+    """Lifts the fence of task/effects.py for a write that is safe to repeat.
+
+    That is needed if the target `is_shared` with other tasks, or the last run left no stamps."""
+    if page is None or not page.spares_files or (page.has_written and not is_shared):
         yield
         return
     page.spares_files = False

@@ -58,7 +58,7 @@ class Buckets:
         module.AioBaseClient._make_api_call = check_and_call
 
     def _at_risk(self, operation: str, request: Any) -> list[dict[str, Any]]:
-        if not self._effects.is_fenced:
+        if not self._effects.is_fenced or (operation in _MAKING and self._effects.may_overwrite):
             return []
         objects = [request] if operation in (*_MAKING, "DeleteObject") else []
         if operation == "DeleteObjects":

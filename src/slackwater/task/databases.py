@@ -20,15 +20,22 @@ if TYPE_CHECKING:
 class Databases:
     def __init__(self, effects: Effects) -> None:
         self._effects = effects
+        self._has_marked = False
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
+
+    def begin_task(self) -> None:
+        self._has_marked = False
 
     def _check(self, database: object, text: str, dialect: str = "", file: str = "") -> set[object]:
         """Returns the tables that are the run's own, if the statement succeeds."""
         effects, new = self._effects, set[object]()
+        if self._has_marked:  # a bulk load's statements are long
+            return new
         for table, is_new in changes_of(text, dialect):
             effects.note()
             if not effects.is_fenced:
+                self._has_marked = True
                 break
             if is_new and table:
                 new.add((database, table))

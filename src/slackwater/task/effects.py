@@ -18,7 +18,7 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
-from slackwater.protocol.own_files import BUILT_ON
+from slackwater.protocol.own_files import BUILT_ON, UNSTAMPED
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT
 from slackwater.system.imports import after_import
@@ -57,7 +57,7 @@ class Effects:
         self.made = set[object]()  # the run's own objects and tables
         self.after_fork()
         self._buckets = Buckets(self)
-        Databases(self)
+        self._databases = Databases(self)
         listings.install()
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
@@ -80,13 +80,15 @@ class Effects:
             self._left_before = set(array("q", own_files))
             ctypes.memmove(page.own, own_files, len(own_files))
             page.own_count, page.has_written = len(own_files) // 8, own_files not in (b"", BUILT_ON)
+            page.may_overwrite = own_files.startswith(UNSTAMPED)
             page.keeps_own = own_files.endswith(BUILT_ON)
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
-            self.made.clear()
-            self._buckets.unstamped.clear()
+        self.made.clear()
+        self._buckets.unstamped.clear()
+        self._databases.begin_task()
 
     def end_task(self) -> bool:
         """Whether it had any."""
@@ -103,6 +105,10 @@ class Effects:
     @property
     def is_fenced(self) -> bool:
         return bool(self._allowance.page.spares_files)
+
+    @property
+    def may_overwrite(self) -> bool:
+        return bool(self._allowance.page.may_overwrite)
 
     def note(self) -> None:
         self._allowance.page.effects += 1

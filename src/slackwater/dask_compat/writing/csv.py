@@ -14,6 +14,7 @@ from slackwater.dask_compat.writing import jobs, stages
 from slackwater.dask_compat.writing.drafts import beneath, is_disk, open_draft
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
+from slackwater.system import writes
 
 _Begun = tuple[str, int, list[str]]  # the token, the bytes that stay, and the writes that it ends
 _Part = tuple[Any, Any, dict[str, Any]]  # a partition, its file, and pandas' options
@@ -94,6 +95,7 @@ def stage_csv(frame: Any, begun: _Begun, file: Any, number: int, options: dict[s
             frame.to_csv(opened, **options)
 
 
+@writes.unfenced()
 def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
     stage = Stage(file.fs, file.path, begun[0])
     if not begun[1] and is_disk(file.fs) and not file.compression and "b" not in file.mode:
@@ -124,6 +126,7 @@ def _mark_byte_order(stage: Stage, count: int, mark: bytes) -> None:
                 draft.write(mark)
 
 
+@writes.unfenced()
 def end(file: Any, begun: _Begun, name: str = "") -> str:
     """A task of its own, since the commit needs the stage until it is known to have finished."""
     for token in (begun[0], *begun[2]):

@@ -18,11 +18,14 @@ from typing import Any
 
 import numpy as np
 
+from slackwater.system import writes
+
 _HOME = re.compile(r"(^|/)\.slackwater-[0-9a-f]{16}(/|$)")
 _DRAFT = "draft-"
 _DESCRIPTORS = ("/dev/std", "/dev/fd/", "/proc/")  # which may lead to a log that is open
 
 
+@writes.unfenced()
 def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     """Calls one of Dask's writers, with drafts for the files that it opens."""
     from fsspec.core import OpenFile
@@ -41,6 +44,7 @@ def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         return drafting(function)(*map(drafting, args), **kwargs)
 
 
+@writes.unfenced()
 def save_array(path: str, array: Any) -> None:
     with on_disk(path) as draft:
         np.save(draft.file, array)

@@ -90,6 +90,7 @@ def stage_hdf(frame: Any, token: str, path: str, number: int, options: dict[str,
         pickle.dump((frame, options), draft.file, 5)
 
 
+@writes.unfenced()
 def commit_hdf(path: str, token: str, staged: list[None], mode: str, lock: Any) -> str:
     """The rename is the commit, and shows in the stage: what was built is no longer there."""
     stage, path = Stage(_disk(), path, token), os.path.realpath(path)

@@ -16,6 +16,7 @@ from slackwater.dask_compat.marks import Mark, current_mark
 from slackwater.dask_compat.relative_paths import sql_url
 from slackwater.dask_compat.writing import jobs
 from slackwater.dask_compat.writing.jobs import call
+from slackwater.system import writes
 
 # Others have tables or statements that a transaction does not cover, or are untested.
 _TRANSACTIONAL = ("postgresql", "sqlite")
@@ -118,6 +119,7 @@ def begin(ledger: Ledger, token: str) -> str:
     return token
 
 
+@writes.unfenced()
 def to_sql(frame: Any, ledger: Ledger, token: str, step: int, options: Any, _after: Any) -> Any:
     """The ledger's row comes last. Sooner, a frozen run's locks would hold up the next run."""
     table = ledger.table(token)
@@ -209,6 +211,7 @@ class _Entry:
             cursor.execute(f"INSERT INTO {name} VALUES ({self._step}, {is_whole}, {added})")
 
 
+@writes.unfenced()
 def end(ledger: Ledger, token: str, counts: list[Any]) -> list[Any]:
     ledger.drop(token)
     return counts

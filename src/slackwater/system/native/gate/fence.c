@@ -66,7 +66,8 @@ static int may_change_database(const char *path, struct statx *status, enum chan
 static int may_change(int file, struct statx *status, enum change how) {
     char path[PATH_MAX];
     path_of(file, path);
-    if (is_listed(page->free_paths, path) || (how < REMOVAL && is_listed(page->cache_paths, path))) return 1;
+    if (is_listed(page->free_paths, path)) return 1;
+    if (how < REMOVAL && (page->may_overwrite || is_listed(page->cache_paths, path))) return 1;
     if (S_ISDIR(status->stx_mode)) return how != MOVE || has(key_of(status, MADE)); /* or it is empty */
     int may = may_change_database(path, status, how), is_plain = may < 0;
     if (is_plain && (how == ADDITION || (how <= RESIZING && has(key_of(status, VOUCHED_FOR))))) return 1;
@@ -119,17 +120,21 @@ EXPORT void slackwater_vouch_for(const char *path) {
     if (look_up(path, &status)) add(&status, VOUCHED_FOR);
 }
 
-static int note_folder(int folder, const char *path, int error) {
-    int file = error || !is_second_run() ? -1 : syscall(SYS_openat, folder, path, O_PATH | O_CLOEXEC);
+static int note_made(int folder, const char *path, int error) {
+    int file = error || !is_second_run() ? -1 : syscall(SYS_openat, folder, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
     if (file >= 0) syscall(SYS_close, note_opened(file, 1));
     return error;
 }
 
-EXPORT int mkdir(const char *path, mode_t mode) { return note_folder(AT_FDCWD, path, NEXT(mkdir)(path, mode)); }
+EXPORT int mkdir(const char *path, mode_t mode) { return note_made(AT_FDCWD, path, NEXT(mkdir)(path, mode)); }
 EXPORT int mkdirat(int folder, const char *path, mode_t mode) {
-    return note_folder(folder, path, NEXT(mkdirat)(folder, path, mode));
+    return note_made(folder, path, NEXT(mkdirat)(folder, path, mode));
 }
-EXPORT char *mkdtemp(char *path) { return note_folder(AT_FDCWD, path, !NEXT(mkdtemp)(path)) ? NULL : path; }
+EXPORT char *mkdtemp(char *path) { return note_made(AT_FDCWD, path, !NEXT(mkdtemp)(path)) ? NULL : path; }
+EXPORT int symlinkat(const char *target, int folder, const char *path) {
+    return note_made(folder, path, NEXT(symlinkat)(target, folder, path));
+}
+EXPORT int symlink(const char *target, const char *path) { return symlinkat(target, AT_FDCWD, path); }
 
 EXPORT int mkostemps(char *path, int suffix, int flags) {
     return note_opened(NEXT(mkostemps)(path, suffix, flags), 1);

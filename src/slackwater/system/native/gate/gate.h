@@ -125,6 +125,7 @@ struct page {
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
     cell keeps_own, has_written;    /* it may not remove what its last run left, and there is some */
+    cell may_overwrite;             /* any file: see protocol/own_files.py */
     cell write_error;               /* of the latest pwrite that failed */
     char free_paths[4608], cache_paths[4608], log_suffixes[32]; /* see task/effects.py */
     char preload[4608], address[64]; /* the variables that give a program the gate */
