@@ -132,10 +132,10 @@ def test_room_is_reserved_for_many_threads_before_they_can_fill_it():
         assert rig.client.submit(spare).result(120) > least
 
 
-@pytest.mark.parametrize("once", [False, True])
+@pytest.mark.parametrize("mark", ["repeatable", "once", None])
 @pytest.mark.filterwarnings("ignore:a task was stopped")
-def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, once):
-    """One starts again or, if it may run only once, fails."""
+def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, mark):
+    """One starts again if its effect may be repeated, and otherwise fails."""
     (ledger := tmp_path / "ledger").touch()
 
     def grow(name):
@@ -148,13 +148,14 @@ def test_of_two_tasks_that_fit_only_one_at_a_time(tmp_path, once):
             time.sleep(0.01)
         return len(kept + [b"x" * MIB for _ in range(70)])
 
-    with Rig(1, slots=2) as rig, dask.annotate(once=once):
+    with Rig(1, slots=2) as rig, dask.annotate(**{mark: True} if mark else {}):
         tasks = [rig.client.submit(lambda: grow("a")), rig.client.submit(lambda: 0 + grow("b"))]
         errors = [each.exception(120) for each in tasks]
         assert all(each.result() == 160 for each in tasks if each.status == "finished")
-    if not once:
+    if mark == "repeatable":
         assert errors == [None, None] and len(ledger.read_text().split()) == 3
         return
     (error,) = filter(None, errors)
-    assert re.search("did not fit beside.*only once.*resources", str(error))
+    why = "only once" if mark else "had written a file"
+    assert re.search(f"did not fit beside.*{why}.*resources", str(error))
     assert sorted(ledger.read_text().split()) == ["a", "b"]

@@ -263,7 +263,8 @@ def test_every_restart_is_announced_and_limited(reason):
         node.machine.slots.queue.remove(task)
         tasks.restart(task, reason)
     node.tell()
-    assert [reason.words in each.text for each in node.take(Output)] == [True] * reason.limit
+    expected = [reason.words] * reason.limit + ["elsewhere"] * (reason.cause is Cause.NO_ROOM)
+    assert all(words in each.text for words, each in zip(expected, node.take(Output), strict=True))
     assert [each.failure.cause for each in node.take(Erred)] == [reason.cause]
 
 

@@ -84,6 +84,22 @@ def test_past_a_users_allowance_only_tiny_and_marked_results_are_kept(
     assert (desk.cluster.result(clear).data is not None) == is_kept
 
 
+def test_an_effect_whose_result_found_no_room_is_repeated_only_by_retry(monkeypatch):
+    monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", 1)
+    desk = Desk()
+    client, clear, write = cleared_and_filled(desk, None, size=2 * KIB, had_effect=True)
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    desk.wait(200)
+    client.say(clients.Collect(1, [write]))
+    desk.wait(1)
+    (failed,) = client.heard(clients.Collected)
+    assert "no room to save it" in failed.failure.text and not runs(desk, "b")
+    client.change(clients.Retry, [write])
+    desk.wait(1)
+    assert runs(desk, "b") == [clear]
+
+
 def test_what_is_kept_is_charged_to_its_user_until_its_task_is_forgotten():
     desk = Desk()
     client, _, write = cleared_and_filled(desk, bytes(KIB))

@@ -128,6 +128,7 @@ def test_a_packed_run_has_every_field_in_its_place(seed):
     group.size, group.needs.usual = run.size_hint, run.scratch
     group.writes_inputs, group.session.by_token = run.writes_inputs, flag()
     run.is_personal = run.sets_up and group.session.by_token
+    run.may_start_again = run.repeatable
     run.number, run.urgent, task.made = number(), flag(), flag()
     run.files = task.batch.files = number()
     run.user = user.number = number()

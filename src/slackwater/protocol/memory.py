@@ -31,6 +31,7 @@ class Holding(Message):
     size: int
     peak: int  # the most that it has held since its latest task began, without free heap
     free_heap: int = 0  # the part of `size` that is freed heap, kept warm for its next allocations
+    had_effect: bool = False  # its task so far, as in Done
 
 
 class NeedMemory(Message):
@@ -41,6 +42,7 @@ class NeedMemory(Message):
     stage: Stage = Stage.RUNNING
     free_heap: int = 0
     exposed: int = 0  # that its threads could fill unseen, at worst. They wait until it is cleared
+    had_effect: bool = False  # as in Holding
 
 
 class Allow(Message):

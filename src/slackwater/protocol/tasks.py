@@ -51,6 +51,7 @@ class Run(Message):
     depth: int = 0  # deeper ones start first, since their parents wait for them
     logs: dict[str, int] | None = None  # as in Options
     repeatable: bool = False  # as in Options
+    may_start_again: bool = False  # even after an effect, as one of Dask's writers may
     repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
     fenced: bool = False  # a second run that must not remove what later tasks may have written
     progress: bytes = b""  # from the Done of its first run
@@ -146,6 +147,7 @@ class Erred(Message):
     key: int
     failure: Failure
     run: int = 0
+    had_effect: bool = False  # so a lack of memory is no reason to start it elsewhere
 
 
 class Returned(Message):

@@ -125,6 +125,11 @@ class Gate:
         page.answers += 1
         wake_sleepers(self._answers)  # also a memory barrier
 
+    @property
+    def had_effect(self) -> bool:
+        """While a task is loading, the count may still be its predecessor's."""
+        return bool(self._page.effects) and self._page.stage != Stage.LOADING
+
     def need(self) -> NeedMemory | None:
         """None if it has been denied and has yet to trim its heap. It rings again after that."""
         page = self._page
@@ -137,7 +142,9 @@ class Gate:
         wanted = shared + self._native.slackwater_private(self._address, page.denied)
         least = shared + self._native.slackwater_private(self._address, True)
         exposed = page.exposed if page.in_task else 0
-        need = NeedMemory(wanted, least, Stage(page.stage), page.free_heap, exposed)
+        need = NeedMemory(
+            wanted, least, Stage(page.stage), page.free_heap, exposed, self.had_effect
+        )
         if need.wanted <= page.limit:
             if exposed <= page.cleared:
                 self.allow(page.limit, page.denied)
@@ -154,7 +161,7 @@ class Gate:
         # A process writes its figure and then reads the limit, so one of us sees the other's.
         if (taken := min(self._total(page.denied), old)) > page.limit:
             self.allow(taken, page.denied)
-        return Holding(page.limit, page.peak, min(page.free_heap, page.limit))
+        return Holding(page.limit, page.peak, min(page.free_heap, page.limit), self.had_effect)
 
     def trim(self, keep: int | None, then: Callable[[], None]) -> None:
         """Has the root give back its free heap, if the tree holds more than `keep`."""

@@ -50,7 +50,7 @@ MOST_KEPT_BYTES = 256 * MIB  # of one user's results
 # With more tasks than this on record, a kept result that nothing needs is left in the journal.
 SHELVING_TASKS, LEAST_SHELVED_BYTES = 250_000, 128
 MOST_SAVED_BYTES = 256 * KIB  # of a marked result; a wide Parquet file's footer has 132 KB
-LEAST_FILE_BYTES = 16 * KIB  # that such a one counts for, which bounds the files and their syncs
+LEAST_FILE_BYTES = 4 * KIB  # that such a one counts for, since its file takes a block
 RETRY_INPUTS_SHARE = 1 / 32  # of the workers' room, for the shared inputs of failed tasks
 
 # --- Saving a result in place of its lineage

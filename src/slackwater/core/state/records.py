@@ -343,7 +343,6 @@ class Session:
     parent: int = 0  # the session whose task it is in, once it has submitted something
     principal: User = field(default_factory=lambda: User(""))
     environment: str = ""  # of the workers that run its tasks: see `fleet.environments`
-    marked_in: int = 0  # the write that has the latest finish of a marked task
 
     @property
     def is_revoked(self) -> bool:

@@ -199,6 +199,15 @@ class Admission:
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
 
+    def _needed_to_finish(self, task: Task) -> int:
+        """One that will have an effect can't move later. So with no disk to spill to, it starts
+        only beside all that it and its like may still take."""
+        acting, disk = self._tasks.acting, self._store.disk
+        if not (needed := acting.get(task.run.group, 0)):
+            return 0
+        needed += sum(acting.get(each.task.run.group, 0) for each in self._slots.all if each.task)
+        return needed + needed // 8 if disk.error or disk.room < needed else 0
+
     def _start(self, task: Task, slot: Process, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, task.run
         expected = task.expected_growth()
@@ -211,7 +220,7 @@ class Admission:
             least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - slots.held)
         hint = run.size_hint
         output = task.output_size(slots.largest_output)
-        if (short := least - ledger.available) > 0:
+        if (short := max(least, self._needed_to_finish(task)) - ledger.available) > 0:
             if may_reclaim:
                 return self._make_room(task, slot, short)
             self._make_way(short, slot)

@@ -162,6 +162,7 @@ class SlotDied(Struct, gc=False):
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
     overheld: bool = False  # it was killed as its lease had lapsed
     overreached: bool = False  # see Run.fenced
+    had_effect: bool = False  # as in Holding
 
 
 class StuckOnDisk(Struct, gc=False):

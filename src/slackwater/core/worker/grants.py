@@ -192,15 +192,17 @@ class Grants:
         wanted, now = need.wanted - need.free_heap, self._store.now
         if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
-        if now - (slot.stuck_since or now) > LEAST_WAIT_SECONDS / 2:
+        waited = now - (slot.stuck_since or now)
+        if waited < MOST_WAIT_SECONDS and self._would_crowd(slot, wanted):
+            return True
+        if waited > LEAST_WAIT_SECONDS / 2:
             return False
         own = max(wanted, _foreseen(slot, slot.peak))
         claims, is_worth_waiting = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
         for each in self._slots.everyone:
             claim = max(each.held, each.expected) if each.task else each.held
             if each.task and _age(each) < _age(slot):
-                lately = now - each.grew_at < max(each.grew_at - each.started, PATIENCE_SECONDS)
-                if is_growing := lately and each.started < each.grew_at:
+                if is_growing := _is_growing(each, now):
                     grown = each.peak - each.base
                     claim = max(each.peak, _foreseen(each, each.grew_from))
                     if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
@@ -208,6 +210,14 @@ class Grants:
                 is_worth_waiting |= (is_growing or own > wanted) and each.waiting_since is None
             claims += claim * (each is not slot)
         return is_worth_waiting and claims > self._ledger.usable
+
+    def _would_crowd(self, slot: Process, wanted: int) -> bool:
+        """Of two tasks that have had effects neither can give way, so only the older grows far."""
+        is_large = wanted - slot.base > self._ledger.usable // (4 * self._slots.count)
+        if not (is_large and slot.task and slot.task.must_go_on):
+            return False
+        older = (each for each in self._slots.working() if _age(each) < _age(slot))
+        return any(_is_growing(each, self._store.now) for each in older)
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -323,8 +333,14 @@ def _foreseen(slot: Process, size: int) -> int:
     return slot.base + min(most, (size - slot.base) * MOST_FORESEEN)
 
 
+def _is_growing(slot: Process, now: float) -> bool:
+    lately = now - slot.grew_at < max(slot.grew_at - slot.started, PATIENCE_SECONDS)
+    return lately and slot.started < slot.grew_at
+
+
 def _may_oust(slot: Process) -> bool:
-    return slot.task is not None and not (slot.task.run.once or slot.task.run.sets_up)
+    task = slot.task
+    return task is not None and not (task.run.once or task.run.sets_up or task.must_go_on)
 
 
 def _weight(slot: Process) -> int:
@@ -335,7 +351,8 @@ def _weight(slot: Process) -> int:
 def _age(slot: Process) -> tuple[bool, int, float, int]:
     """The oldest is least. A task that can't start again counts as oldest, then an ousted one."""
     task = slot.task
-    return (bool(task and not task.run.once), -task.ousted if task else 0, slot.started, slot.index)
+    may_start_again = bool(task and not (task.run.once or task.must_go_on))
+    return (may_start_again, -task.ousted if task else 0, slot.started, slot.index)
 
 
 def _rank(slot: Process) -> tuple[bool, bool, tuple[bool, int, float, int]]:

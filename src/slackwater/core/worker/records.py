@@ -64,6 +64,7 @@ class Task(Struct, gc=False, eq=False):
     fits_card: bool = False  # and needs no process of its own, so that it may be offered
     card: Card | None = None
     rank: tuple[int, ...] = ()  # see queueing.py
+    had_effect: bool = False  # in its present run, when its process was last heard from
 
     def __post_init__(self) -> None:
         self._weigh()
@@ -81,6 +82,11 @@ class Task(Struct, gc=False, eq=False):
     def surprise(self) -> int:
         """How much more than is expected of it a similar task has needed."""
         return max(self.run.most_scratch - self.scratch, 0)
+
+    @property
+    def must_go_on(self) -> bool:
+        """Whether starting it again would repeat an effect, which only a fault may lead to."""
+        return self.had_effect and not (self.run.may_start_again or self.run.sets_up)
 
     def may_restart(self, reason: Reason) -> bool:
         return self.reasons.count(reason) < reason.limit

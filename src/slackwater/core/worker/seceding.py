@@ -93,7 +93,9 @@ class Seceding:
         rivals += [each for each in slots.all if each.is_blocked and not each.has_seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):
             rivals += filter(self._would_be_smaller, slots.seceded)
-        rivals = [each for each in rivals if each.task and not each.task.run.once]
+        rivals = [
+            each for each in rivals if (it := each.task) and not (it.run.once or it.must_go_on)
+        ]
         if rivals and (held_up or stalled):
             self._tasks.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif held_up and not (slots.working() or just_asked):

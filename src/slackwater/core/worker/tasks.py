@@ -19,7 +19,12 @@ from slackwater.core.worker.processes.process import Process, pinned_bytes
 from slackwater.core.worker.queueing import Queueing
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.reports import RECENT_RESULTS, Reports
-from slackwater.core.worker.restarts import OVERREACHED, Reason, not_started_again
+from slackwater.core.worker.restarts import (
+    OVERREACHED,
+    Reason,
+    effect_not_repeated,
+    not_started_again,
+)
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
@@ -35,6 +40,7 @@ from slackwater.protocol.workers import Source
 # or its process keeps results.
 BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
 REWRITING_SECONDS = 3_600.0  # for a deserted second run, which may have taken a whole file apart
+MOST_ACTING_GROUPS = 64
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -54,6 +60,7 @@ class Tasks:
         self.reports = Reports()
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.printing = Printing(store)
+        self.acting: dict[int, int] = {}  # the memory that a task with an effect took, by group
         self.lingering = Lingering()
         self.board = Board(store, slots, cards, self.finish)
         self.lending = Lending(store, slots)
@@ -70,6 +77,8 @@ class Tasks:
         slot = self._slots.at(index)
         if slot.is_ending and not isinstance(message, Applied | Output):
             return
+        if slot.task and isinstance(message, Holding | NeedMemory):
+            slot.task.had_effect = message.had_effect
         match message:
             case Holding():
                 slot.note(message, self._store.now)
@@ -255,6 +264,10 @@ class Tasks:
         task.copies_inputs |= result.tainted
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
+        if result.had_effect and not run.may_start_again:
+            if len(self.acting) > MOST_ACTING_GROUPS:
+                self.acting.clear()
+            self.acting[run.group] = scratch + copy.size
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             slot.kept.append(copy)
@@ -335,7 +348,7 @@ class Tasks:
         elif event.overheld:
             self.restart(task, Reason.OVERHELD)
         elif event.outgrew:
-            task.scratch = self._ledger.usable
+            task.scratch, task.had_effect = self._ledger.usable, event.had_effect
             self.restart(task, Reason.OUTGREW)
         elif event.was_refused:
             self.end(task, self._too_large("asked for one huge block of memory"))
@@ -350,20 +363,24 @@ class Tasks:
     ) -> None:
         """Queues a task that has left its process, or fails it if it may not start again."""
         task.has_begun = has_run
-        if not task.may_restart(reason) or (has_run and task.run.once):
+        is_barred = task.run.once or (task.must_go_on and reason.is_for_memory)
+        if not task.may_restart(reason) or (has_run and is_barred):
             text = last_words or f"was stopped, because {reason.words}"
             return self.end(task, Failure(reason.cause, text))
         task.reasons += (reason,)
-        task.losses_when_staged = -1
+        task.losses_when_staged, task.had_effect = -1, False
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
-            text = f"a task was stopped and will start again, because {reason.words}"
-            self.printing.say(Output(task.run.key, "warning", f"RuntimeWarning: {text}"))
+            self._warn(task, f"will start again, because {reason.words}")
         lost_input = any(e.stays and e.key not in self._store.copies for e in task.stored)
         if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
         else:
             self._queueing.put_first(task)
+
+    def _warn(self, task: Task, what_next: str) -> None:
+        text = f"RuntimeWarning: a task was stopped and {what_next}"
+        self.printing.say(Output(task.run.key, "warning", text))
 
     def leave_hung_disk(self, slot: Process) -> None:
         if may_run_again(slot):
@@ -463,13 +480,21 @@ class Tasks:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            self._outbox.append(report := link.Erred(key, failure, task.run.number))
-            # A lack of room is the state of this worker, and set-up is for this link alone.
-            if not (failure.cause is Cause.NO_ROOM or task.run.sets_up):
-                self.reports.add_error(report)
+            self._report_error(task, failure)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
+
+    def _report_error(self, task: Task, failure: Failure) -> None:
+        is_final = task.must_go_on and failure.cause in (Cause.MEMORY, Cause.NO_ROOM)
+        failure = effect_not_repeated(failure) if is_final else failure
+        report = link.Erred(task.run.key, failure, task.run.number, is_final)
+        if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
+            if task.has_begun:
+                self._warn(task, "may start again elsewhere, because its worker had no room")
+        elif not task.run.sets_up:
+            self.reports.add_error(report)
+        self._outbox.append(report)
 
     def _withdraw(self, task: Task) -> None:
         """Takes it off the queue, or ends its process."""

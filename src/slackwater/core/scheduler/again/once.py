@@ -28,6 +28,12 @@ class Once:
 
     def objection(self, task: Task) -> Failure | None:
         """Why it can't be sent now."""
+        if self._cluster.begun.get(task.key) == Begun.UNSAVED:
+            text = (
+                "has finished and had side effects, but its result is lost, and the scheduler had "
+                "no room to save it. What it did stands. Call `retry` to do that again"
+            )
+            return Failure(Cause.CRASHED, text)
         if task.made:
             text = (
                 "is marked once, and has finished, but its result is lost. What it did stands. "
@@ -44,7 +50,8 @@ class Once:
         self._cluster.history.urgent = self._cluster.history.has_effects = True
 
     def clear(self, task: Task) -> None:
-        if task.key in self._cluster.begun:
+        where = self._cluster.begun.get(task.key)
+        if where and not (where == Begun.UNSAVED and task.result.holders):  # that outlasts a finish
             self._facts.record(task.result, Fact.BEGUN, Begun.NOT)
 
     def returned(self, worker: Worker, key: int) -> None:

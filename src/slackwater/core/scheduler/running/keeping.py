@@ -13,7 +13,7 @@ from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.scheduler.tuning import LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.facts import Begun, Fact, Facts
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
@@ -46,8 +46,6 @@ class Keeping:
             self._facts.record(task.result, Fact.OWN_FILES, done.own_files)
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
-        if is_marked:
-            task.group.session.marked_in = self._cluster.history.taken + 1
         if is_marked and not task.has_effect:
             self._cluster.history.has_effects |= options is not None and options.opens
             self._mark(task, done.size, data is None and not done.stays)
@@ -99,9 +97,11 @@ class Keeping:
 
     def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
         cost = max(size, LEAST_FILE_BYTES)
-        fits = size <= MOST_SAVED_BYTES and self._quota.may_keep(task.batch.user, cost)
-        if needs_saving and fits and not task.is_repeatable:
+        is_due = needs_saving and size <= MOST_SAVED_BYTES and not task.is_repeatable
+        if is_due and self._quota.may_keep(task.batch.user, cost):
             self._facts.record(task.result, Fact.EFFECT, cost)
-            self._saving.secure(task.result)
-        elif not task.has_effect:
+            return self._saving.secure(task.result)
+        if not task.has_effect:
             self._facts.record(task.result, Fact.EFFECT, 0)
+        if is_due and not task.is_writer:  # so it fails if it is lost. Dask's writers may rewrite
+            self._facts.record(task.result, Fact.BEGUN, Begun.UNSAVED)

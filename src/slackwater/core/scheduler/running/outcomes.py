@@ -165,12 +165,12 @@ class Outcomes:
             self._facts.record(task.result, Fact.ERRED, erred.run)
             if erred.failure.cause is Cause.RAISED:
                 self._offspring.leave(task)
-            self._blame(task, worker, erred.failure)
+            self._blame(task, worker, erred.failure, erred.had_effect)
 
-    def _blame(self, task: Task, worker: Worker, failure: Failure) -> None:
+    def _blame(self, task: Task, worker: Worker, failure: Failure, is_final: bool = False) -> None:
         if failure.cause in (Cause.RAISED, Cause.CRASHED):
             self.failed_on(task, worker, failure)
-        if self._may_retry(task, worker, failure):
+        if not is_final and self._may_retry(task, worker, failure):
             self._lifecycle.requeue(task)
         else:
             if failure.cause is Cause.RAISED:

@@ -37,6 +37,7 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     once = options.once or options.gang is not None
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
+    fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
     if task.made and not options.repeatable:
         own_files = task.own_files + (BUILT_ON if task.is_built_on else b"")
         fields += [True, True, cluster.progress.get(task.key, b""), own_files]

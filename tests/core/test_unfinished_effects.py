@@ -1,0 +1,62 @@
+"""A lack of memory never starts a task again once it has had an effect."""
+
+import pytest
+
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler.events import WorkerSpoke
+from slackwater.core.worker import events
+from slackwater.protocol.base import Cause, Failure, Output
+from slackwater.protocol.clients import Failed
+from slackwater.protocol.memory import NeedMemory
+from slackwater.protocol.tasks import Erred, Run
+from tests.core.desk import Desk
+from tests.core.test_admission import Busy
+
+
+def acts_and_grows(node, slot, size):
+    node.now += 0.001
+    node.says(slot, NeedMemory(size * MIB, size * MIB, had_effect=True))
+    return node.has(slot, size)
+
+
+def test_only_the_older_of_two_grows_far():
+    node = Busy(slots=2)
+    node.run(1), node.run(2)
+    assert acts_and_grows(node, 0, 300) and not acts_and_grows(node, 1, 300)
+    node.finishes(0)
+    assert acts_and_grows(node, 1, 300)
+
+
+@pytest.mark.parametrize("may_start_again", [False, True])
+def test_one_that_is_killed_for_its_growth_fails(may_start_again):
+    node = Busy(slots=1)
+    node.run(1, may_start_again=may_start_again)
+    node.tell(events.SlotDied(0, -9, outgrew=MIB, had_effect=True))
+    node.settle()
+    errors = [(each.failure.cause, each.had_effect) for each in node.take(Erred)]
+    assert (node.running, errors) == (
+        ([1], []) if may_start_again else ([], [(Cause.MEMORY, True)])
+    )
+
+
+@pytest.mark.parametrize("had_effect", [False, True])
+def test_a_full_worker_warns_of_a_begun_task_or_fails_it(had_effect):
+    node = Busy(slots=1)
+    node.run(1)
+    node.store.disk.error = "its disk is full"
+    for _ in range(2):
+        node.says(0, NeedMemory(2000 * MIB, 2000 * MIB, had_effect=had_effect))
+    (erred,) = node.take(Erred)
+    assert (erred.failure.cause, erred.had_effect) == (Cause.NO_ROOM, had_effect)
+    assert len(node.take(Output)) == (not had_effect)
+
+
+@pytest.mark.parametrize("had_effect", [False, True])
+def test_the_scheduler_does_not_move_it(had_effect):
+    desk = Desk()
+    desk.worker("a")
+    key = (client := desk.client(1)).submit()
+    desk.worker("b", process=2)
+    desk.handle(WorkerSpoke("a", [Erred(key, Failure(Cause.NO_ROOM, "full"), 0, had_effect)]))
+    desk.wait(1)
+    assert (len(client.heard(Failed)), len(desk.heard("b", Run))) == (had_effect, not had_effect)
