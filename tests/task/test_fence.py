@@ -135,6 +135,18 @@ def test_its_program_is_stopped_before_it_removes_an_object(worker):
         assert is_stopped(worker, partial(subprocess.run, [sys.executable, "-c", line]))
 
 
+ELSEWHERE = pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its notes are lost"))
+
+
+@pytest.mark.parametrize("is_elsewhere", [False, ELSEWHERE])
+def test_it_may_write_again_what_a_stopped_run_left(worker, tmp_path_factory, is_elsewhere):
+    path = tmp_path_factory.mktemp("output") / "part"
+    own = first_run(worker, deed := partial(path.write_text, "whole"))
+    with closing(FakeWorker(tmp_path_factory.mktemp("other"))) as other:
+        other.run(lambda: path.write_text("cut") / 0, fenced=True, own_files=own)
+        assert not is_stopped(worker if is_elsewhere else other, deed, own)
+
+
 def sqlite(path, script):
     with closing(sqlite3.connect(path)) as database:
         database.executescript(script)

@@ -53,9 +53,9 @@ class Run(Message):
     repeatable: bool = False  # as in Options
     may_start_again: bool = False  # even after an effect, as one of Dask's writers may
     repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
-    fenced: bool = False  # a second run that must not remove what later tasks may have written
+    fenced: bool = False  # a second run that must not harm what others may have written
     progress: bytes = b""  # from the Done of its first run
-    own_files: bytes = b""  # from its last Done. It may remove those though it is `fenced`
+    own_files: bytes = b""  # from its last Done. It may change those though it is `fenced`
 
 
 # The scheduler's table writes each Run straight into these bytes: see native/table/runs.c.

@@ -53,6 +53,7 @@ class Page(ctypes.Structure):
         ("cache_paths", ctypes.c_ubyte * 4608),
         ("log_suffixes", ctypes.c_ubyte * 32),
         ("preload", ctypes.c_char * 4608),
+        ("keys_path", ctypes.c_char * 4608),
         ("address", ctypes.c_char * 64),
         *_cells("began knows_files"),
         ("known", SizedFile * MOST_KNOWN),

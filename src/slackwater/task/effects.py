@@ -13,16 +13,17 @@ from __future__ import annotations
 import ctypes
 import os
 from array import array
+from contextlib import suppress
 from functools import partial, wraps
 from typing import Any
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from slackwater.protocol.own_files import BUILT_ON, UNSTAMPED
 from slackwater.system import listings, writes
-from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT
+from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
-from slackwater.task import claims
+from slackwater.task import claims, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
 from slackwater.task.databases import Databases
@@ -76,11 +77,14 @@ class Effects:
         """`own_files` are the stamps of what its last run left."""
         page = self._allowance.page
         listings.outdate()
+        page.keys_path = b""
         if is_fenced:
-            self._left_before = set(array("q", own_files))
-            ctypes.memmove(page.own, own_files, len(own_files))
-            page.own_count, page.has_written = len(own_files) // 8, own_files not in (b"", BUILT_ON)
-            page.may_overwrite = own_files.startswith(UNSTAMPED)
+            page.has_written = own_files not in (b"", BUILT_ON)
+            page.may_overwrite, own = own_files.startswith(UNSTAMPED), array("q", own_files)
+            if page.has_written and not page.may_overwrite:
+                own.frombytes(self._of_stopped_runs(own_files))
+            self._left_before = set(own := own[: MOST_OWN // 2])
+            page.own[: len(own)], page.own_count = own, len(own)
             page.keeps_own = own_files.endswith(BUILT_ON)
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
@@ -89,6 +93,14 @@ class Effects:
         self.made.clear()
         self._buckets.unstamped.clear()
         self._databases.begin_task()
+
+    def _of_stopped_runs(self, own_files: bytes) -> bytes:
+        """What this worker's earlier attempts at this second run made, or began to rewrite."""
+        name = xxh3_64_hexdigest(own_files.removesuffix(BUILT_ON))
+        path = self._allowance.page.keys_path = os.fsencode(f"{worker.folder.path}/.own-{name}")
+        with suppress(OSError), open(path, "rb") as file:
+            return (keys := file.read())[: len(keys) & ~7]
+        return b""
 
     def end_task(self) -> bool:
         """Whether it had any."""
@@ -100,6 +112,9 @@ class Effects:
         """Stamps of the first files and objects that it wrote."""
         self._buckets.stamp_arrows()
         page = self._allowance.page
+        if page.keys_path:
+            with suppress(OSError):
+                os.unlink(page.keys_path)
         return array("q", page.left[: page.left_count]).tobytes()
 
     @property

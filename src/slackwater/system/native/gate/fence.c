@@ -30,9 +30,17 @@ static int has(int64_t key) {
     return 0;
 }
 
+EXPORT void slackwater_note_key(int64_t key) {
+    int flags = O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC;
+    int file = *page->keys_path ? syscall(SYS_openat, AT_FDCWD, page->keys_path, flags, 0600) : -1;
+    if (file >= 0) syscall(SYS_write, file, &key, sizeof key), syscall(SYS_close, file);
+}
+
 static void add(struct statx *status, int kind) {
     int64_t key = key_of(status, kind), at = has(key) ? MOST_OWN : page->own_count++;
-    if (at < MOST_OWN) page->own[at] = key;
+    if (at >= MOST_OWN) return;
+    page->own[at] = key;
+    if (kind == MADE) slackwater_note_key(key);
 }
 
 static int look_up(const char *path, struct statx *status) {

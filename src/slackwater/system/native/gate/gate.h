@@ -128,7 +128,9 @@ struct page {
     cell may_overwrite;             /* any file: see protocol/own_files.py */
     cell write_error;               /* of the latest pwrite that failed */
     char free_paths[4608], cache_paths[4608], log_suffixes[32]; /* see task/effects.py */
-    char preload[4608], address[64]; /* the variables that give a program the gate */
+    char preload[4608];   /* with `address`, the variables that give a program the gate */
+    char keys_path[4608]; /* where keys are noted for the next run, in case this one is killed */
+    char address[64];
     cell began, knows_files;             /* when the task began, by the clock that stamps files */
     struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
     cell count;                       /* of members ever in use */
