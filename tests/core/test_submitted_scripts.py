@@ -59,6 +59,18 @@ def desk():
     assert (standbys.all, standbys.pieces, standbys.live) == (ours.all, ours.pieces, ours.live)
 
 
+def test_output_is_read_only_once_it_is_on_disk(desk):
+    key, _ = submitted(desk)
+    driver = begun(desk, key)
+    do(driver, steps.Write(key, RUNNER, 0, b"one"))
+    desk.syncing = False
+    driver.pose("script", step=steps.Write(key, RUNNER, 3, b"two"))
+    assert do(desk.ann, steps.Read("10-0", 0))["data"] == b"one"
+    desk.syncing = True
+    desk.wait(1)
+    assert do(desk.ann, steps.Read("10-0", 3))["data"] == b"two"
+
+
 def test_an_end_is_told_only_once_it_is_on_disk(desk):
     key, _ = submitted(desk)
     driver = begun(desk, key)

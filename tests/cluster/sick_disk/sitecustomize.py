@@ -24,7 +24,7 @@ def _preadv(descriptor, *more, real=os.preadv):
 
 def _posix_fallocate(*arguments, real=os.posix_fallocate):
     if (state := Path(os.environ["SICK_DISK"])).read_text() == "full":
-        state.with_name("refused").touch()
+        state.with_name("refused").mkdir(exist_ok=True)  # a file would be the task's side effect
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
     return real(*arguments)
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from functools import partial
+
 from slackwater.core.replicas.orders import Order, OrderFailed
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
@@ -27,6 +29,7 @@ class Scripts:
         self._rows = durable.scripts
         self._output = Output(durable, engine.quota)
         self.drivers = Drivers(engine, durable, self._output)
+        self._recorded: dict[int, int] = {}  # bytes, of each script that has output on its way
 
     def answer(self, asker: Session, step: steps.Step) -> Order:
         match step:
@@ -40,10 +43,12 @@ class Scripts:
                 return [self._view(key, ending.get(key)) for key in self._visible(asker, job)]
             case steps.Read(job, start, waits):
                 key = self._named(asker, job)
-                while waits and self._is_live(key) and self._output.size(key) <= start:
+                while waits and self._is_live(key) and self._readable(key) <= start:
                     yield
-                size, has_ended = self._output.size(key), not self._is_live(key)
-                return steps.Excerpt(*self._output.read(key, start), size, has_ended)
+                size, has_ended = self._readable(key), not self._is_live(key)
+                place, data = self._output.read(key, start)
+                place = min(place, max(start, size))
+                return steps.Excerpt(place, data[: max(size - place, 0)], size, has_ended)
             case steps.Wait(job):
                 key = self._named(asker, job)
                 while key in self._rows.live:
@@ -55,11 +60,22 @@ class Scripts:
                 return self._begin(asker, step)
             case steps.Write(key, runner, start, data):
                 self._check_runner(key, runner)
+                self._recorded.setdefault(key, self._output.size(key))
                 self._output.add(key, start, data)
+                self._cluster.history.after_disk(partial(self._stored, key, self._output.size(key)))
             case steps.Exit(key, runner, code):
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
         return None
+
+    def _stored(self, key: int, size: int) -> None:
+        self._recorded[key] = size
+        if key not in self._rows.all or size == self._output.size(key):
+            del self._recorded[key]
+
+    def _readable(self, key: int) -> int:
+        """After a crash, another run's output could take the place of any further bytes."""
+        return self._recorded.get(key, self._output.size(key))
 
     def _is_live(self, key: int) -> bool:
         """As far as is on record."""
