@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Each result counted for 16 KiB of its user's 256 MiB, and those that did not fit were treated as large ones.
 - **Fix:** Each counts for its size, or the 4 KiB that its file takes. One that still finds no room is noted, and fails if it is lost, until `retry`.
 - **Cost:** Up to 65,536 such files for a user, not 16,384.
-- **Test:** `tests/core/test_keeping.py::test_an_effect_whose_result_found_no_room_is_repeated_only_by_retry`
+- **Test:** `tests/core/test_keeping.py::test_an_effect_whose_result_was_not_saved_is_repeated_only_by_retry`

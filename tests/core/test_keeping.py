@@ -6,7 +6,7 @@ import pytest
 
 from slackwater.config.limits import INLINE_BYTES, KIB, MIB
 from slackwater.core.scheduler import tuning
-from slackwater.core.scheduler.events import Closed, Copied, WorkerSpoke
+from slackwater.core.scheduler.events import Closed, Copied, DiskState, WorkerSpoke
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.stamps import Stamps
@@ -84,17 +84,32 @@ def test_past_a_users_allowance_only_tiny_and_marked_results_are_kept(
     assert (desk.cluster.result(clear).data is not None) == is_kept
 
 
-def test_an_effect_whose_result_found_no_room_is_repeated_only_by_retry(monkeypatch):
-    monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", 1)
+def test_a_save_outlasts_a_failing_journal():
+    desk = Desk()
+    _, clear, _ = cleared_and_filled(desk, None, size=2 * KIB, had_effect=True)
+    desk.handle(DiskState(1 << 40, "", "can't reach etcd"))
+    while desk.to_save:
+        desk.handle(Copied(desk.to_save.pop()[0], False))
+        desk.wait(2 * tuning.SECOND_TRY_SECONDS)
+    desk.handle(DiskState(1 << 40, ""))
+    assert desk.to_save == [(clear, clear)]
+
+
+@pytest.mark.parametrize("room", [1, MIB])
+def test_an_effect_whose_result_was_not_saved_is_repeated_only_by_retry(monkeypatch, room):
+    monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", room)
     desk = Desk()
     client, clear, write = cleared_and_filled(desk, None, size=2 * KIB, had_effect=True)
+    while desk.to_save:
+        desk.handle(Copied(desk.to_save.pop()[0], False))
+        desk.wait(2 * tuning.SECOND_TRY_SECONDS)
     desk.worker("b", process=2)
     lose(desk, "a")
     desk.wait(200)
     client.say(clients.Collect(1, [write]))
     desk.wait(1)
     (failed,) = client.heard(clients.Collected)
-    assert "no room to save it" in failed.failure.text and not runs(desk, "b")
+    assert "save it" in failed.failure.text and not runs(desk, "b")
     client.change(clients.Retry, [write])
     desk.wait(1)
     assert runs(desk, "b") == [clear]

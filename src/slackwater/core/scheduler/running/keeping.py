@@ -13,7 +13,7 @@ from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.scheduler.tuning import LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Begun, Fact, Facts
+from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
@@ -103,5 +103,5 @@ class Keeping:
             return self._saving.secure(task.result)
         if not task.has_effect:
             self._facts.record(task.result, Fact.EFFECT, 0)
-        if is_due and not task.is_writer:  # so it fails if it is lost. Dask's writers may rewrite
-            self._facts.record(task.result, Fact.BEGUN, Begun.UNSAVED)
+        if is_due:
+            self._saving.give_up(task.result)

@@ -29,7 +29,7 @@ from slackwater.core.scheduler.tuning import (
     TIMES_RESULT,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Facts
+from slackwater.core.state.facts import Begun, Fact, Facts
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Session
@@ -130,6 +130,12 @@ class Saving:
             self._take(result)
         self._unique.add(result)
 
+    def give_up(self, result: Result) -> None:
+        """If it is lost, it fails rather than repeat an effect. Dask's writers may rewrite."""
+        task = result.task
+        if task.has_effect and not (task.is_writer or task.is_repeatable):
+            self._facts.record(result, Fact.BEGUN, Begun.UNSAVED)
+
     def is_due(self, result: Result) -> bool:
         """Whether it is yet to be saved, and can't be had from a second run."""
         return result in self._with_futures or result in self._unique
@@ -160,7 +166,7 @@ class Saving:
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""
         due = []
-        while self._chosen and self._buffered < SAVING_BYTES:
+        while self._chosen and self._buffered < SAVING_BYTES and not self._cluster.history.error:
             result = self._chosen.popleft()
             if self._can_be_saved(result):
                 due.append((result.key, result.checksum))
@@ -179,7 +185,13 @@ class Saving:
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
         if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
             result.batch.made_in = self._cluster.history.taken + 1
-        if counts or result not in self._unique or result in self._failed:
+        if counts or result not in self._unique:
+            self._let_go(result)
+        elif self._cluster.history.error:  # which uses up no try
+            self._chosen.append(result)
+        elif result in self._failed:
+            if result.ready:  # so its user is about to hear of it
+                self.give_up(result)
             self._let_go(result)
         else:
             self._failed.add(result)
