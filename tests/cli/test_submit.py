@@ -13,6 +13,7 @@ import pytest
 from slackwater import LocalCluster
 from slackwater.cli import main
 from slackwater.client import driver
+from slackwater.net.tokens import new_ticket, user_token
 from slackwater.protocol.scripts import HEAD_BYTES, TAIL_BYTES
 from tests.cluster.fleet import TOKEN, Fleet
 from tests.deploy.processes import eventually
@@ -350,3 +351,36 @@ def test_an_id_is_refused_once_a_package_has_changed(user, tmp_path):
     assert user.outcome("fees")[0] == 0
     package.write_text("FEE = 2")
     assert user.run("submit", *flags, tmp_path / "script.py")[0] != 0
+
+
+def test_a_script_has_nothing_that_earlier_tasks_left(fleet, owner):
+    client = fleet.start(1, cap="384MiB")
+    client.submit(lambda: os.environ.update(LEFT="behind")).result(60)
+    assert owner.outcome(owner.submit("import os; print(os.getenv('LEFT'))"))[1] == b"None\n"
+
+
+def test_the_kernel_is_to_kill_a_script_with_its_driver(user):
+    source = """
+import ctypes
+ctypes.CDLL(None).prctl(2, ctypes.byref(number := ctypes.c_int()))  # PR_GET_PDEATHSIG
+print(number.value)
+"""
+    assert int(user.outcome(user.submit(source))[1]) == signal.SIGKILL
+
+
+def test_a_script_goes_on_after_an_operators_plugin_that_its_user_must_inherit(fleet, owner):
+    class Table:
+        scope = "worker"
+
+        def setup(self, worker):
+            worker.table = {}
+
+    operator = fleet.start(1, cap="768MiB")
+    operator.ask("set_user", name="ann", ticket=(ticket := new_ticket()))
+    os.environ["SLACKWATER_TOKEN"] = token = user_token(TOKEN, ticket)  # which `owner` puts back
+    fleet.client(token=token).register_worker_callbacks(lambda: None)
+    job = owner.submit(GATED, owner.folder / "go")
+    owner.await_output(job, b"run")
+    operator.register_plugin(Table())
+    (owner.folder / "go").touch()
+    assert owner.outcome(job)[0] == 7

@@ -27,7 +27,7 @@ def test_every_task_starts_once_and_is_right(tmp_path, slots, cap_mib):
     assert sorted(map(int, (tmp_path / "starts").read_text().split())) == sorted(work)
 
 
-def test_task_processes_come_to_share_one_copy_of_pandas(tmp_path):
+def test_new_task_processes_share_one_copy_of_pandas(tmp_path):
     def in_every_slot(function):
         (folder := tmp_path / str(len(os.listdir(tmp_path)))).mkdir()
         tasks = [
@@ -35,10 +35,15 @@ def test_task_processes_come_to_share_one_copy_of_pandas(tmp_path):
         ]
         return rig.client.gather(tasks)
 
+    def draw():
+        return "dask.dataframe" in sys.modules and sys.modules["numpy"].random.random()
+
+    def draws_of_new_processes():
+        with rig.client.job_environment({"TRY": os.urandom(8).hex()}):
+            return all(draws := in_every_slot(draw)) and draws
+
     with Rig(1, slots=4, cap=1024 * MIB) as rig:
-        assert in_every_slot(lambda: __import__("dask.dataframe").__name__) == ["dask"] * 4
-        eventually(lambda: rig.workers()["0"]["task_memory"] < 200 * MIB, 20)
-        assert in_every_slot(lambda: "dask.dataframe" in sys.modules) == [True] * 4
-        assert len(set(in_every_slot(lambda: __import__("numpy").random.random()))) == 4
+        assert rig.on("0", lambda: __import__("dask.dataframe").__name__).result() == "dask"
+        assert len(set(eventually(draws_of_new_processes))) == 4
         with pytest.warns(RuntimeWarning, match="beside libraries"):
             assert rig.on("0", chores.use, 890).result() == 890

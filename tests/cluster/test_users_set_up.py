@@ -146,6 +146,18 @@ def test_a_users_set_up_is_listed_and_ends_when_they_are_revoked(fleet):
     assert [seen(ann, each) for each in ("BUCKET", "KEY", "REGION")] == [None, None, "north"]
 
 
+def test_a_revoked_users_published_task_does_not_run_without_their_plugin(fleet):
+    operator = fleet.start(0)
+    ann = add_user(fleet, operator, "ann")
+    set_up(ann, Setting, "BUCKET", "anns")
+    ann.publish_dataset(bucket=ann.submit(os.getenv, "BUCKET"))
+    ann.close()
+    operator.ask("set_user", name="ann", ticket=0)
+    fleet.worker("w0")
+    with pytest.raises(RuntimeError, match="the plugin BUCKET, whose user has been revoked"):
+        operator.get_dataset("bucket").result(60)
+
+
 def test_a_users_plugin_outlives_the_scheduler_and_reaches_later_workers(fleet):
     operator = fleet.start(0)
     ann = add_user(fleet, operator, "ann")

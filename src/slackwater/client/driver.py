@@ -28,6 +28,7 @@ from slackwater.protocol import scripts as steps
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
+from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
 from slackwater.task import worker
 
@@ -221,6 +222,7 @@ def _run(
         cwd=folder,
         env=environment,
         process_group=0,  # so that it can signal its own group
+        preexec_fn=die_with_parent,  # the worker's guard may be killed with the worker
     ) as script:
         assert script.stdout is not None
         pipe, exited, events = script.stdout.fileno(), pidfd_open(script.pid), select.poll()

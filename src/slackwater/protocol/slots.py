@@ -129,9 +129,14 @@ class Fork(Message):
 
 
 class Close(Message):
-    """Between tasks: tear plugins down, answer with Applied, and wait to be ended."""
+    """Between tasks: tear plugins down, and answer with Applied and at last with Closed."""
 
     owes: list[str]  # as in Context
+    has_served: bool = False  # so it must also finish what its tasks have left, as Python would
+
+
+class Closed(Message):
+    """It waits to be killed."""
 
 
 class Prepared(Message):
@@ -241,7 +246,7 @@ ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Cl
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn | Away | Back
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
-_SetUp = Prepared | Applied
+_SetUp = Prepared | Applied | Closed
 FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised
 UNORDERED = Ring, Sampled  # a process goes on to no task while any other message is unheard

@@ -27,6 +27,7 @@ from slackwater.protocol.slots import (
     TEARDOWN_SECONDS,
     UNORDERED,
     Close,
+    Closed,
     Fork,
     FromSlot,
     Rested,
@@ -125,11 +126,11 @@ class TaskProcess:
         while self._in_task and not self.life.done() and time.monotonic() < deadline:
             await asyncio.wait([self.life], timeout=0.01)
 
-    async def close(self, owes: list[str]) -> None:
-        """Ends it once it has torn its plugins down, or at once if it is in a task."""
+    async def close(self, order: Close) -> None:
+        """Ends it once it has carried this out, or at once if it is in a task."""
         self.silence()
         self.is_closing = True
-        self.tell(Close(owes))
+        self.tell(order)
         if not self._in_task:
             await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
         self._end_tree()
@@ -161,10 +162,10 @@ class TaskProcess:
             self._in_task = False
             if self._held:
                 self._send_held()
-        if not self._killed or isinstance(message, Applied):
-            self._said(self.index, message)
-        if self.is_closing and isinstance(message, Applied) and not message.owes:
+        if type(message) is Closed:
             self._end_tree()
+        elif not self._killed or isinstance(message, Applied):
+            self._said(self.index, message)
 
     def _hear_gate(self) -> None:
         need = self.gate.need()

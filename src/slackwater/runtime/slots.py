@@ -30,6 +30,7 @@ from slackwater.protocol.plugins import Applied, plugin_name
 from slackwater.protocol.scripts import folder_of
 from slackwater.protocol.slots import (
     Access,
+    Close,
     Execute,
     FromSlot,
     Idle,
@@ -124,18 +125,20 @@ class SlotDriver:
         self._closed = True
         for card in self._machine.board.offered:  # as after an error
             self._board.withdraw(card)
-        if tears_down := self._machine.slots.setup.tears_down:
+        tears_down = self._machine.slots.setup.tears_down
+        if any(self._machine.slots.setup.teardown_order()):
             with contextlib.suppress(OSError):
                 Path("/proc/self/comm").write_text(TEARING_DOWN)
         processes = list(self._processes.values())
         for process in processes:
-            process.silence()
-            if not (tears_down or self._is_writing(process)):
+            is_idle = process.is_between_tasks or process.is_closing
+            if not (tears_down or is_idle or self._is_writing(process)):
                 process.kill()
+            process.silence()
         await asyncio.gather(*(each.finish_task(CLOSING_SECONDS) for each in processes))
         if before_teardowns:
             await before_teardowns
-            await self._tear_down()
+        await self._tear_down()
         for process in processes:
             process.kill()
         await asyncio.gather(*(each.life for each in processes), return_exceptions=True)
@@ -148,7 +151,7 @@ class SlotDriver:
             process.silence()
         for turn in slots.setup.teardown_order():
             closing = [(each, processes[each.index]) for each in turn if each.index in processes]
-            await asyncio.gather(*(process.close(each.owes) for each, process in closing))
+            await asyncio.gather(*(_close(process, each) for each, process in closing))
             await self._errands.wait()
             for each in turn:
                 _note_lost_teardowns(each)
@@ -474,9 +477,9 @@ class SlotDriver:
             return
         slots, links = self._machine.slots, self._files / str(process.pid)
         slot, script = slots.at(index), self._files / folder_of(process.pid)
-        if slot.owes and process.is_between_tasks:
+        if (slot.owes or slot.has_served) and process.is_between_tasks:
             process.silence()
-            self._errands.start(process.close(slot.owes))
+            self._errands.start(_close(process, slot))
         else:
             process.kill()
         process.life.add_done_callback(gone)
@@ -486,6 +489,10 @@ class SlotDriver:
         with contextlib.suppress(OSError):
             aside = folder.rename(folder.with_suffix(f".{time.monotonic_ns()}"))
             self._errands.start(asyncio.to_thread(shutil.rmtree, aside, ignore_errors=True))
+
+
+async def _close(process: TaskProcess, slot: Process) -> None:
+    await process.close(Close(slot.owes, slot.has_served))
 
 
 def _note_lost_teardowns(slot: Process) -> None:

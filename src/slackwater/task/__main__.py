@@ -13,7 +13,11 @@ from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task import enums
 from slackwater.task import worker as this_worker
 from slackwater.task.slot import Slot
-from slackwater.task.stopping import leave_stopping_to_the_worker, let_forks_obey_stop_signals
+from slackwater.task.stopping import (
+    leave_stopping_to_the_worker,
+    let_forks_obey_stop_signals,
+    watch_handlers,
+)
 
 
 def _keep_from_children(*descriptors: int) -> None:
@@ -46,6 +50,7 @@ def main(
     board: str,
     worker: str,
 ) -> None:
+    watch_handlers()
     leave_stopping_to_the_worker()
     let_forks_obey_stop_signals()
     die_with_parent()

@@ -26,7 +26,15 @@ def writable_files() -> dict[tuple[int, int], tuple[int, int]]:
     """The time and size of each, by its device and inode."""
     return {
         (status.st_dev, status.st_ino): (status.st_mtime_ns, status.st_size)
-        for status, flags in survey(with_logs=True).values()
+        for status in written().values()
+    }
+
+
+def written() -> dict[int, os.stat_result]:
+    """The files that are open to write, by descriptor."""
+    return {
+        descriptor: status
+        for descriptor, (status, flags) in survey(with_logs=True).items()
         if stat.S_ISREG(status.st_mode) and status.st_nlink and flags & os.O_ACCMODE
     }
 

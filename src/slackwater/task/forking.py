@@ -19,11 +19,11 @@ from typing import Any
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task.descriptors import open_files
 from slackwater.task.inherited_files import part_offsets
+from slackwater.task.worker_locks import LOCKS
 
 LOCK_SECONDS = 5.0  # for which a fork waits for other threads to let go of their locks
 _OMP_PAUSE_HARD = 2
 _HARMLESS = "jemalloc_bg_thd", "AwsEventLoop"  # Arrow's S3 client starts the second, unused
-_LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 
 _own_files: set[tuple[int, int]] = set()
 _never_free: weakref.WeakSet[Any] = weakref.WeakSet()  # locks that were waited for in vain
@@ -129,11 +129,11 @@ def _locks_of_threads() -> list[Any]:
         return []
     gc.unfreeze()
     conditions = _with_subclasses(threading.Condition)
-    found = gc.get_referrers(*_LOCKS, *conditions)
+    found = gc.get_referrers(*LOCKS, *conditions)
     waiters = (list(each._waiters) for each in found if type(each) in conditions)
     signals = {id(lock) for each in waiters for lock in each}
     signals.update(id(getattr(each, "_tstate_lock", None)) for each in threading.enumerate())
-    return [each for each in found if type(each) in _LOCKS and id(each) not in signals]
+    return [each for each in found if type(each) in LOCKS and id(each) not in signals]
 
 
 def _wait_until_free(locks: list[Any]) -> None:

@@ -12,10 +12,9 @@ import functools
 import importlib.util
 import os
 import re
-import signal
 import sys
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -27,6 +26,7 @@ from slackwater.task import claims, descriptors, inherited_files, patches, scope
 from slackwater.task.gathering import Outline
 from slackwater.task.live.watch import Watch
 from slackwater.task.loops import Loop
+from slackwater.task.stopping import time_limit
 from slackwater.task.worker import Worker
 
 _SCOPES = "worker", "process"
@@ -323,7 +323,8 @@ class Plugins:
             outline = applied.has_rows and Outline(applied.plugin, applied.teardown, self._worker)
             doubt = str if outline and not outline.passes_rows_on() else applied.doubt
             claiming = claims.claiming(prefix, applied.has_rows, doubt, self.own_connections)
-            with _time_limit(TEARDOWN_SECONDS), claiming, applied.name_use.noting():
+            limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
+            with limit, claiming, applied.name_use.noting():
                 applied.loop.tear_down(applied.teardown(self._worker))
             inherited_files.flush()
 
@@ -402,17 +403,3 @@ def _preload(source: str) -> Any:
     module = sys.modules[name] = importlib.util.module_from_spec(spec)
     loader.exec_module(module)
     return module
-
-
-@contextlib.contextmanager
-def _time_limit(seconds: float) -> Iterator[None]:
-    def expire(*_: object) -> None:
-        raise TimeoutError(f"its teardown took over {seconds:g} s")
-
-    former = signal.signal(signal.SIGALRM, expire)
-    signal.setitimer(signal.ITIMER_REAL, seconds)
-    try:
-        yield
-    finally:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-        signal.signal(signal.SIGALRM, former or signal.SIG_DFL)

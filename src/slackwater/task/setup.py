@@ -24,6 +24,7 @@ from slackwater.task import (
     forking,
     inherited_files,
     scopes,
+    worker_locks,
 )
 from slackwater.task import worker as current_worker
 from slackwater.task.arrow_datasets import claim_datasets
@@ -190,6 +191,7 @@ class SetUp:
         program.keep_class_attributes()
         self.seeds.after_set_up()
         inherited_files.note_streams()
+        worker_locks.share([self._worker, *self._worker.plugins.values()])
         now = descriptors.connections() - file_systems.connections()
         of_plugins = self.plugins.opened
         opened = now - self._connected_before - of_plugins if self._worker.nthreads > 1 else set()

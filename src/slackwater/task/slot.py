@@ -18,6 +18,7 @@ from slackwater.protocol.libraries import Import
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
     Close,
+    Closed,
     Execute,
     Forget,
     Fork,
@@ -36,6 +37,7 @@ from slackwater.task import finalisers, forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
 from slackwater.task.effects import Effects
+from slackwater.task.ending import Ending
 from slackwater.task.execution import Execution
 from slackwater.task.imports import ImportClock
 from slackwater.task.link import Link
@@ -45,7 +47,11 @@ from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.readers import Readers
 from slackwater.task.setup import SetUp
-from slackwater.task.stopping import cancel_timers, leave_stopping_to_the_worker
+from slackwater.task.stopping import (
+    cancel_timers,
+    drop_tasks_handlers,
+    leave_stopping_to_the_worker,
+)
 from slackwater.task.witness import Witness
 
 FREEZE_AFTER_IMPORT_SECONDS = 0.02
@@ -80,6 +86,7 @@ class Slot:
         self._prefaulter = Prefaulter(self._allowance)
         self._imports = ImportClock(self._link)
         self._readers = Readers(self._link)
+        self._ending = Ending()
         self._zombies_counted_at = 0.0
         program.laps.waited = self._waited
 
@@ -136,6 +143,7 @@ class Slot:
             forking.note_own_files(self._kept.spill_file.path)
             self._kept.after_fork()
             self._imports.after_fork()
+            self._ending.after_fork()
             self._prefaulter = Prefaulter(self._allowance)
             self._send_at_rest(Idle())
         else:  # a fork's page faults pass for growth
@@ -150,6 +158,10 @@ class Slot:
     def _close(self, order: Close) -> NoReturn:
         self._setup.variables.lift()
         self._link.send(self._setup.plugins.close(order.owes))
+        if order.has_served:
+            self._setup.variables.put_back()
+            self._ending.run()
+        self._link.send(Closed())
         while True:
             self._link.receive()
 
@@ -212,6 +224,7 @@ class Slot:
         had_effect = self._effects.end_task()
         if left_traces := allowance.left_traces():
             cancel_timers()
+        drop_tasks_handlers()
         outcome = self._setup.after_task(outcome)
         if staying.is_touched:
             self._kept.surrender(began)

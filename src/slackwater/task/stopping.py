@@ -2,19 +2,41 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import os
 import signal
+import sys
 import threading
+from collections.abc import Iterator
 from types import FrameType
+from typing import Any
 
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+_displaced: set[int] = set()  # those of them that have a handler of user code's
 
 
 def cancel_timers() -> None:
     """One that user code has left would stop somebody else's task."""
     for timer in signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF:
         signal.setitimer(timer, 0)
+
+
+@contextlib.contextmanager
+def time_limit(seconds: float, words: str) -> Iterator[None]:
+    """For what runs between tasks."""
+
+    def expire(*_: object) -> None:
+        raise TimeoutError(words)
+
+    former = signal.signal(signal.SIGALRM, expire)
+    signal.setitimer(signal.ITIMER_REAL, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, former or signal.SIG_DFL)
 
 
 def leave_stopping_to_the_worker() -> None:
@@ -24,7 +46,29 @@ def leave_stopping_to_the_worker() -> None:
     """
     for number in _STOP_SIGNALS:
         signal.signal(number, _ignore)
-        ctypes.PyDLL(None).slackwater_end_with_programs(number)
+
+
+def drop_tasks_handlers() -> None:
+    """One that a task has left would keep the gate's from protecting the next."""
+    if _displaced:
+        leave_stopping_to_the_worker()
+
+
+def watch_handlers() -> None:
+    """Whoever sets the stand-in, as by putting a former handler back, sets the gate's too."""
+    native: Any = sys.modules["_signal"]
+    set_handler = native.signal
+
+    def set_and_note(number: int, handler: Any) -> Any:
+        former = set_handler(number, handler)
+        if handler is _ignore:
+            ctypes.PyDLL(None).slackwater_end_with_programs(number)
+            _displaced.discard(number)
+        elif number in _STOP_SIGNALS:
+            _displaced.add(number)
+        return former
+
+    native.signal = set_and_note
 
 
 def let_forks_obey_stop_signals() -> None:

@@ -28,17 +28,22 @@ class _Noting(os._Environ):  # type: ignore[type-arg]
 class Variables:
     def __init__(self) -> None:
         self._covered: dict[str, str | None] = {}
+        self._latest: dict[str, str] = {}
 
     def apply(self, kit: Kit, kit_path: str, import_path: list[str]) -> None:
         variables = kit.variables | ({KIT_VARIABLE: kit_path} if kit_path else {})
         if import_path:  # for the task's programs
             entries = *import_path, os.environ.get("PYTHONPATH")
             variables["PYTHONPATH"] = os.pathsep.join(filter(None, entries))
-        self._covered = {name: os.environ.get(name) for name in variables}
-        _set(dict(variables))
+        self._latest = variables
+        self.put_back()
         if kit.variables:
             _Noting.names.update(kit.variables)
             os.environ.__class__ = _Noting
+
+    def put_back(self) -> None:
+        self._covered = {name: os.environ.get(name) for name in self._latest}
+        _set(dict(self._latest))
 
     def lift(self) -> None:
         covered, self._covered = self._covered, {}

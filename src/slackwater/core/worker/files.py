@@ -184,10 +184,9 @@ class Files:
 
     def usable(self, run: Run) -> tuple[Code, str]:
         """The files that a task sees, and why it must fail if one of its user's is missing."""
-        code = self._of(run)
+        code, refusal = self._of(run), self._revoked(run)
         if not self._refused:
-            return code, ""
-        refusal = ""
+            return code, refusal
         for path in code[: (*code, INSTALLED).index(INSTALLED)]:
             folder, _, name = path.partition("/")
             if folder in self._refused:
@@ -226,6 +225,15 @@ class Files:
         self._installed &= kept
         self._unstored &= kept
         self._unsourced &= kept
+
+    def _revoked(self, run: Run) -> str:
+        """Why a task must fail, if a plugin went with its user's token after it was submitted."""
+        if run.files < (ended := self.ended.get(run.user, 0)):
+            for each in self._plugins.values():
+                if each.owner == run.user and run.files < each.file.version < ended:
+                    name = plugin_name(each.file.name)
+                    return f"it was submitted with the plugin {name}, whose user has been revoked"
+        return ""
 
     def _of(self, run: Run) -> Code:
         return self.code(run.files, session_of(run.key), run.user)

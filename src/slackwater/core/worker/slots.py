@@ -18,6 +18,7 @@ from slackwater.protocol import slots as process
 from slackwater.protocol.base import session_of
 from slackwater.protocol.libraries import LIBRARIES
 from slackwater.protocol.memory import Recount
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.tasks import Input, Seceded
 
 REST_SECONDS = 10.0  # an idle process then gives its caches back
@@ -101,6 +102,8 @@ class Slots(Pool):
         """A running process that could go on to this task, as could all others of its suit."""
         if (line := self.setup.line_of(task.run)) is None or self._awaits(task, line):
             return None
+        if task.run.depth == DRIVER_DEPTH:
+            return None
         values = self.sharing.values_of(task) if task.reused else []
         holder = self.sharing.holder_for(task, values) if values else None
         able = [each for each in self.all if each.suit in self.suits and each.line == line.number]
@@ -152,7 +155,6 @@ class Slots(Pool):
         needs_room = slot.task and Reason.LIBRARIES in slot.task.reasons
         line = self.setup.lines.get(slot.line)
         if line and slot in self.all and not (may_hold or needs_room):
-            slot.has_imported = True
             line.note_import(module)
 
     def secede(self, slot: Process, message: process.Secede) -> None:
@@ -162,7 +164,7 @@ class Slots(Pool):
         slot.has_seceded, slot.is_blocked = message.waits, message.blocked
         if task is None or had_seceded or not message.waits:
             return
-        slot.expected, slot.has_imported = slot.held, True
+        slot.expected = slot.held
         self.recount(slot, older_than=0)
         if not task.has_seceded:
             task.has_seceded = True

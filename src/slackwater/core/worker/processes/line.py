@@ -27,7 +27,6 @@ from slackwater.protocol.slots import Context, Identity, Prepare, Prepared
 
 WORTH_SHARING = 32  # copies of libraries that take less than this fraction of memory are left alone
 SLOW_IMPORTS = 32 * MIB  # of libraries, which take a third of a second
-MOST_KEPT = 1.25  # a process that holds more times the template's size may have cached something
 MOST_DEATHS = 2  # of the base while it sets one plugin up, or tears it down
 WITHDRAWN_SECONDS = 2.0  # for which the set-up of a plugin that is no longer wanted may go on
 TURN_SECONDS = 10.0  # for the tasks of one line, while another waits that does not fit beside it
@@ -308,17 +307,10 @@ class Line:
         self._shared.update(modules)
         self.catch_up()
 
-    def has_only_copies(self, process: Process) -> bool:
-        """Whether it holds little but libraries that a new fork would share, or has yet to
-        run a task, and would then import them for itself."""
+    def is_needless(self, process: Process) -> bool:
+        """Whether it has yet to run a task, and would import libraries that a new fork shares."""
         is_new = process.is_idle and not process.is_used and not self._shared.isdisjoint(LIBRARIES)
-        if (
-            not ((process.has_imported or is_new) and self.template)
-            or process.origin is self.template
-        ):
-            return False
-        shared = sum(each.held for each in self.template.lineage())
-        return not self.is_importing and process.held < MOST_KEPT * shared
+        return is_new and self.template not in (None, process.origin) and not self.is_importing
 
     def evict(self) -> bool:
         """Ends the base and the template. False if they are not there only for libraries."""

@@ -13,6 +13,7 @@ from slackwater.core.worker.processes.tree import Tree, size_at_start
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.live import Hold, Loaded
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Granted
 
 MOST_FRESH = 8  # task processes that are new Pythons; a worker with more slots forks the rest
@@ -78,7 +79,7 @@ class Pool:
         if task.stored and (keeper := self.keeper_for(task)):
             return keeper if keeper.is_idle else None
         values = self.sharing.values_of(task) if task.reused else None
-        holder, must_be_new = None, False
+        holder, must_be_new = None, task.run.depth == DRIVER_DEPTH
         if values:
             if self.sharing.is_loading(values):
                 return None
@@ -89,8 +90,8 @@ class Pool:
             if self.sharing.must_take_turns(task, values):
                 return None
             holder = self.sharing.holder_for(task, values)
-            must_be_new = any(each.needs_new_process and not each.is_apart for each in values)
-            must_be_new &= not (holder and holder.values.issuperset(values))
+            if not (holder and holder.values.issuperset(values)):
+                must_be_new |= any(each.needs_new_process and not each.is_apart for each in values)
         is_full = bool(setup.common.repeated) and setup.is_full(line)
         outfit = None, self.files.outfit_of(task.run)
         for each in self.all:
@@ -118,7 +119,7 @@ class Pool:
     def note_outfit(self, process: Process, task: Task) -> None:
         """One that must serve two outfits, as it keeps an input, takes no task that it need not."""
         outfit = self.files.outfit_of(task.run)
-        process.is_spent |= process.outfit not in (None, outfit)
+        process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.outfit = outfit
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
@@ -274,7 +275,7 @@ class Pool:
         elif process.values and process.users:
             is_useless = False
         else:
-            is_useless = process.epoch != line.epoch or line.has_only_copies(process)
+            is_useless = process.epoch != line.epoch or line.is_needless(process)
         return (is_useless or process.is_spent) and not process.kept
 
     def _provide(self, task: Task, holder: Holder | None, line: Line) -> None:

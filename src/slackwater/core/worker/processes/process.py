@@ -11,6 +11,7 @@ from slackwater.core.worker.files import Outfit
 from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
 from slackwater.protocol.base import Failure
+from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
 from slackwater.protocol.tasks import Input
 
@@ -54,7 +55,6 @@ class Process(Account):
     kept: list[Copy] = field(default_factory=list)  # stubs of results that can't be pickled
     keeps_for: int | None = None  # the user whose task made the first of those
     is_used: bool = False  # a task has ended in it
-    has_imported: bool = False  # a library that could be shared
     has_copied: bool = False  # a task in it has used its holder's values
     is_spent: bool = False  # it takes only the tasks that can run nowhere else
     owes: list[str] = field(default_factory=list)  # the plugins that it has yet to tear down
@@ -83,6 +83,15 @@ class Process(Account):
     def is_ending(self) -> bool:
         """It may still speak or die, since it is killed only at the worker's next step."""
         return self.state is State.ENDING
+
+    @property
+    def has_served(self) -> bool:
+        """Whether tasks, and not only set-up, may have left something in it."""
+        return self.outfit is not None and (self.is_used or self.task is not None)
+
+    @property
+    def runs_script(self) -> bool:
+        return self.task is not None and self.task.run.depth == DRIVER_DEPTH
 
     @property
     def growth(self) -> int:

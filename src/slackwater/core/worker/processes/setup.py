@@ -66,7 +66,9 @@ class SetUp:
             line.used_at = self._store.now
             if not line.is_stale:
                 return line
-            if self._is_free(line) and (not line.callers or self._lacks(line)):
+            if self._is_free(line, but_for_scripts=True) and (
+                not line.callers or self._lacks(line)
+            ):
                 self._drop(line)
             else:
                 return None if self._lacks(line) and run.depth <= 0 else line
@@ -183,11 +185,13 @@ class SetUp:
         self._settle(paid)
 
     def teardown_order(self) -> list[list[Process]]:
-        """For a worker that ends: in turns, the processes that have plugins to tear down."""
+        """For a worker that ends: in turns, the processes that have something to finish."""
         users = [each.base for each in self._of_users.values()]
         others = [each for each in self._tree.leaves + self._tree.parents if not self.line_at(each)]
         turns: list[Sequence[Process | None]] = [others, users, [self.everyones.base]]
-        return [[each for each in turn if each and each.owes] for turn in turns]
+        return [
+            [each for each in turn if each and (each.owes or each.has_served)] for turn in turns
+        ]
 
     def in_use(self) -> list[Code]:
         """The plugins whose files must be kept."""
@@ -263,8 +267,10 @@ class SetUp:
         self.common.bereft |= line.callers
         line.close()
 
-    def _is_free(self, line: Line) -> bool:
+    def _is_free(self, line: Line, but_for_scripts: bool = False) -> bool:
+        """A script may be waiting for the very tasks that wait for its line to begin again."""
         own = (each for each in self._tree.leaves if each.line == line.number)
+        own = (each for each in own if not (but_for_scripts and each.runs_script))
         return not (line.is_busy or any(each.task or each.kept for each in own))
 
     def _lacks(self, line: Line) -> bool:

@@ -1,0 +1,10 @@
+# Task processes share the names and counters that set-up's modules have taken
+
+Status: open
+
+- **Found by:** an independent test of task processes and side effects
+- **Showed as:** A module that takes a `uuid4()` on import gives each slot the same file names, if a plugin or a preload imported it. Its exit handlers run in no task process.
+- **Cause:** Task processes are forks of the one that ran set-up.
+- **Fix:** None yet. Import such a module only in tasks.
+- **Cost:** none
+- **Test:** `tests/cluster/test_endings.py::test_tasks_draw_different_names_from_a_module_that_set_up_imported`

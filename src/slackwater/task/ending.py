@@ -1,0 +1,82 @@
+"""Ends an idle task process as Python would, so that what finished tasks wrote is not lost.
+
+It undoes nothing that it has inherited, which its parent and its siblings still use.
+"""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import ctypes
+import gc
+import io
+import logging
+import sys
+import threading
+import weakref
+from typing import Any
+
+from slackwater.task import descriptors
+from slackwater.task.stopping import time_limit
+
+THREAD_SECONDS = HANDLER_SECONDS = 10.0
+_INNERMOST_LAST = io.TextIOBase, io.IOBase, io.BufferedWriter | io.BufferedRandom, io.RawIOBase
+_THREADS_KILLED = (
+    f"slackwater: a task process has waited {THREAD_SECONDS:g} s for threads that finished tasks "
+    "left running, and kills them. Have a task wait for the work that it starts"
+)
+
+_finalize: Any = weakref.finalize
+_logging: Any = logging
+_threading: Any = threading
+
+
+class Ending:
+    def __init__(self) -> None:
+        self._inherited = _open_files()
+
+    def after_fork(self) -> None:
+        self._inherited = _open_files()
+        atexit._clear()
+        for each in list(_finalize._registry):
+            each.atexit = False
+        _finalize._registered_with_atexit = False
+        atexit.register(_close_log_handlers, list(_logging._handlerList))
+
+    def run(self) -> None:
+        try:
+            with time_limit(THREAD_SECONDS, _THREADS_KILLED):
+                _threading._shutdown()
+        except Exception as error:
+            print(error, file=sys.__stderr__, flush=True)
+        with time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s"):
+            atexit._run_exitfuncs()
+        if own := {descriptor for descriptor, _ in _open_files() - self._inherited}:
+            _close_streams(own)
+
+
+def _close_log_handlers(inherited: list[Any]) -> None:
+    logging.shutdown([each for each in _logging._handlerList if each not in inherited])
+
+
+def _open_files() -> set[tuple[int, int]]:
+    """The descriptor and inode of each that is open to write."""
+    return {(at, status.st_ino) for at, status in descriptors.written().items()}
+
+
+def _close_streams(own: set[int]) -> None:
+    def depth(stream: io.IOBase) -> int:
+        matches = [at for at, kind in enumerate(_INNERMOST_LAST) if isinstance(stream, kind)]
+        return matches[0] and matches[-1]
+
+    gc.unfreeze()
+    native = io.IOBase.__mro__[1]  # which is quicker to ask than an abstract class
+    streams: list[Any] = [each for each in gc.get_objects() if issubclass(type(each), native)]
+    for stream in sorted(streams, key=depth):
+        try:
+            with contextlib.suppress(ValueError, AttributeError):  # it is closed, or is no file
+                if stream.fileno() in own:
+                    stream.close()
+        except Exception as error:
+            print(f"slackwater: can't close {stream}: {error!r}", file=sys.__stderr__, flush=True)
+    ctypes.CDLL(None).fflush(None)

@@ -1,0 +1,115 @@
+"""A task process loses nothing that its tasks have left, and shares what set-up has made."""
+
+import atexit
+import ctypes
+import gzip
+import os
+import signal
+import sys
+import tempfile
+import threading
+
+import pytest
+
+from slackwater import get_worker
+from tests.cluster import chores
+from tests.cluster.rig import MIB, Rig, eventually
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_an_idle_process_ends_as_python_does(tmp_path, is_replaced):
+    def leave():
+        def save():
+            threading.main_thread().join()
+            (tmp_path / "thread").write_text("row")
+
+        sys.files = open(tmp_path / "plain", "w"), gzip.open(tmp_path / "zipped", "wt")  # noqa: SIM115
+        for file in sys.files:
+            file.write("row")
+        atexit.register((tmp_path / "handler").write_text, "row")
+        threading.Thread(target=save).start()
+        return os.getpid()
+
+    with Rig(1) as rig:
+        pid = rig.client.submit(leave).result()
+        if is_replaced:
+            rig.client.run(int)
+            eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+    assert [(tmp_path / name).read_text() for name in ("plain", "handler", "thread")] == ["row"] * 3
+    assert gzip.decompress((tmp_path / "zipped").read_bytes()) == b"row"
+
+
+def test_a_process_that_ends_leaves_what_set_up_made(tmp_path):
+    def set_up():
+        sys.folder = tempfile.TemporaryDirectory(dir=tmp_path)
+        atexit.register(sys.folder.cleanup)
+
+    with Rig(1) as rig:
+        rig.client.run(set_up)
+        pid = rig.client.submit(lambda: tempfile.TemporaryDirectory().cleanup() or os.getpid())
+        pid = pid.result()
+        rig.client.run(int)
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+        assert len(os.listdir(tmp_path)) == 1
+
+
+@pytest.mark.parametrize("puts_back", [False, True])
+def test_a_tasks_signal_handler_leaves_the_next_task_protected(puts_back):
+    def native_handler():
+        return ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))(
+            15
+        )
+
+    def meddle():
+        former = signal.signal(signal.SIGTERM, print)
+        if puts_back:
+            signal.signal(signal.SIGTERM, former)
+
+    with Rig(1) as rig:
+        before, _, after = (
+            rig.on("0", f).result() for f in (native_handler, meddle, native_handler)
+        )
+    assert before == after
+
+
+def in_two_slots(set_up, function, folder):
+    def task(_):
+        outcome = function()
+        chores.meet(folder, 2, b"")
+        return outcome
+
+    with Rig(1, slots=2, cap=512 * MIB) as rig:
+        rig.client.register_worker_callbacks(set_up)
+        return rig.client.gather(rig.client.map(task, range(2)))
+
+
+@pytest.mark.parametrize(
+    ("owner", "kind"),
+    [
+        (get_worker, "Lock"),
+        (get_worker, "RLock"),
+        pytest.param(
+            lambda: sys,
+            "Lock",
+            marks=pytest.mark.xfail(strict=True, reason="forks copy a module's"),
+        ),
+    ],
+)
+def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, kind):
+    def set_up():
+        owner().lock = getattr(threading, kind)()
+
+    assert sum(in_two_slots(set_up, lambda: owner().lock.acquire(False), tmp_path)) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="a fork's thread has the address of its parent's")
+def test_tasks_that_run_at_once_have_different_thread_ids(tmp_path):
+    assert len(set(in_two_slots(lambda: None, threading.get_ident, tmp_path))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="forks copy the globals of modules that set-up imported")
+def test_tasks_draw_different_names_from_a_module_that_set_up_imported(tmp_path):
+    def set_up():
+        sys.names = map(f"{os.urandom(8).hex()}-{{}}".format, range(9))
+
+    assert len(set(in_two_slots(set_up, lambda: next(sys.names), tmp_path))) == 2
