@@ -127,3 +127,11 @@ def test_workers_start_while_the_scheduler_does(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
     with LocalCluster(n_workers=1, memory_limit="256MiB") as cluster, Client(cluster) as client:
         assert client.submit(abs, -1).result() == 1
+
+
+def test_it_leaves_alone_the_cluster_that_the_variables_name(tmp_path, monkeypatch):
+    (theirs := tmp_path / "scheduler.json").write_text("another cluster's")
+    monkeypatch.setenv("SLACKWATER_SCHEDULER_FILE", str(theirs))
+    with LocalCluster(n_workers=1, memory_limit="256MiB") as cluster, Client(cluster) as client:
+        assert client.submit(abs, -1).result() == 1
+    assert theirs.read_text() == "another cluster's"

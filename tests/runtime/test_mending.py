@@ -1,6 +1,7 @@
 """When the state folder's files are checked."""
 
 import asyncio
+from types import SimpleNamespace
 
 from slackwater.runtime import mending
 from slackwater.runtime.mending import Mending, keep_checking
@@ -34,6 +35,23 @@ def test_a_missing_file_does_not_wait_for_the_next_routine_check(monkeypatch):
 
     async def run():
         holder = LateHolder()
+        checks = asyncio.create_task(keep_checking(Mending(holder, holder).check, asyncio.Event()))
+        assert await asyncio.wait_for(holder.restored.wait(), 30)
+        checks.cancel()
+
+    asyncio.run(run())
+
+
+def test_waiting_for_a_holder_does_not_put_off_the_next_try(monkeypatch):
+    class FrozenHolder(LateHolder):
+        async def restore(self, key, checksum):
+            clock.monotonic = lambda: 3600.0
+            return await super().restore(key, checksum)
+
+    monkeypatch.setattr(mending, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+
+    async def run():
+        holder = FrozenHolder()
         checks = asyncio.create_task(keep_checking(Mending(holder, holder).check, asyncio.Event()))
         assert await asyncio.wait_for(holder.restored.wait(), 30)
         checks.cancel()

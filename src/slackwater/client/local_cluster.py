@@ -80,6 +80,8 @@ class LocalCluster:
             "slots": threads_per_worker,
             "memory_limit": _dask_memory_limit(memory_limit),
             "spill_dir": local_directory,
+            # Where variables set these, they lead to another cluster.
+            **dict.fromkeys(() if config else ("scheduler_file", "etcd"), ""),
         } | settings
         scheduler = load(
             SchedulerSettings,

@@ -31,11 +31,13 @@ async def keep_checking(check: Callable[[], Awaitable[object]], due: asyncio.Eve
     left, since after a start their holders join only after the first check."""
     while True:
         due.clear()
-        began, pause = time.monotonic(), CHECK_SECONDS
+        began, any_left = time.monotonic(), False
         with contextlib.suppress(OSError):  # the next check will do
-            pause = RETRY_SECONDS if await check() else CHECK_SECONDS
+            any_left = bool(await check())
+        rest = (time.monotonic() - began) / CHECK_SHARE
+        pause = min(RETRY_SECONDS + rest, CHECK_SECONDS) if any_left else CHECK_SECONDS + rest
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(pause + (time.monotonic() - began) / CHECK_SHARE):
+            async with asyncio.timeout(pause):
                 await due.wait()
 
 
