@@ -490,6 +490,55 @@ for _ in range(2):
     assert client.submit(search.fit, X, y).result().best_params_ == {"shift": 0}
     assert repr(search.fit(X, y).best_estimator_) == "Mean()"
 """,
+    "a fetch leaves a class tied to the script's objects": """
+import numpy as np
+SETTINGS, TABLE, RATE = {"rate": 0}, np.zeros(2), 0
+def rate(): return RATE
+class Model:
+    settings, table, steps = SETTINGS, TABLE, [rate]
+    def __init__(self, given=SETTINGS): self.held = (self.settings, [given])
+    def scaled(self, by): return by * RATE
+    once = functools.partialmethod(scaled, 1)
+    def look(self): return {self.settings["rate"], self.table[0], self.steps[0](), self.once()}
+for RATE in 1, 2, 3:
+    SETTINGS["rate"] = TABLE[0] = RATE
+    model = client.submit(Model, pure=False).result()
+    assert model.look() == {RATE} and model.held[0] is model.held[1][0] is SETTINGS
+    look(model)
+""",
+    "a global list gets what each task has appended": """
+SEEN = ["first"]
+class Row:
+    def __init__(self, number, *_): SEEN.extend([number] * number)
+futures = client.map(Row, [1, 2, 1], pure=False)
+last = client.submit(Row, 3, *futures[1:])
+for each in [last, *futures, last]: each.result()
+assert SEEN == ["first", 1, 2, 2, 1, 3, 3, 3]
+SEEN.clear()
+client.gather([*futures, *client.map(Row, [2, 1], pure=False)])
+assert SEEN == [2, 2, 1]
+""",
+    "a global list that each task fills on first use is filled once": """
+WORDS = []
+class Text:
+    def __init__(self, _):
+        if not WORDS: WORDS.extend("ab")
+client.gather(client.map(Text, range(3)))
+assert WORDS == ["a", "b"]
+""",
+    "a fetch undoes no setting": """
+import types
+class Model:
+    __version__, rates, rule = 1, types.MappingProxyType({"a": 1}), functools.partial(lambda: 1)
+    def get(self, number): return number
+    fixed = functools.partialmethod(get, 1)
+    def look(self): return self.__version__, self.rates["a"], type(self).rule(), self.fixed()
+earlier = sent(Model())
+Model.__version__, Model.rates = 2, types.MappingProxyType({"a": 2})
+Model.rule, Model.fixed = functools.partial(lambda: 2), functools.partialmethod(Model.get, 2)
+assert client.submit(lambda model: model.look(), earlier).result() == (2, 2, 2, 2)
+assert earlier.result().look() == (2, 2, 2, 2)
+""",
     "counters and a cell that is run again fail nothing": """
 results = []
 for scale in 1, 2:
@@ -732,3 +781,71 @@ plain = subprocess.run(load, input=cloudpickle.dumps(value), capture_output=True
 assert kind.__name__ in plain.stderr.decode()
 """
     run(cluster, UNLOADABLE[case] + script)
+
+
+EDITS = {
+    "a list of constants": ("def helper(): return 3 in [1, 2, {}]", 3, 4),
+    "a generator": ("def helper(): return sum(each * {} for each in [1])", 3, 4),
+    "a lambda in a dict": ("RULES = dict(a=lambda: {}); helper = lambda: RULES['a']()", 3, 4),
+    "a lambda in an object": ("helper = functools.partial(lambda n: n, {})", 3, 4),
+    "another class": ("class helper:\n def __new__(cls): return {}", 3, 4),
+    "an import": ("from {} import dumps; helper = lambda: dumps(1)", "json", "plistlib"),
+    "data that is too deep to digest": (
+        "DEEP = functools.reduce(lambda inner, _: [{}, inner], range(350), 0)\n"
+        "def helper(): return DEEP[0]",
+        3,
+        4,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", EDITS)
+def test_an_edit_reaches_a_task_on_an_earlier_result(cluster, case):
+    cell, before, after = EDITS[case]
+    script = f"""
+class Model:
+    def look(self): return helper()
+exec({cell.format(before)!r})
+earlier, first = sent(Model()), helper()
+exec({cell.format(after)!r})
+assert client.submit(lambda model: model.look(), earlier).result() == helper() != first
+"""
+    run(cluster, script)
+
+
+OPEN = {
+    "cleared-class-cache-comes-back": """
+class Model:
+    cache = {}
+    def fill(self): return self.cache.update(a=1) or self
+earlier = client.submit(Model().fill)
+Model.cache.clear()
+assert earlier.result().cache == {}
+""",
+    "global-keeps-one-tasks-additions": """
+COUNT = 0
+class Row:
+    def __init__(self, _):
+        global COUNT
+        COUNT += 1
+client.gather(client.map(Row, range(3)))
+assert COUNT == 3
+""",
+    "set-up-flag-skips-other-processes": """
+import uuid
+READY, NAME = False, uuid.uuid4().hex
+class Model:
+    def __init__(self):
+        global READY
+        if not READY: vars(sys)[NAME] = READY = True
+        self.is_set_up = hasattr(sys, NAME)
+for worker in client.nthreads():
+    assert client.submit(Model, workers=worker, pure=False).result().is_set_up
+""",
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see its file in journal/bugs")
+@pytest.mark.parametrize("case", OPEN)
+def test_an_open_bug(cluster, case):
+    run(cluster, OPEN[case])

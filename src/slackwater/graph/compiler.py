@@ -17,7 +17,7 @@ from slackwater.dask_compat.expansion.sizes import chunk_bytes, layered_parts
 from slackwater.dask_compat.marks import mark_in
 from slackwater.dask_compat.private import HLGExpr
 from slackwater.exchange.declaring import Meeting
-from slackwater.graph import aliases, bags, deals, hazards, slices
+from slackwater.graph import aliases, bags, deals, hazards, slices, transposes
 from slackwater.graph.annotations import SUPPORTED, assign_options
 from slackwater.graph.batch import Batch, BuriedHandle, GraphError, Handle, Reserve
 from slackwater.graph.edges import Edges, Numbers, compact
@@ -91,6 +91,9 @@ def compile_graph(
         topology, teams = Topology(ensure_dict(graph), keys, known), {}
         if not gather and (own := aliases.own_tasks(topology, keys)):
             topology = Topology({**graph, **own}, keys, known)
+        stands_apart = _stands_apart(topology, annotations or {}, by_key)
+        if is_layered and (inlined := transposes.inlined(topology, stands_apart)):
+            topology = Topology(inlined, keys, known)
         sized, sizes = topology, node_bytes(topology, chunks) if chunks else None
         has_own_options = by_key or any(map(callable, (annotations or {}).values()))
         if sizes is not None and not has_own_options:

@@ -20,7 +20,7 @@ from types import CodeType, FunctionType
 from typing import Any
 
 from slackwater.protocol.base import COUNTER_BITS
-from slackwater.serialization import class_globals, contents, registries, tallies
+from slackwater.serialization import appends, class_globals, contents, registries, tallies
 from slackwater.serialization.class_parts import (
     METHODS,
     Parts,
@@ -28,7 +28,15 @@ from slackwater.serialization.class_parts import (
     is_global,
     methods_of,
 )
-from slackwater.serialization.class_versions import NEVER, Ledger, Stamp, ledgers, packed, unpacked
+from slackwater.serialization.class_versions import (
+    NEVER,
+    Ledger,
+    Stamp,
+    Version,
+    ledgers,
+    packed,
+    unpacked,
+)
 from slackwater.serialization.tables import SCALARS
 
 Setter = Callable[[type, Any], Any]
@@ -165,13 +173,16 @@ class Arrival:
     def choose(self, attributes: dict[str, Any]) -> dict[str, Any]:
         """The attributes to set.
 
-        Data that is alike on both sides is replaced, since the objects that come with the class may
-        be compared with it by identity. A script keeps its methods if it can, as copies of them
-        have copies of its globals.
+        A script keeps all that no task has changed, since it may hold those objects elsewhere,
+        and copies of its methods have copies of its globals. In a task, data that is alike on both
+        sides is replaced, as the objects that come with the class may be compared with it.
         """
         unset = self._earlier.intersection(attributes)
         if METHODS in self._earlier or (is_client() and self._own and METHODS not in self._later):
             unset.update(methods_of(attributes))
+        if is_client() and self._own:
+            present = attributes.keys() & vars(self.kind).keys() - methods_of(attributes).keys()
+            unset |= present - (self._later - self._grown)
         self._attributes = attributes
         self.unset = {name: attributes[name] for name in unset}
         chosen = {name: each for name, each in attributes.items() if name not in unset}
@@ -193,6 +204,12 @@ class Arrival:
     @functools.cached_property
     def _loaded(self) -> Parts:
         return Parts(self.kind, self._attributes)
+
+    def unchanged(self) -> Iterator[registries.Entry]:
+        """The objects of the parts that are alike on both sides, each with its loaded copy."""
+        own, new = self._present.values if self._present else {}, self._loaded.values
+        alike = {name: own[name] for name in own.keys() - self._earlier - self._later}
+        return registries.entries(alike, new)
 
     def needs_copies(self) -> bool:
         """A task has changed a global in a way that the script's own can't follow."""
@@ -241,6 +258,26 @@ class Arrival:
             if name in vars(kind) and tallies.is_short(kind, name, are_alike):
                 _mark_short(kind, name)
 
+    def join_lists(self) -> None:
+        """Gives both copies of a global list what tasks have appended to either."""
+        for name, new in self._stamp.items() if self._present else ():
+            own = self._own.get(name, NEVER)
+            if is_global(name) and own.root == new.root and own.added and new.added:
+                self._join(name, own, new)
+
+    def _join(self, name: str, *versions: Version) -> None:
+        assert self._present
+        lists = [each.values.get(name, []) for each in (self._present, self._loaded)]
+        codes = (each for each in self._loaded.values[METHODS] if type(each) is CodeType)
+        if list(map(len, lists)) != [each.length for each in versions] or not all(
+            appends.only_appends(each, name.rpartition(" ")[2]) for each in codes
+        ):
+            return
+        whole, added = appends.joined(*zip(lists, (each.added for each in versions), strict=True))
+        changes: Any = {"digest": contents.digest(whole), "length": len(whole), "added": added}
+        for items, stamp in zip(lists, (ledgers[self.kind].stamp, self._stamp), strict=True):
+            items[:], stamp[name] = whole, stamp[name]._replace(**changes)
+
     def mend(self) -> None:
         """Sees to the dicts that have grown, and to the globals."""
         if (present := self._present) is None or not (self._earlier or self._later or self._grown):
@@ -248,7 +285,9 @@ class Arrival:
         loaded, has_copies = self._loaded, self.has_copies
         for name in present.values.keys() & loaded.values.keys() - {METHODS}:
             own, new = present.values[name], loaded.values[name]
-            keeps_own = name in self._earlier or (is_global(name) and not has_copies)
+            keeps_own = (
+                name in self._earlier or name in self.unset or (is_global(name) and not has_copies)
+            )
             if name in self._grown and isinstance(own, dict) and isinstance(new, dict):
                 if not keeps_own:
                     add_missing(new, own)
@@ -302,18 +341,21 @@ def _ids_of_dicts(kind: type) -> dict[str, int]:
     return ids
 
 
-def settle(arrivals: list[Arrival], value: Any) -> None:
-    """In a client, also sees to the objects that `value` shares with what has not been set."""
+def settle(arrivals: list[Arrival], value: Any) -> Any:
+    """Gives `value`. In a client, also sees to the objects that it shares with what is not set."""
+    roots = [value, *[each.others for each in arrivals]]
     if is_client():
-        roots = [value, *[each.others for each in arrivals]]
+        registries.with_originals(roots, [entry for each in arrivals for entry in each.unchanged()])
         _settle_methods(arrivals, roots)
         _settle_data(arrivals, roots)
     for each in arrivals:
+        each.join_lists()
         each.mend()
     if is_client():
         _follow_script(arrivals, roots)
     for each in arrivals:
         each.finish()
+    return roots[0]
 
 
 def _follow_script(arrivals: list[Arrival], roots: list[Any]) -> None:
@@ -334,7 +376,7 @@ def _settle_data(arrivals: list[Arrival], roots: list[Any]) -> None:
         (vars(one.kind).get(name), each)
         for one in arrivals
         for name, each in one.unset.items()
-        if not contents.functions_of(each)
+        if not (contents.functions_of(each) or is_declaration(name))
     ]
     if entries := [entry for own, copy in kept for entry in registries.entries(own, copy)]:
         loaded = {id(each.copy) for each in entries}.intersection(map(id, contents.within(roots)))

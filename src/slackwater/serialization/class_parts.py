@@ -13,9 +13,9 @@ from typing import Any
 
 from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
-from slackwater.serialization.tallies import Tally
 
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
+_PYTHONS_OWN = "__module__", "__doc__", "__qualname__", "__firstlineno__", "__slots__"
 
 
 class Parts:
@@ -34,8 +34,7 @@ class Parts:
                 code.append(each)
             elif id(each) not in met:
                 met.add(id(each))
-                constants = [one for one in each.__code__.co_consts if type(one) in SCALARS]
-                code += each.__code__.co_code, each.__code__.co_names, constants
+                code.append(each.__code__)
                 stack += gc.get_referents(*each.__closure__ or ())
                 stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
                 stack += self._add_globals(each)
@@ -45,7 +44,7 @@ class Parts:
         """Gives those that are code."""
         namespace, code = function.__globals__, []
         self.modules.setdefault(str(namespace.get("__name__")), namespace)
-        for name in sorted(contents.names_in(function)):
+        for name in contents.names_in(function):
             if type(value := namespace[name]) is FunctionType or contents.has_name(value):
                 code.append(value)
             else:
@@ -72,8 +71,10 @@ def methods_of(attributes: Mapping[str, Any]) -> dict[str, Any]:
 def is_data(kind: type, name: str, value: Any) -> bool:
     if isinstance(kind, enum.EnumMeta) and name.startswith("_") and name.endswith("_"):
         return False
-    is_descriptor = hasattr(type(value), "__get__") and type(value) is not Tally
-    return not (is_declaration(name) or is_global(name) or is_descriptor)
+    if is_declaration(name):  # unless it is such as `__version__`
+        return name not in _PYTHONS_OWN and value is not None and type(value) in SCALARS
+    is_built_in = hasattr(type(value), "__get__") and not hasattr(value, "__dict__")
+    return not (is_global(name) or is_built_in or contents.functions_of(value))
 
 
 def is_declaration(name: str) -> bool:

@@ -13,7 +13,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
-from slackwater.serialization import contents
+from slackwater.serialization import appends, contents
 from slackwater.serialization.class_parts import Parts
 from slackwater.serialization.glances import Watch
 
@@ -25,10 +25,12 @@ _ABSENT = object()
 class Version(NamedTuple):
     by_client: int
     by_task: int
-    digest: bytes | None  # None if it has none, and then no change is noticed
-    root: bytes | None  # dicts that have the same differ only in the entries that each has gained
+    digest: bytes | None  # None if it has none, and then a client takes it to have changed
+    root: bytes | None  # dicts or lists that have the same differ only in what each has gained
     size: int  # of a dict
     past: tuple[tuple[int, int], ...] = ()  # the orders of those that it has come from
+    length: int = -1  # of a list
+    added: appends.Added = ()  # to it, since its root
 
     @property
     def order(self) -> tuple[int, int]:
@@ -71,16 +73,18 @@ class Ledger:
             digest = b"" if value is _ABSENT else self._watches[name].digest(value)
             is_new_dict = isinstance(value, dict) and self.ids.get(name, id(value)) != id(value)
             self.ids[name] = id(value)
-            if digest == old.digest and not is_new_dict:
+            if digest == old.digest and not is_new_dict and (digest, task) != (None, None):
                 continue
             order = (old.by_client + 1, 0)
             if task is not None:
                 order = old.by_client, max(old.by_task + 1, task)
-            root = old.root
-            if is_new_dict or not _has_grown(value, old):
+            root, added, length = old.root, NEVER.added, _length(value)
+            if task is not None and _is_longer(value, old):
+                added = appends.with_more(old.added, task, length - old.length)
+            elif is_new_dict or not _has_grown(value, old):
                 root = str(order).encode() + (digest or b"")
             past = (*old.past, old.order)[-MOST_REMEMBERED:]
-            self.stamp[name] = Version(*order, digest, root, _size(value), past)
+            self.stamp[name] = Version(*order, digest, root, _size(value), past, length, added)
 
     def note_loaded(self, parts: Parts, names: Iterable[str]) -> None:
         """A load has changed them, and a copy's digest need not be its original's."""
@@ -95,6 +99,16 @@ ledgers: weakref.WeakKeyDictionary[type, Ledger] = weakref.WeakKeyDictionary()
 
 def _size(value: Any) -> int:
     return len(value) if isinstance(value, dict) else -1
+
+
+def _length(value: Any) -> int:
+    return len(value) if type(value) is list else -1
+
+
+def _is_longer(value: Any, old: Version) -> bool:
+    if not 0 <= old.length < _length(value) or old.digest is None:
+        return False
+    return contents.digest(value[: old.length]) == old.digest
 
 
 def _has_grown(value: Any, old: Version) -> bool:

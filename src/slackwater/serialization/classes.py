@@ -137,7 +137,7 @@ def loaded(load: Callable[[], T]) -> T:
     finally:
         class_data.loading.reset(token)
     if arrivals:
-        class_data.settle(list(arrivals.values()), value)
+        value = class_data.settle(list(arrivals.values()), value)
     return value
 
 

@@ -12,7 +12,7 @@ import pickle
 import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from xxhash import xxh3_64, xxh3_64_digest
@@ -34,7 +34,7 @@ def digest(value: Any, opener: Opener | None = None) -> bytes | None:
 
     `opener` may give the parts of an object that would otherwise be pickled.
     """
-    with contextlib.suppress(Exception):  # it is too deep, needs cloudpickle, or is being changed
+    with contextlib.suppress(Exception):  # it is too deep, can't be pickled, or is being changed
         return _digest(value, _Met(opener))
     return None
 
@@ -54,7 +54,7 @@ def functions_of(attribute: Any) -> list[Any]:
 def names_in(function: FunctionType) -> list[str]:
     """Of the globals that it uses."""
     names = _cloudpickle()._extract_code_globals(function.__code__)
-    return [name for name in names if name in function.__globals__]
+    return sorted(name for name in names if name in function.__globals__)
 
 
 def globals_of(function: FunctionType) -> list[Any]:
@@ -101,7 +101,9 @@ def _digest(value: Any, met: _Met) -> bytes:
     if type(value) in SCALARS:
         return marshal.dumps(value, _WITHOUT_REFERENCES)
     if has_name(value):
-        return str(value.__name__).encode()
+        return _name_of(value).encode()
+    if type(value) is CodeType:
+        return _digest_of_code(value)
     if id(value) not in met:
         met[id(value)] = value, b""  # for when it is within itself
         name = "dict" if isinstance(value, dict) else type(value).__name__  # see `_has_grown`
@@ -110,10 +112,48 @@ def _digest(value: Any, met: _Met) -> bytes:
     return met[id(value)][1]
 
 
+def _name_of(value: Any) -> str:
+    """A class that goes by value may be defined again, and is then another."""
+    if not isinstance(value, type | FunctionType):
+        return str(value.__name__)
+    if isinstance(value, type) and not _cloudpickle()._should_pickle_by_reference(value):
+        is_pythons = value.__module__ == "builtins"  # as the type of None
+        return str(
+            value.__name__ if is_pythons else _cloudpickle()._get_or_create_tracker_id(value)
+        )
+    return f"{value.__module__} {value.__qualname__}"
+
+
+@functools.lru_cache(maxsize=4096)
+def _digest_of_code(code: CodeType) -> bytes:
+    """Of what it does, wherever it was written."""
+    counts = code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags
+    names = code.co_names, code.co_varnames, code.co_freevars
+    return _digest(
+        [code.co_code, code.co_exceptiontable, code.co_consts, counts, names], _Met(None)
+    )
+
+
+def _digest_of_pickle(value: Any, met: _Met) -> bytes:
+    def reduce(each: Any) -> Any:
+        is_code = isinstance(each, type | FunctionType) and each is not bytes
+        return (bytes, (_digest(each, met),)) if is_code else NotImplemented
+
+    pickled = xxh3_64()
+    pickler: Any = _Pickler(SimpleNamespace(write=pickled.update), 5)
+    pickler.reducer_override = reduce
+    pickler.dispatch_table = dict(_cloudpickle().Pickler.dispatch_table)
+    pickler.dump(value)
+    return pickled.digest()
+
+
+class _Pickler(pickle.Pickler):
+    """Unlike its base, it can be given a `reducer_override`."""
+
+
 def _parts(value: Any, met: _Met) -> list[bytes]:
     if type(value) is FunctionType:
-        code = value.__code__
-        return [f"{code.co_qualname}{code.co_firstlineno}".encode(), *_items(_held_by(value), met)]
+        return _items([value.__code__, *_held_by(value)], met)
     if functions := functions_of(value):
         return _items(functions, met)
     if isinstance(value, dict):
@@ -125,9 +165,7 @@ def _parts(value: Any, met: _Met) -> list[bytes]:
     elif met.opener and (opened := met.opener(value)) is not None:
         return _items(opened, met)
     elif _is_opaque(value):
-        pickled = xxh3_64()
-        pickle.Pickler(SimpleNamespace(write=pickled.update), 5).dump(value)
-        return [pickled.digest()]
+        return [_digest_of_pickle(value, met)]
     else:
         parts = []
     slots = copyreg._slotnames(type(value))  # type: ignore[attr-defined]

@@ -1,9 +1,13 @@
-"""Lets a loaded object find what it holds in a registry of its class that has changed since."""
+"""Lets a loaded value find what it holds among its class's own objects, such as a registry's."""
 
 from __future__ import annotations
 
+import copyreg
 import gc
-from collections.abc import Iterator
+import operator
+from collections import OrderedDict
+from collections.abc import Callable, Iterable, Iterator
+from types import CellType, CodeType
 from typing import Any, NamedTuple
 
 from slackwater.serialization import contents
@@ -18,8 +22,8 @@ class Entry(NamedTuple):
 
 
 def entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Entry]:
-    """The objects that both have in the same place, in dicts and lists at any depth."""
-    if type(own) is not type(copy) or not isinstance(own, dict | list) or id(own) in outer:
+    """The objects that both have in the same place, in dicts and sequences at any depth."""
+    if type(own) is not type(copy) or not isinstance(own, dict | list | tuple) or id(own) in outer:
         return
     if isinstance(own, dict):
         pairs = [(key, (each, copy[key])) for key, each in list(own.items()) if key in copy]
@@ -34,6 +38,8 @@ def entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Entry]
 def adopt(shared: list[Entry], data: list[Any]) -> None:
     """Puts the copies in the originals' places, unless that would undo a change to one of those,
     or part it from something else in `data` that holds it."""
+    if any(isinstance(each.registry, tuple) for each in shared):
+        return
     originals = [each.original for each in shared]
     digest = contents.digest(originals)
     if digest is None or digest != contents.digest([each.copy for each in shared]):
@@ -45,3 +51,54 @@ def adopt(shared: list[Entry], data: list[Any]) -> None:
         for registry, key, _, copy in shared:
             if id(registry) not in inner:
                 registry[key] = copy
+
+
+def with_originals(roots: list[Any], pairs: list[Entry]) -> None:
+    """Has `roots`, and all that was loaded with them, hold the originals in place of the copies."""
+    originals = {id(each.copy): each.original for each in pairs if _is_changeable(each.copy)}
+    if not originals:
+        return
+    loaded = [each for each in contents.within([roots]) if type(each) not in SCALARS]
+    if originals.keys().isdisjoint(map(id, loaded)):
+        return
+
+    def swapped(value: Any) -> Any:
+        if id(value) not in originals and isinstance(value, tuple | frozenset):
+            originals[id(value)] = value
+            if _differ(items := list(map(swapped, value)), value):
+                base: Any = tuple if isinstance(value, tuple) else frozenset
+                originals[id(value)] = made = base.__new__(type(value), items)
+                getattr(made, "__dict__", {}).update(getattr(value, "__dict__", {}))
+        return originals.get(id(value), value)
+
+    for holder in loaded:
+        if id(holder) not in originals:
+            _swap_in(holder, swapped)
+
+
+def _is_changeable(value: Any) -> bool:
+    return not isinstance(value, tuple | frozenset | CodeType)
+
+
+def _differ(new: Iterable[Any], old: Iterable[Any]) -> bool:
+    return any(map(operator.is_not, new, old))
+
+
+def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
+    if not _differ(map(swapped, held := gc.get_referents(holder)), held):
+        return
+    if isinstance(holder, dict):
+        entries = [(swapped(key), swapped(value)) for key, value in holder.items()]
+        base: Any = OrderedDict if isinstance(holder, OrderedDict) else dict
+        base.clear(holder)
+        base.update(holder, entries)
+    elif isinstance(holder, list | set):
+        base, items = list if isinstance(holder, list) else set, list(map(swapped, holder))
+        base.__init__(holder, items)
+    elif type(holder) is CellType:
+        holder.cell_contents = swapped(holder.cell_contents)
+    if type(holder).__dictoffset__:
+        _swap_in(vars(holder), swapped)
+    for name in copyreg._slotnames(type(holder)):  # type: ignore[attr-defined]
+        if hasattr(holder, name):
+            object.__setattr__(holder, name, swapped(getattr(holder, name)))

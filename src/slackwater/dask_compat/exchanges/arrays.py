@@ -18,6 +18,7 @@ from itertools import accumulate, groupby, pairwise, product
 from types import FunctionType
 from typing import Any
 
+import numpy as np
 from dask.highlevelgraph import HighLevelGraph
 from dask.task_spec import Task, TaskRef
 from dask.tokenize import tokenize
@@ -77,6 +78,9 @@ def install(module: Any) -> None:
         dasks = partial(reduce, module._compute_rechunk, steps, x)
         if not x.size > 0:  # empty, or of unknown size
             return dasks()
+        if len(steps) > 1 and isinstance(x._meta, np.ma.MaskedArray):
+            # Whether a block has a mask depends on the values of all that it was joined with.
+            return reduce(compute, ([step] for step in steps), x)
         name = x.name  # Dask's own name seeds the sampling of a later sort
         for chunks in steps:
             name = f"rechunk-merge-{(token := tokenize(name, chunks))}"

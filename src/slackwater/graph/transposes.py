@@ -1,0 +1,46 @@
+"""Has a task that takes both a block and its transpose make the transpose itself.
+
+NumPy multiplies a matrix by a view of itself in another way than by a copy, and rounds otherwise.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import numpy as np
+from dask.task_spec import Task
+
+from slackwater.dask_compat.expansion.templates import Template
+from slackwater.graph.topology import Topology
+
+
+def inlined(topology: Topology, stands_apart: Callable[[int], bool]) -> dict[Hashable, Any] | None:
+    """The graph with such transposes inside their users, or None if it has none."""
+    if not (functions := {id(each) for each in topology.functions if _transposes(each)}):
+        return None
+    nodes, edges = topology.nodes, topology.edges
+    is_view = np.array([id(getattr(each, "func", None)) in functions for each in nodes])
+    is_view &= edges.reversed().uses() == 1
+    made, taken = edges.where(edges.at_owners(is_view)), edges.where(edges.at_needed(is_view))
+    source = np.zeros(edges.size, np.int64)
+    source[made.owners] = made.needed
+    size = np.int64(edges.size)
+    wanted = taken.owners.astype(np.int64) * size + source[taken.needed]
+    taken = taken.where(np.isin(wanted, edges.owners.astype(np.int64) * size + edges.needed))
+    changed: dict[Hashable, Any] = {}
+    for user, view in zip(taken.owners.tolist(), taken.needed.tolist(), strict=True):
+        task = changed.get(key := topology.keys[user], nodes[user])
+        if type(task) is Task and not stands_apart(view):
+            names = (e for e in task.dependencies if topology.target[topology.index[e]] == view)
+            changed[key] = task.substitute(dict.fromkeys(names, nodes[view]))
+    if not changed:
+        return None
+    pairs = zip(topology.keys, nodes, strict=True)
+    return {key: node for key, node in pairs if node is not None} | changed
+
+
+def _transposes(function: Any) -> bool:
+    if type(function) is Template:
+        return all(_transposes(getattr(each, "func", None)) for each in function.graph.values())
+    return function is np.transpose or function is np.swapaxes
