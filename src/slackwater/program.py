@@ -1,9 +1,10 @@
 """What a task's payload means, and how a task process runs it. Nothing here imports Dask.
 
 A payload is a pickled list of steps: (name, input positions, expression), and then perhaps whether
-the step only reads, and whether pandas may use numexpr. An expression is a number, string, slice
-or None, which stands for itself, or a tuple that starts with an operation. Expressions are
-immutable, so running a step again starts from the same arguments.
+the step only reads, whether pandas may use numexpr, and whether the task stores views in today's
+way. An expression is a number, string, slice or None, which stands for itself, or a tuple that
+starts with an operation. Expressions are immutable, so running a step again starts from the same
+arguments.
 """
 
 from __future__ import annotations
@@ -18,7 +19,7 @@ from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
 from typing import TYPE_CHECKING, Any
 
-from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize
+from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize, views
 from slackwater.serialization.values import buffer_spans, pickle_bytes
 from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
@@ -147,7 +148,7 @@ def pickled_classes() -> list[type]:
 class Step:
     """One of the user's tasks."""
 
-    __slots__ = ("_expression", "inputs", "name", "numexpr", "only_reads")
+    __slots__ = ("_expression", "inputs", "keeps_views", "name", "numexpr", "only_reads")
 
     def __init__(
         self,
@@ -156,11 +157,13 @@ class Step:
         expression: Expression,
         only_reads: bool = False,
         numexpr: bool = False,
+        keeps_views: bool = False,
     ) -> None:
         self.name = name
         self.inputs = inputs  # positions in TaskSpec.deps
         self.only_reads = only_reads  # it never changes an input, or hands on a view of one
         self.numexpr = numexpr
+        self.keeps_views = keeps_views  # see `views.keeps_fewer`; only the first step says so
         self._expression = expression
 
     def run(self, carried: Any, values: Mapping[int, Any]) -> Any:
@@ -181,11 +184,15 @@ def load(payload: bytes) -> list[Step]:
     if until_unloaded:
         unload()
     _loaded.clear()
-    return list(itertools.starmap(Step, pickle.loads(payload)))
+    steps = list(itertools.starmap(Step, pickle.loads(payload)))
+    if steps and not steps[0].keeps_views:
+        views.keeps_fewer.set(True)
+        until_unloaded.append(lambda: views.keeps_fewer.set(False))
+    return steps
 
 
 def unload() -> None:
-    """Undoes what the latest payload arranged as it was loaded. Only `former.payloads` do that."""
+    """Undoes what the latest payload arranged as it was loaded. Only a release's do that."""
     while until_unloaded:
         until_unloaded.pop()()
 

@@ -171,7 +171,8 @@ class Encoder:
             self.moulds[shape] = None
 
     def _payload(self, steps: list[EncodedStep]) -> bytes:
-        as_here = [(*step, False, True) for step in steps] if self._numexpr else steps
+        as_here: list[Any] = [(*step, False, True) for step in steps] if self._numexpr else [*steps]
+        as_here[0] = *steps[0], False, self._numexpr, True
         payload = pickle.dumps(as_here, 5)
         return pickle.dumps(nans.by_name(as_here), 5) if nans.may_be_in([payload]) else payload
 

@@ -205,11 +205,13 @@ class Arrival:
     def _loaded(self) -> Parts:
         return Parts(self.kind, self._attributes)
 
-    def unchanged(self) -> Iterator[registries.Entry]:
-        """The objects of the parts that are alike on both sides, each with its loaded copy."""
-        own, new = self._present.values if self._present else {}, self._loaded.values
-        alike = {name: own[name] for name in own.keys() - self._earlier - self._later}
-        return registries.entries(alike, new)
+    def unchanged(self) -> Iterator[tuple[Any, Any]]:
+        """The parts that are alike on both sides, each with its loaded copy."""
+        for name, own in self._present.values.items() if self._present else ():
+            one, other = (each.get(name, NEVER) for each in (self._own, self._stamp))
+            is_alike = one._replace(digest=None) == other._replace(digest=None)
+            if is_alike and name in self._loaded.values:
+                yield own, self._loaded.values[name]
 
     def needs_copies(self) -> bool:
         """A task has changed a global in a way that the script's own can't follow."""
@@ -345,7 +347,7 @@ def settle(arrivals: list[Arrival], value: Any) -> Any:
     """Gives `value`. In a client, also sees to the objects that it shares with what is not set."""
     roots = [value, *[each.others for each in arrivals]]
     if is_client():
-        registries.with_originals(roots, [entry for each in arrivals for entry in each.unchanged()])
+        registries.with_originals(roots, [pair for each in arrivals for pair in each.unchanged()])
         _settle_methods(arrivals, roots)
         _settle_data(arrivals, roots)
     for each in arrivals:

@@ -11,7 +11,7 @@ import marshal
 import pickle
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -61,8 +61,11 @@ def globals_of(function: FunctionType) -> list[Any]:
     return [function.__globals__[name] for name in names_in(function)]
 
 
-def within(roots: Iterable[Any]) -> Iterator[Any]:
-    """Them and all that they refer to, short of what has a name. A scalar may come many times."""
+def within(roots: Iterable[Any], closed: Container[int] = ()) -> Iterator[Any]:
+    """Them and all that they refer to, short of what has a name. A scalar may come many times.
+
+    The objects whose ids are `closed` are not looked into.
+    """
     stack, met = list(roots), dict[int, Any]()
     while stack:
         if type(each := stack.pop()) in SCALARS:
@@ -70,6 +73,8 @@ def within(roots: Iterable[Any]) -> Iterator[Any]:
         elif id(each) not in met and not has_name(each):
             met[id(each)] = each
             yield each
+            if id(each) in closed:
+                continue
             if type(each) is FunctionType:
                 yield each.__globals__
                 stack += _held_by(each)
@@ -164,7 +169,7 @@ def _parts(value: Any, met: _Met) -> list[bytes]:
         parts = _items(list(value), met)
     elif met.opener and (opened := met.opener(value)) is not None:
         return _items(opened, met)
-    elif _is_opaque(value):
+    elif is_opaque(value):
         return [_digest_of_pickle(value, met)]
     else:
         parts = []
@@ -179,7 +184,7 @@ def _items(items: list[Any], met: _Met) -> list[bytes]:
     return [_digest(each, met) for each in items]
 
 
-def _is_opaque(value: Any) -> bool:
+def is_opaque(value: Any) -> bool:
     """Only its own way of being pickled shows what it holds."""
     hooks = ("__reduce__", "__reduce_ex__", "__getstate__")
     has_hook = any(getattr(type(value), each) is not getattr(object, each) for each in hooks)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import copyreg
 import gc
 import operator
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType
@@ -22,8 +23,8 @@ class Entry(NamedTuple):
 
 
 def entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Entry]:
-    """The objects that both have in the same place, in dicts and sequences at any depth."""
-    if type(own) is not type(copy) or not isinstance(own, dict | list | tuple) or id(own) in outer:
+    """The objects that both have in the same place, in dicts and lists at any depth."""
+    if type(own) is not type(copy) or not isinstance(own, dict | list) or id(own) in outer:
         return
     if isinstance(own, dict):
         pairs = [(key, (each, copy[key])) for key, each in list(own.items()) if key in copy]
@@ -38,8 +39,6 @@ def entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Entry]
 def adopt(shared: list[Entry], data: list[Any]) -> None:
     """Puts the copies in the originals' places, unless that would undo a change to one of those,
     or part it from something else in `data` that holds it."""
-    if any(isinstance(each.registry, tuple) for each in shared):
-        return
     originals = [each.original for each in shared]
     digest = contents.digest(originals)
     if digest is None or digest != contents.digest([each.copy for each in shared]):
@@ -53,13 +52,18 @@ def adopt(shared: list[Entry], data: list[Any]) -> None:
                 registry[key] = copy
 
 
-def with_originals(roots: list[Any], pairs: list[Entry]) -> None:
-    """Has `roots`, and all that was loaded with them, hold the originals in place of the copies."""
-    originals = {id(each.copy): each.original for each in pairs if _is_changeable(each.copy)}
-    if not originals:
+def with_originals(roots: list[Any], pairs: Iterable[tuple[Any, Any]]) -> None:
+    """Has the loaded `roots` hold the objects of each pair's original in place of its copy's.
+
+    But not if they hold one whose original is unknown, such as a set's member.
+    """
+    if not (originals := _originals(pairs)):
         return
-    loaded = [each for each in contents.within([roots]) if type(each) not in SCALARS]
-    if originals.keys().isdisjoint(map(id, loaded)):
+    loaded = {id(each): each for each in contents.within([roots], originals) if _can_change(each)}
+    copies = [loaded[each] for each in originals.keys() & loaded.keys()]
+    held = (each() if isinstance(each, weakref.ref) else each for each in contents.within(copies))
+    inside = set(map(id, held)) - originals.keys()
+    if not copies or not inside.isdisjoint(loaded):
         return
 
     def swapped(value: Any) -> Any:
@@ -71,13 +75,31 @@ def with_originals(roots: list[Any], pairs: list[Entry]) -> None:
                 getattr(made, "__dict__", {}).update(getattr(value, "__dict__", {}))
         return originals.get(id(value), value)
 
-    for holder in loaded:
+    for holder in loaded.values():
         if id(holder) not in originals:
             _swap_in(holder, swapped)
 
 
-def _is_changeable(value: Any) -> bool:
-    return not isinstance(value, tuple | frozenset | CodeType)
+def _originals(pairs: Iterable[tuple[Any, Any]]) -> dict[int, Any]:
+    """By their copies' ids."""
+    found, stack = dict[int, Any](), list(pairs)
+    while stack:
+        own, copy = stack.pop()
+        if own is copy or type(own) is not type(copy) or id(copy) in found:
+            continue
+        if _can_change(copy):
+            found[id(copy)] = own
+        if isinstance(own, dict) and len(own) == len(copy):
+            stack += zip([*own, *own.values()], [*copy, *copy.values()], strict=True)
+        elif isinstance(own, list | tuple) and len(own) == len(copy):
+            stack += zip(own, copy, strict=True)
+        elif id(copy) in found and not contents.is_opaque(copy):
+            stack.append((vars(own), vars(copy)))
+    return found
+
+
+def _can_change(value: Any) -> bool:
+    return type(value) not in SCALARS and not isinstance(value, tuple | frozenset | CodeType)
 
 
 def _differ(new: Iterable[Any], old: Iterable[Any]) -> bool:

@@ -2,7 +2,8 @@
 
 NumPy adds floats in an order that follows from the strides: which axes run end to end, which step
 over other items, and which go backwards. A stored view of floats keeps all of that, with each gap
-cut down to one item. A view that repeats items, as a broadcast or a sliding window does, is stored
+cut down to one item. So does one of 64-bit integers, which a mean adds as floats that round.
+A view that repeats items, as a broadcast or a sliding window does, is stored
 with each item once.
 
 numpy is imported only when an array is at hand.
@@ -12,9 +13,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from slackwater.serialization.canonical import Call
+
+# Set for a task from state folders 1 to 5. They have the checksums of results whose views of
+# integers lost their gaps, and whose broadcasts of one float were loaded dense.
+keeps_fewer = ContextVar("keeps_fewer", default=False)
 
 
 class Core(NamedTuple):
@@ -58,8 +64,11 @@ def reduce_view(array: Any, spaced: Callable[[Any], Any] = lambda _: None) -> An
     items, places = core_of(array)
     repeats, has_gaps = items.size < array.size, array.dtype.kind in "fc"
     unrepeated = math.prod(n for n, step in zip(array.shape, array.strides, strict=True) if step)
-    if repeats and items.size == unrepeated and (items.size == 1 or not has_gaps):
+    is_blank = has_gaps and items.size == 1 and (keeps_fewer.get() or not items.any())
+    if repeats and items.size == unrepeated and (is_blank or not has_gaps):
         return NotImplemented  # see `reduce_broadcast`
+    if array.dtype.kind in "iu" and array.itemsize == 8:
+        has_gaps = not (repeats or keeps_fewer.get())
     is_dense = items.flags.c_contiguous and all(step >= 0 for _, step in places)
     if not repeats and (is_dense or not has_gaps):
         return NotImplemented
