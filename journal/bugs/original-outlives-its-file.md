@@ -15,5 +15,5 @@ Status: fixed
   that is at hand, so a task that had taken rows from a queue would return none, and it failed
   `test_an_original_is_ready_once_the_second_run_has_finished`. The scheduler can't tell the two
   kinds of task apart. Once a user has the first result, no choice makes it agree with the file.
-- **Cost:** Such an original is lost even if its worker returns. A write that the gate misses is not covered
+- **Cost:** Such an original is [withheld](second-run-deletes-a-dataset.md) even if its worker returns. A write that the gate misses is not covered
 - **Test:** `tests/cluster/test_rewritten_files.py::test_a_saved_model_is_the_one_that_is_returned`

@@ -23,17 +23,22 @@ _instances = count(1, 1 << 20)  # runs are numbered on from these
 class Desk:
     """Links are named by strings. Writes reach the disk at once, unless `syncing` is False."""
 
-    def __init__(self, journal=None, now=1e9, **settings):
+    def __init__(self, journal=None, now=1e9, is_restored=False, **settings):
         self.journal, self.now, self.syncing = journal or Journal(), now, True
         self.mail, self.closed, self.writes, self.dead_literals = defaultdict(list), [], [], []
         self.to_save, self.replaced, self.instance = [], False, next(_instances)
         settings = SchedulerSettings(**{"recovery_wait": 0.0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
         self.cluster = self.machine.cluster
-        self.handle(events.Lead(self.instance, versions={"python": "3.12.1"}))
+        self.handle(
+            events.Lead(self.instance, versions={"python": "3.12.1"}, is_restored=is_restored)
+        )
 
     def restarted(self, journal=None):
         return Desk(journal or self.journal, self.now + 1)
+
+    def restored(self):
+        return Desk(self.journal, self.now + 1, is_restored=True)
 
     def handle(self, event):
         answer = self.machine.handle(event, self.now)

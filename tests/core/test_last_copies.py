@@ -117,6 +117,7 @@ def test_a_retry_keeps_an_input_that_must_not_be_made_again(kind):
     total = ann.spec([check.key, count.key])
     ann.change(clients.Submit, 1, "job", 4, ["group"], [data, check, count, total], [total.key])
     finish(desk, data.key, FIRST, 5000 if kind == "saved" else MIB, had_effect=kind != "once")
+    finish(desk, count.key, SECOND)
     desk.handle(WorkerSpoke("a", [workers.Erred(check.key, Failure(Cause.RAISED, "OSError"))]))
     if kind == "saved":
         desk.handle(Copied(data.key, True))

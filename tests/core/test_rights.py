@@ -4,6 +4,7 @@ import pytest
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
+from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients, questions, workers
 from slackwater.protocol.base import TASK_TICKET, Rejected
@@ -48,6 +49,7 @@ QUESTIONS = {
     "replicate": ({"keys": []}, EVERYONE),
     "rebalance": ({}, EVERYONE),
     "cancel_job": ({"job": "2-0"}, OWNERS),
+    "resume_job": ({"job": "2-0"}, OWNERS),
     "script": ({"step": {"type": "List"}}, EVERYONE),  # test_scripts.py has the other steps
     "retire": ({"workers": []}, OPERATORS),
     "give_up": ({"workers": []}, OPERATORS),
@@ -81,7 +83,10 @@ def test_the_table_has_every_verb():
 @pytest.mark.parametrize("role", sorted(EVERYONE))
 def test_each_request_is_for_the_roles_that_may_make_it(role):
     for verb, (arguments, allowed) in QUESTIONS.items():
-        error = at_anns_things(role)[0].ask(verb, **arguments).error
+        client, result = at_anns_things(role)
+        if verb == "resume_job":
+            client.desk.machine.engine.facts.record(result, Fact.BEGUN, Begun.AWAITS_USER)
+        error = client.ask(verb, **arguments).error
         assert (not error) == (role in allowed), (verb, error)
         assert not error or "only an operator" in error or "is ann's" in error
     for what, change in CHANGES.items():

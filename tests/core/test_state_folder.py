@@ -90,7 +90,7 @@ def test_an_old_folder_brings_back_no_old_module_or_revoked_token(desk):
     ann.change(UploadFile, "model.py", b"new")
     ann.ask("set_user", name="bob", ticket=0)
     old = rejoined(desk, backup)
-    assert b"ImportError" in old.heard("a", File)[-1].content
+    assert b"ImportError" in {each.name: each.content for each in old.heard("a", File)}["model.py"]
     assert old.client(2, ticket=5).heard(Rejected)
 
 

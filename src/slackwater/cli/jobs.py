@@ -77,6 +77,14 @@ def wait(options: argparse.Namespace) -> int:
     return NO_STATUS if view.exit_status is None else view.exit_status
 
 
+def resume(options: argparse.Namespace) -> None:
+    job = typed(options.job)
+    with connected(options) as client:
+        client.ask("resume_job", job=job)
+    if not printed_as_json(options, {"resumed": job}):
+        print(f"Resumed {printable(job)}")
+
+
 def cancel(options: argparse.Namespace) -> None:
     job = typed(options.job)
     with connected(options) as client:

@@ -110,8 +110,10 @@ def build_parser() -> Parser:
     unclaimed.add_argument("--delete", action="store_true", help="give them up, for good")
     cancel = question("cancel", "cancel a job")
     cancel.set_defaults(module="jobs")
+    resume = question("resume", "let a job go on that waits after a backup was restored")
+    resume.set_defaults(module="jobs")
     report = question("report", "show what a job cost, by task group")
-    for about_a_job in (cancel, report):
+    for about_a_job in (cancel, resume, report):
         about_a_job.add_argument(
             "job", metavar="JOB", help="from the JOB column of `status` or `history`"
         )

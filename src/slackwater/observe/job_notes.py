@@ -80,6 +80,11 @@ def straggler_text(straggler: Straggler) -> str:
 
 
 def obstacle_text(obstacle: Obstacle) -> str:
+    if job := obstacle.to_resume:
+        return (
+            f"{obstacle.task} may have run since the backup that was restored. "
+            f"Use `slackwater resume {job}` or `slackwater cancel {job}`."
+        )
     needs, offered, named = obstacle.resources, obstacle.offered, " or ".join(obstacle.workers)
     if offered is None:
         why = f"it is tied to {named}, and no such worker is" if named else "no worker is"

@@ -132,6 +132,10 @@ class CancelJob(Question):
     job: str
 
 
+class ResumeJob(Question):
+    job: str
+
+
 class Script(Question):
     step: Step
 
@@ -174,6 +178,7 @@ VERBS: dict[str, type[Question]] = {
     "unclaimed": Unclaimed,
     "delete_unclaimed": DeleteUnclaimed,
     "cancel_job": CancelJob,
+    "resume_job": ResumeJob,
     "script": Script,
     "users": Users,
     "set_user": SetUser,

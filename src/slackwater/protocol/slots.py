@@ -253,6 +253,10 @@ UNORDERED = Ring, Sampled  # a process goes on to no task while any other messag
 
 INSTALLED = ""  # in `Context.code`: the files after it are others', and hide no installed module
 OUTDATED_PLUGIN = b"outdated"  # in place of one that the state folder has an old version of
+OUTDATED_FILE = (  # likewise, for any other upload. As a module, it raises by itself
+    b"raise ImportError(__name__ + ' must be uploaded again: "
+    b"the scheduler was started from an older copy of its state folder')"
+)
 NO_SUCH_PLUGIN = "there is no such plugin"  # why an empty one is refused
 TEARDOWN_SECONDS = 30.0  # at most
 DISK_FAILED_EXIT = 75  # how a task process ends when the spill file refuses its result

@@ -116,6 +116,7 @@ class Obstacle(Struct):
     workers: list[str]  # that it is tied to
     offered: dict[str, float] | None  # the most of each on one of those; None if none is here
     stops_job: bool = False  # none of the job's other tasks is running
+    to_resume: str = ""  # its job's id, if it only waits for its user after a restore
 
 
 class JobView(Struct):

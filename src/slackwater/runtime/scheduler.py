@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 from math import inf
+from pathlib import Path
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -54,6 +55,7 @@ from slackwater.runtime.switchboard import PING_SECONDS
 from slackwater.runtime.worker_links import WorkerLinks
 
 log = logging.getLogger(__name__)
+RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 T = TypeVar("T")
 
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these
@@ -129,6 +131,7 @@ class Scheduler:
                 raise cannot_listen(host, settings.dashboard_port, error) from None
             stack.push_async_callback(pages.close)
             hints, key = self._recent.read(), dashboard_key(self._token)
+            marker = Path(settings.state_dir, RESTORED_FILE)
             self._handle(
                 events.Lead(
                     time.time_ns(),
@@ -140,8 +143,11 @@ class Scheduler:
                     bool(self._leading),
                     stack.enter_context(noting_crashes(settings.state_dir)),
                     porter_bytes,
+                    is_restored := marker.exists(),
                 )
             )
+            if is_restored:
+                self._machine.cluster.history.after_disk(lambda: marker.unlink(missing_ok=True))
             self._tick(now(), 0)
             await asyncio.wait([self._listening, self._stopped], return_when="FIRST_COMPLETED")
             if self._stopped.done():

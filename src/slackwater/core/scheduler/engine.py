@@ -51,7 +51,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_seen, note_timed
-from slackwater.core.state.records import Worker
+from slackwater.core.state.records import Result, Worker
 from slackwater.protocol import workers
 from slackwater.protocol.base import Output
 from slackwater.protocol.exchanges import SectionSizes
@@ -95,6 +95,7 @@ class Engine:
         self.leases = states.strays.leases
         self.failures = failures = Failures(cluster, facts, states)
         forgetting = Forgetting(cluster, states)
+        self._contents = forgetting.contents
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
         self.environments = Environments(cluster, placement, reservations, lifecycle)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
@@ -220,6 +221,13 @@ class Engine:
         """A task whose end could not be put on record might have to run again."""
         return not self.cluster.history.error
 
+    def folder_is_old(self, named: list[Result]) -> None:
+        """The state folder is an earlier copy. Its datasets and variables hold the `named`."""
+        inner = [each for result in named for each in self._contents.get(result, ())]
+        self.states.once.folder_is_old()
+        self.second_runs.restored.folder_is_old(named + inner)
+        self.storing.folder_is_old()
+
     def worker_joins(self, hello: workers.Register) -> tuple[Worker, Chore]:
         """It has joined once that chore is over. No other may begin to until then."""
         worker = self.membership.introduce(hello)
@@ -295,14 +303,15 @@ class Engine:
     def validate(self) -> None:
         """Checks the invariants, unless work that would restore them is still queued."""
         if self.lifecycle.is_settled and not (self.cluster.recovering or self.recovery.is_ending):
-            states = self.states
-            owners = states.waits, states.strays, states.reruns, self.second_runs.offspring
+            states, again = self.states, self.second_runs
+            owners = states.waits, states.strays, states.reruns, again.offspring, again.restored
             invariants.validate(self.cluster, [wait for each in owners for wait in each.waits()])
 
     def tick(self) -> None:
         cluster = self.cluster
         if cluster.recovering:
-            self.recovery.end_if_ready()
+            if not self.storing.ask_witness():
+                self.recovery.end_if_ready()
         else:
             self.outcomes.start_reserved(self.gangs.tick())
             self.accounts.tick()
@@ -329,6 +338,7 @@ class Engine:
         self.arbiter.tick()
         self.lifecycle.tick()
         self.second_runs.offspring.tick()
+        self.second_runs.restored.tick()
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)

@@ -46,6 +46,7 @@ class Lead(Event[None]):
     replicated: bool = False  # it has, or may have, standbys
     refused: list[str] = field(default_factory=list)  # see `culprits`
     porter_bytes: int = 0  # see UseStore
+    is_restored: bool = False  # its operator has marked the state folder as a backup
 
 
 @dataclass(slots=True)

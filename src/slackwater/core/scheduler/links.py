@@ -173,8 +173,7 @@ class Links:
             self._names.compare(hello.stamps, hello.plugins)
         self._names.compare_newest(hello.heard)
         if self._names.times_old > times_old:
-            self._engine.states.once.folder_is_old()
-            self._engine.storing.folder_is_old()
+            self._engine.folder_is_old(self._durable.holds.named())
         identity, strangers = self.identity, self._names.strangers(hello.met)
         worker, joining = self._engine.worker_joins(hello)
         self._joining = newcomer.worker = worker

@@ -63,6 +63,7 @@ class SchedulerMachine:
         self.durable = durable = Durable(engine)
         self.names = names = Names(cluster, durable)
         engine.storing.may_be_old = lambda: names.awaits_witnesses
+        engine.storing.found_old = lambda: engine.folder_is_old(durable.holds.named())
         self.reports = reports = Reports(engine, durable)
         self.questions = questions = Questions(engine, durable, names, reports)
         intake = Intake(engine, durable, names)
@@ -230,6 +231,8 @@ class SchedulerMachine:
         self.durable.end_replay()
         self.names.lead(event.instance)
         self.engine.storing.lead(event.instance)
+        if event.is_restored:
+            self.engine.folder_is_old(self.durable.holds.named())
         self.coordination.witnesses.lead(event.instance)
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1

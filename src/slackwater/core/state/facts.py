@@ -61,8 +61,8 @@ class Begun(IntEnum):
     BEFORE_UPGRADE = -1  # under a release that kept no record of where it was sent
     SINCE_BACKUP = -2
     UNSAVED = -3  # it has finished with an effect, and its user had no room for its small result
-    AWAITS_USER = -3  # the same, of a task that is not `once`: see `Restored`
-    RESUMED = -4
+    AWAITS_USER = -4  # as SINCE_BACKUP, of a task that is not `once`: see `Restored`
+    RESUMED = -5
 
 
 def process_mark(process: int) -> int:

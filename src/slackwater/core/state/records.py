@@ -310,6 +310,7 @@ class Job:
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
+    awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`
     much_read: dict[int, Result] = field(default_factory=dict)
     # The steps of tasks that count as finished, though they have no checksum on record, by key.
     finished_once: dict[int, int] = field(default_factory=dict)
@@ -375,6 +376,7 @@ class Wait(Enum):
     LEASE = "a worker that has not been back since the restart may be running it"
     NEEDLESS = "only results whose originals are back need it"
     REST = "it has just lost one of many inputs, or a worker is yet to fetch one of its blocks"
+    USER = "it may have run since the backup that was restored, and its user is not back"
     JOURNAL = "the end of a writer that it follows is not yet on disk"
 
 

@@ -111,7 +111,7 @@ class Enrolment:
             [key for key, task in running.items() if task.has_seceded],
             set_aside=[(copy.key, copy.checksum) for copy in self._store.aside],
             held_locks=self.held_locks,
-            plugins=self._files.registered(),
+            plugins=self._files.remembered(),
             heard=self.noted.stamps,
             drew=[(each.key, each.drew) for each in reports.finished if each.drew],
             reports=[e for e in reports.finished if e.had_effect or e.data or e.progress],

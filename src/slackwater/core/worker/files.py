@@ -14,7 +14,8 @@ from slackwater.core.worker.events import Installed
 from slackwater.protocol.base import session_of
 from slackwater.protocol.kits import KIT_FILE, read_kit
 from slackwater.protocol.plugins import PLUGIN_SUFFIX, owner_of, plugin_name
-from slackwater.protocol.slots import INSTALLED
+from slackwater.protocol.slots import INSTALLED, OUTDATED_FILE
+from slackwater.protocol.stamps import REMEMBERED_NAMES
 from slackwater.protocol.tasks import File, Run
 
 STORING_SECONDS = 30.0  # for which tasks wait for a file that the disk refuses
@@ -68,6 +69,8 @@ class Files:
         self._uploads: dict[str, File] = {}  # of each path that is in use
         self._unstored: set[str] = set()  # folders for which tasks wait
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
+        self._outdated: set[str] = set()  # folders of stand-ins that would raise no error
+        self._names: dict[tuple[str, str], None] = {}  # of uploads, with their users'
         self._emit = emit
         self._versions: dict[tuple[int, str], _Version] = {}
         self._kits: dict[int, _Kit] = {}  # by version
@@ -85,6 +88,9 @@ class Files:
         if name == KIT_FILE:
             return self._add_kit(file, folder)
         if not name.endswith(PLUGIN_SUFFIX):
+            self._names[name, file.user_name] = None
+            if file.content == OUTDATED_FILE and not name.endswith(".py"):
+                self._outdated.add(folder)
             self._versions[file.version, name] = _Version(name, file.session, file.user, folder)
             self.code.cache_clear()
         elif not plugin_name(name):
@@ -129,6 +135,10 @@ class Files:
 
     def registered(self) -> list[tuple[str, str]]:
         return [(each.file.name, each.file.user_name) for each in self._in_order()]
+
+    def remembered(self) -> list[tuple[str, str]]:
+        """An old state folder may not even have their names."""
+        return [*list(self._names)[-REMEMBERED_NAMES:], *self.registered()]
 
     def keep_plugins(self, newest: dict[str, int]) -> None:
         """These are all that the scheduler has. Its state folder may be another, or older."""
@@ -185,13 +195,16 @@ class Files:
     def usable(self, run: Run) -> tuple[Code, str]:
         """The files that a task sees, and why it must fail if one of its user's is missing."""
         code, refusal = self._of(run), self._revoked(run)
-        if not self._refused:
+        if not (self._refused or self._outdated):
             return code, refusal
         for path in code[: (*code, INSTALLED).index(INSTALLED)]:
             folder, _, name = path.partition("/")
             if folder in self._refused:
                 refusal = f"the uploaded {name} can't be stored: {self._refused[folder][1]}"
-        return tuple(p for p in code if p.partition("/")[0] not in self._refused), refusal
+            elif folder in self._outdated:
+                refusal = f"{name} must be uploaded again: the scheduler was started from a backup"
+        lacking = {*self._refused, *self._outdated}
+        return tuple(p for p in code if p.partition("/")[0] not in lacking), refusal
 
     def for_plugins(self, owner: int) -> Code | None:
         """The code with which plugins are set up, or None while a file is still to be stored."""

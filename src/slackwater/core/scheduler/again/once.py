@@ -56,13 +56,19 @@ class Once:
 
     def returned(self, worker: Worker, key: int) -> None:
         """Only a run that was told to stop is given back after it has begun."""
-        if (attempt := worker.attempt(key)) and attempt.task and not attempt.stopped:
+        is_resumed = self._cluster.begun.get(key) == Begun.RESUMED  # so its next run is fenced too
+        if (
+            (attempt := worker.attempt(key))
+            and attempt.task
+            and not attempt.stopped
+            and not is_resumed
+        ):
             self.clear(attempt.task)
 
     def folder_is_old(self) -> None:
         """Whatever it has as unfinished may have run since, unless a worker shows how it ended."""
         for task in self._cluster.tasks.values():
-            if (options := task.options) and (options.once or options.opens) and not task.made:
+            if (its := task.options) and (its.once or its.opens or its.gang) and not task.made:
                 is_inherited = not task.batch.stored_in
                 if is_inherited and task.state != RUNNING:
                     self._facts.record(task.result, Fact.BEGUN, Begun.SINCE_BACKUP)

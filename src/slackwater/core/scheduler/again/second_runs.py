@@ -6,6 +6,7 @@ from slackwater.core.scheduler.again.descent import is_for_its_only_taker, too_l
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.offspring import Offspring
 from slackwater.core.scheduler.again.rescue import calls_off
+from slackwater.core.scheduler.again.restored import Restored
 from slackwater.core.scheduler.recovering.absences import THE_STORE
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
@@ -31,6 +32,7 @@ class SecondRuns:
         self._failures = failures
         self._generations = generations
         self._reruns = states.reruns
+        self.restored = Restored(cluster, states.waits)
         self.offspring = Offspring(cluster, states, lifecycle)
 
     def admits(self, task: Task, worker: Worker) -> bool:
@@ -42,6 +44,7 @@ class SecondRuns:
             self.offspring.stop(task)
         if task.state != QUEUED:
             return False
+        self.restored.hold_back(task)
         if task.key not in cluster.waits and reruns.puts_off(task):
             self._states.waits.add(task.key, Wait.NEEDLESS)
         is_at_hand = task.key in worker.held or reruns.has_original(task)
@@ -79,7 +82,7 @@ class SecondRuns:
             self._lifecycle.requeue(task)
 
     def _objection(self, task: Task) -> Failure | None:
-        if task.is_once or task.key in self._cluster.begun:
+        if self.restored.is_barred(task):
             return self._states.once.objection(task)
         result = task.result
         if task.has_effect and not task.is_repeatable and self._is_in_failing_store(task):

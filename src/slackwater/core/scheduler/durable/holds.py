@@ -13,6 +13,7 @@ from slackwater.core.state.facts import Fact
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Session
 from slackwater.core.state.stored import StoredWants
+from slackwater.core.state.users import User
 from slackwater.protocol.base import Failure
 
 _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
@@ -120,6 +121,16 @@ class Holds:
         for result in former:
             self._lifecycle.linger(result)
             self._lifecycle.let_go(result)
+
+    def named(self) -> list[Result]:
+        return [result for results in self._by_row.values() for result in results]
+
+    def stop_fired_work(self, user: User) -> None:
+        """What was submitted with that user's own token."""
+        for result in list(self.detached.values()):
+            if result.group.session.principal is user and result.group.session.by_token:
+                self.commit(result, Fact.DETACHED, 0)
+                self._lifecycle.call_off(result)
 
     def end_guest_copies(self) -> None:
         """Those whose guest no longer holds their result. No row says that it let go."""

@@ -22,7 +22,7 @@ from slackwater.core.state.users import User, number_of
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import FORMAT_1_FILES, Publish
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
-from slackwater.protocol.slots import OUTDATED_PLUGIN
+from slackwater.protocol.slots import OUTDATED_FILE, OUTDATED_PLUGIN
 from slackwater.protocol.stamps import SHARED_STAMPS, Stamps
 from slackwater.protocol.tasks import ForgetFile, Lease, PackedRun
 from slackwater.protocol.workers import Free, Source
@@ -35,7 +35,6 @@ RETELL_SECONDS = 2.0
 _ROUTINE = frozenset({PackedRun, Free, Source, Lease})
 OLD_FOLDER = "the scheduler was started from an older copy of its state folder"
 _NO_VALUE = "one of its futures was refused or released, so the name stays as it was"
-_OUTDATED_MODULE = f"raise ImportError(__name__ + ' must be uploaded again: {OLD_FOLDER}')".encode()
 
 
 class Names:
@@ -149,6 +148,8 @@ class Names:
             self._stamp(Shelf.USER, user.name)
             self._set_version(Shelf.USER, user.name, stored.ticket)
         self._durable.commit(Shelf.USER, user.number, stored)
+        if not stored.ticket:
+            self._durable.holds.stop_fired_work(user)
 
     def items_changed(self, name: str) -> None:
         self._stamp(Shelf.ITEM, name, FIRST_WITNESSES)
@@ -232,7 +233,7 @@ class Names:
     def _withdraw(
         self, news: Stamps, current: dict[int, int], plugins: list[tuple[str, str]]
     ) -> None:
-        """The worker's `plugins` count too: their set-up stays in it, and new workers lack it."""
+        """The worker's `plugins` and other uploads count too, as this folder may lack them."""
         durable, versions = self._durable, self._current
         too_old_to_tell = news.forgotten > max(self._found, durable.folder.stamps.forgotten)
 
@@ -256,16 +257,14 @@ class Names:
         owners = {(file.name, file.user) for file in durable.files.versions.values()}
         for name, owner in sorted(owners.difference(plugins)) + plugins:
             if has_changed(Shelf.FILE, name):
-                content = _OUTDATED_MODULE if name.endswith(".py") else b""
-                content = OUTDATED_PLUGIN if name.endswith(PLUGIN_SUFFIX) else content
+                content = OUTDATED_PLUGIN if name.endswith(PLUGIN_SUFFIX) else OUTDATED_FILE
                 durable.commit(
                     Shelf.FILE, self._next_stamp(), StoredFile(0, name, content, 0, owner)
                 )
         for user in list(durable.tickets.values()):
             if has_changed(Shelf.USER, user.name):
                 limits = user.state_quota, user.kept_quota, user.min_slots, user.max_slots
-                revoked = StoredUser(user.name, 0, user.weight, *limits)
-                durable.commit(Shelf.USER, user.number, revoked)
+                self.set_user(user, StoredUser(user.name, 0, user.weight, *limits))
         self._current = self._versions()
         text = "the state folder lacks the latest changes that workers remember"
         self._cluster.note("old-folder", None, None, text)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Begun
 from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Group, Task
@@ -38,7 +39,8 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
-    if task.made and not options.repeatable:
+    may_have_finished = task.made or cluster.begun.get(task.key) == Begun.RESUMED
+    if may_have_finished and not options.repeatable:
         own_files = task.own_files + (BUILT_ON if task.is_built_on else b"")
         fields += [True, True, cluster.progress.get(task.key, b""), own_files]
     return list(map(encode, fields))

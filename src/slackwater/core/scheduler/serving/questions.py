@@ -18,11 +18,9 @@ from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.scripts.steps import Scripts, is_promise
 from slackwater.core.scheduler.serving import long_answers
 from slackwater.core.scheduler.serving.reports import Reports
-from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import DONE, RUNNING, Job, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
 from slackwater.core.state.unclaimed import delete_unclaimed, unclaimed_bytes
-from slackwater.core.state.users import User
 from slackwater.protocol import questions as q
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Answer, Ask, CloseJob, ToClient
@@ -42,7 +40,7 @@ _FOR_OPERATORS = {
     q.DeleteUnclaimed: "delete unclaimed results",
 }
 CLOSING_SECONDS = 3.0  # for which a cancellation waits for its job's client to answer
-_JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.SetUser)
+_JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.ResumeJob, q.SetUser)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
 
@@ -226,6 +224,8 @@ class Questions:
                 return unclaimed_bytes(cluster) | self._engine.storing.unclaimed()
             case q.DeleteUnclaimed():
                 return self._delete_unclaimed()
+            case q.ResumeJob(job):
+                return self._resume_job(asker, job)
             case q.CancelJob(job):
                 return self._cancel_job(asker, job)
             case q.Script(step):
@@ -344,11 +344,20 @@ class Questions:
         gone += [each for name in names for each in self._engine.leases.give_up(name)]
         return list(dict.fromkeys(gone)) + unreadable
 
+    def _own_job(self, asker: Session, name: str) -> Job:
+        job = self._reports.job(name)
+        if not asker.operator and job.session.user != asker.user:
+            raise OrderFailed(f"job {job.id} is {job.session.user}'s, and you are {asker.user}")
+        return job
+
+    def _resume_job(self, asker: Session, name: str) -> Order:
+        if not self._engine.second_runs.restored.resume(job := self._own_job(asker, name)):
+            raise OrderFailed(f"job {job.id} is not waiting to be resumed")
+        yield
+        return None
+
     def _cancel_job(self, asker: Session, name: str) -> Order:
-        job, user = self._reports.job(name), asker.user
-        if not asker.operator and job.session.user != user:
-            raise OrderFailed(f"job {job.id} is {job.session.user}'s, and you are {user}")
-        who = "an operator" if asker.operator else user
+        job, who = self._own_job(asker, name), "an operator" if asker.operator else asker.user
         failure = Failure(Cause.CANCELLED, f"job {job.id} was cancelled by {who}")
         stored = self._durable.sessions.get(job.session.number)
         if stored and (job.received < job.declared or not job.declared):  # for any rest of it
@@ -393,16 +402,7 @@ class Questions:
         if 0 < (most := stored.max_slots) < stored.min_slots:
             raise OrderFailed(f"min_slots ({stored.min_slots}) can't be above max_slots ({most})")
         self._names.set_user(user, stored)
-        if had_token and not user.ticket:
-            self._stop_fired_work(user)
         return had_token
-
-    def _stop_fired_work(self, user: User) -> None:
-        holds = self._durable.holds
-        for result in list(holds.detached.values()):
-            if result.group.session.principal is user and result.group.session.by_token:
-                holds.commit(result, Fact.DETACHED, 0)
-                self._engine.lifecycle.call_off(result)
 
     def _named(self, names: list[str]) -> list[Worker]:
         for name in names:

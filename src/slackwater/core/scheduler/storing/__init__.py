@@ -45,9 +45,10 @@ class Storing:
         self.rows = Rows(cluster)
         self.deposits = Deposits(cluster, self.rows, arbiter)
         self.upkeep = Upkeep(cluster, self.rows, claims, absences)
-        self._witness = Witness(cluster, self.upkeep.errands, self.folder_is_old)
+        self._witness = Witness(cluster, self.upkeep.errands, self._has_later_stamp)
         self._fullness = FULL
         self.may_be_old: Callable[[], bool] = lambda: False  # the state folder: see Names
+        self.found_old: Callable[[], None] = self.folder_is_old
         self._cluster = cluster
         self._objects = cluster.objects
         self._arbiter = arbiter
@@ -91,6 +92,17 @@ class Storing:
             self.deposits.begin(result, worker, reason, drops=True)
         elif not self._cluster.staying:
             self._arbiter.commit(result, worker, f"{reason}; the state folder has it")
+
+    def ask_witness(self) -> bool:
+        """While recovering. True while it may be about to show that the state folder is old."""
+        if self.is_on:
+            self._witness.cycle()
+        return self.is_on and bool(self._cluster.tasks) and self._witness.is_awaited
+
+    def _has_later_stamp(self) -> None:
+        """That stamp stays, but must cast no doubt on new work at the next restart."""
+        (self.folder_is_old if self._objects.store.is_behind else self.found_old)()
+        self.rows.note_behind()
 
     def folder_is_old(self) -> None:
         """A later folder may need what this one would delete."""

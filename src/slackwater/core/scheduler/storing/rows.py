@@ -30,7 +30,10 @@ class Rows:
                 self.put(row, replace(stored, is_unchecked=stored.is_whole) if url else None)
 
     def stamp(self) -> None:
-        self._change_store(stamp=max(self._objects.store.stamp + 1, self.first))
+        self._change_store(stamp=max(self._objects.store.stamp + 1, self.first), is_behind=False)
+
+    def note_behind(self) -> None:
+        self._change_store(is_behind=True)
 
     def _change_store(self, **changes: Any) -> None:
         self._objects.store = replace(self._objects.store, **changes)

@@ -1,6 +1,7 @@
 """Has the store remember how far the state folder has come, as workers do, since none may be left.
 
-An old copy of the state folder could otherwise delete an object that a later one has published.
+An old copy of the state folder could otherwise delete an object that a later one has published,
+or repeat a task.
 """
 
 from __future__ import annotations
@@ -12,6 +13,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.protocol.store import Errand, Stamp
 
 RETRY_SECONDS = 1.0
+AWAITED_SECONDS = 10.0  # after a start, for which no task runs until the store has answered
 NEWS_SECONDS = 60.0  # a copy that is older than this shows as old, whatever was published
 
 
@@ -27,6 +29,10 @@ class Witness:
 
     def lead(self) -> None:
         self._found = self._cluster.objects.store.stamp
+
+    @property
+    def is_awaited(self) -> bool:
+        return not self.has_answered and self._cluster.now < self._cluster.started + AWAITED_SECONDS
 
     def wants_news(self) -> bool:
         now, is_latest = self._cluster.now, self.has_answered and not self.knows_later

@@ -55,7 +55,8 @@ Any make_run(Task *task, i64 number, bool urgent, Any cluster, bool whole, Any o
         bulk += travels(dep, &carried) ? WHOLE(RUNS, INLINE_BOOKKEEPING) : WHOLE(RUNS, STORED_BOOKKEEPING);
     }
     double overflow = overflow_of(task, next_use, cluster, overflows);
-    Any particulars = task->options != None || task->made ? APPLY(FROM(RUNS, _particulars), task, cluster) : NULL;
+    bool is_unusual = task->options != None || task->made || has_key(GET(cluster, begun), task->key);
+    Any particulars = is_unusual ? APPLY(FROM(RUNS, _particulars), task, cluster) : NULL;
     Any group = task->group, needs = GET(group, needs), user = GET(GET(group, session), principal);
     char space[LONGEST_PATTERN];
     Text payload = payload_of(task, space);

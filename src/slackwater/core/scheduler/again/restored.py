@@ -1,0 +1,95 @@
+"""Sees that an old copy of the state folder repeats nothing by itself."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator
+
+from slackwater.core.scheduler.running.waits import Waits
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Begun, Fact, Facts
+from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Wait
+
+STAY_SECONDS = 1.0  # a client that finds its later work missing leaves sooner
+
+
+class Restored:
+    """Any task that the copy has as unfinished may have run since, so it is fenced as a second run.
+
+    It starts only if a name holds what comes of it, if a client that wants it is back, or once its
+    job is resumed. The journal has all that, as a later scheduler can't tell that the copy was old.
+    `Once` has the tasks that may not be repeated at all.
+    """
+
+    def __init__(self, cluster: Cluster, waits: Waits) -> None:
+        self._cluster = cluster
+        self._facts = Facts(cluster)
+        self._waits = waits
+        self._is_known = False
+        self._held: dict[Job, None] = {}
+        self._present: set[Session] = set()
+
+    def folder_is_old(self, named: Iterable[Result]) -> None:
+        if self._is_known:
+            return
+        self._is_known, self._present = True, set()
+        for task in self._cluster.tasks.values():
+            may_repeat = task.has_effect and not task.result.kept if task.made else True
+            has_code = task.exchange is None and not task.result.literal
+            is_inherited = not (task.batch.stored_in or task.state == RUNNING)
+            if may_repeat and has_code and is_inherited and not self.is_barred(task):
+                self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
+        self._go_on([result.task for result in named])
+
+    def is_barred(self, task: Task) -> bool:
+        """Whether it is for `Once` to judge."""
+        stage = self._cluster.begun.get(task.key)
+        return task.is_once or stage not in (None, Begun.AWAITS_USER, Begun.RESUMED)
+
+    def hold_back(self, task: Task) -> None:
+        """It is about to be sent."""
+        if self._cluster.begun.get(task.key) != Begun.AWAITS_USER:
+            return
+        self._held[task.group.job] = None
+        task.group.job.awaiting_user.append(task.key)
+        self._waits.add(task.key, Wait.USER)
+
+    def resume(self, job: Job) -> bool:
+        """False if it was not waiting."""
+        self._go_on(tasks := [task for task in self._waiting() if task.group.job is job])
+        return bool(tasks)
+
+    def tick(self) -> None:
+        cluster = self._cluster
+        for job in [each for each in self._held if not each.active]:
+            self._let_go(job)
+        sessions = cluster.sessions.values() if cluster.begun else ()
+        present = {s for s in sessions if s.connected and s.joined < cluster.now - STAY_SECONDS}
+        back, self._present = present - self._present, present
+        if any(each.tasks or each.held for each in back) and (waiting := self._waiting()):
+            held = [result.task for each in back for result in each.held.values()]
+            self._go_on(held + [task for task in waiting if task.group.session in back])
+
+    def waits(self) -> Iterator[tuple[int, Wait]]:
+        return ((key, Wait.USER) for job in self._held for key in job.awaiting_user)
+
+    def _waiting(self) -> list[Task]:
+        begun, tasks = self._cluster.begun, self._cluster.tasks
+        return [tasks[key] for key, stage in begun.items() if stage == Begun.AWAITS_USER]
+
+    def _go_on(self, tasks: list[Task]) -> None:
+        """With all that they are made from."""
+        stack, seen = tasks.copy(), set(tasks)
+        while stack:
+            task = stack.pop()
+            if self._cluster.begun.get(task.key) == Begun.AWAITS_USER:
+                self._facts.record(task.result, Fact.BEGUN, Begun.RESUMED)
+                self._let_go(task.group.job)  # any that must still wait is held back again
+            for dep in (each for each in task.deps if each.task not in seen):
+                seen.add(dep.task)
+                stack.append(dep.task)
+
+    def _let_go(self, job: Job) -> None:
+        self._held.pop(job, None)
+        keys, job.awaiting_user = job.awaiting_user, []
+        for key in keys:
+            self._waits.remove(key, Wait.USER)
