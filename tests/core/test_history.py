@@ -449,3 +449,14 @@ def test_searches():
     assert kept.names(until=NOW - DAY) == kept.names(since=NOW - DAY, until=NOW - DAY) == [europe]
     assert kept.names(state="failed") == [scoring]
     assert kept.search(limit=0).matched == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/long-shortage-loses-jobs-records.md"
+)
+def test_every_record_of_a_long_shortage_would_outlast_a_restart():
+    kept = Kept(64 * MIB)
+    kept.room = 0
+    for _ in range(2 * SHORTAGE_BYTES // KIB):
+        kept.add("ann", "tiny")
+    assert len(kept.journal) == len(kept.past.rows)

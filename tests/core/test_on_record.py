@@ -103,3 +103,24 @@ def test_an_error_that_is_repeated_counts_once(was_heard, restarts):
     desk.handle(WorkerSpoke("a", [raising(run)]))
     desk.wait(5)
     assert desk.cluster.retries_used == {key: 1}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-clients-finishes-are-dropped.md"
+)
+def test_a_finish_is_kept_for_a_client_that_is_late_to_resend_its_task():
+    desk = Desk()
+    desk.worker("a")
+    client = desk.client(1)
+    desk.wait(1)
+    desk.syncing = False
+    key = client.submit()
+    (run,) = desk.heard("a", workers.Run)
+    done = workers.Done(key, 1, 4, 7, 0, 0.1, b"None", run=run.number)
+
+    desk = desk.restarted()
+    desk.worker("a", recent=[(key, 7, 0, 0)], reports=[done])
+    desk.wait(20)
+    desk.client(1, sent=1).submit()
+    desk.wait(10)
+    assert not desk.heard("a", workers.Run)

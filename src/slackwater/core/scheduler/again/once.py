@@ -30,8 +30,8 @@ class Once:
         """Why it can't be sent now."""
         if self._cluster.begun.get(task.key) == Begun.UNSAVED:
             text = (
-                "has finished and had side effects, but its result is lost, and the scheduler had "
-                "no room to save it. What it did stands. Call `retry` to do that again"
+                "has finished and had side effects, but its result is lost, and the scheduler "
+                "could not save it. What it did stands. Call `retry` to do that again"
             )
             return Failure(Cause.CRASHED, text)
         if task.made:
