@@ -291,3 +291,16 @@ def test_a_package_outlasts_its_client_and_a_restart_and_is_then_deleted(fleet):
     client.close()
     while any(fleet.state.glob("blobs/*")) or any(fleet.folder.glob("spill-*/*-files/*.pieces")):
         time.sleep(0.1)
+
+
+def test_an_index_has_the_divisions_of_its_own_jobs_data(client):
+    import dask.dataframe as dd
+
+    def load(part):
+        return __import__("pandas").DataFrame({"id": [int(os.environ["FIRST"]) + part]})
+
+    for first in 1000, 0:
+        with client.job_environment({"FIRST": str(first)}), dask.config.set(scheduler=client.get):
+            assert (
+                dd.from_map(load, range(2), meta={"id": int}).set_index("id").divisions[0] == first
+            )

@@ -206,6 +206,22 @@ def test_each_environment_has_its_own_plugins():
     assert "'db' reaches no worker" in warning
 
 
+@pytest.mark.parametrize("content", [b"later", b""])
+def test_a_team_that_has_upgraded_leaves_the_plugin_of_the_team_that_stayed(content):
+    desk = Desk()
+    desk.worker("w", versions=OLD)
+    connect(desk, 1, OLD).change(clients.UploadFile, plugin_file("db"), b"old")
+    for has_changed in False, True:
+        desk = desk.restarted()
+        desk.worker("w", versions=LATER)
+        desk.worker("stayed", versions=OLD)
+        desk.wait(10)
+        if not has_changed:
+            connect(desk, 2, LATER).change(clients.UploadFile, plugin_file("db"), content)
+        assert plugins_on(desk, "stayed") == {"db": b"old"}
+        assert plugins_on(desk, "w").get("db", b"") == content
+
+
 def test_plugins_follow_an_upgrade_and_a_client_that_did_not_is_refused_at_once():
     desk = Desk()
     desk.worker("w", versions=OLD)

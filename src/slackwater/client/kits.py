@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from msgspec.msgpack import encode
 
+from slackwater.dask_compat import divisions
 from slackwater.protocol.kits import KIT_VARIABLE, Kit, Package, read_kit
 
 T = TypeVar("T")
@@ -35,9 +36,11 @@ class Kits:
     @contextmanager
     def block(self, kit: Kit) -> Iterator[None]:
         entered = _blocks.set((*_blocks.get(), (self, kit)))
+        named = divisions.kit.set(self.current())
         try:
             yield
         finally:
+            divisions.kit.reset(named)
             _blocks.reset(entered)
 
     def current(self) -> bytes:

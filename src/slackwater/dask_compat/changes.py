@@ -5,6 +5,7 @@ from __future__ import annotations
 from slackwater.dask_compat import (
     array_locks,
     delayeds,
+    divisions,
     expansion,
     hdf5,
     local_config,
@@ -49,6 +50,7 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)
+    after_import("dask.dataframe.dask_expr._shuffle", divisions.install)
     after_import("dask.dataframe.dask_expr._rolling", marks.install_for_windows)
     after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
     after_import("dask.dataframe.io.csv", csv.install)

@@ -45,6 +45,7 @@ T = TypeVar("T")
 RETRY_SECONDS = 0.5  # after a process could not be started
 CLEAN_UP_SECONDS = 0.3  # for the trackers that a dead task process leaves in its group
 ENDING_SECONDS = 2.0  # for what has been killed to give up its memory
+STARVING_SECONDS = 3.0  # for which one that is closing waits for memory that nothing is freeing
 _PROGRAM = (sys.executable, "-m", "slackwater.task")
 _FROM_SLOT: Decoder[FromSlot] = Decoder(FromSlot)
 _CREDENTIALS = struct.Struct("iII")  # SO_PEERCRED: process, user, group
@@ -86,6 +87,7 @@ class TaskProcess:
         self.messages = 0  # that it has sent, but for the UNORDERED
         self._killed = self.is_closing = False
         self._in_task = False
+        self._starving_since = 0.0
         self._channel: Channel | None = None
         self._held: list[ToSlot] = []
         self._said = said
@@ -134,6 +136,14 @@ class TaskProcess:
         if not self._in_task:
             await asyncio.wait([self.life], timeout=TEARDOWN_SECONDS)
         self._end_tree()
+
+    def starve(self, is_in_vain: bool) -> None:
+        """It is closing, and has been refused memory. Tasks may be waiting for its own."""
+        now = time.monotonic()
+        self._starving_since = (self._starving_since or now) if is_in_vain else 0.0
+        if is_in_vain and now > self._starving_since + STARVING_SECONDS:
+            log.warning("killed an idle task process that had no memory to close its files")
+            self._end_tree()
 
     def silence(self) -> None:
         self._killed = True

@@ -366,6 +366,9 @@ class SlotDriver:
         if isinstance(message, NeedMemory) and process.is_closing:  # it asks until it has enough
             if self._machine.slots.lend_for_teardown(slot, message.wanted):
                 process.gate.allow(slot.allowance, denied=False)
+            elif not slot.owes:
+                may_free = self._machine.slots.working() or self._machine.store.leaving
+                process.starve(is_in_vain=self._closed or not may_free)
             return None if self._closed else self._step()
         if isinstance(message, Prepared) and message.failed_preload:
             process.silence()

@@ -13,8 +13,9 @@ from slackwater.core.state.stored import StoredFile
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Submit
+from slackwater.protocol.environments import differing
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
-from slackwater.protocol.plugins import PLUGIN_SUFFIX
+from slackwater.protocol.plugins import PLUGIN_SUFFIX, for_any_environment
 from slackwater.protocol.tasks import File, ForgetFile
 
 # The newest version that some tasks may see, and their session and user.
@@ -54,20 +55,42 @@ class Files:
             if file.name.endswith(PLUGIN_SUFFIX):
                 cluster = self._cluster
                 cluster.plugins.uploaded(file.name, version, not file.content, cluster.now)
+        namesakes = self._namesakes(file) if file and file.name.endswith(PLUGIN_SUFFIX) else {}
         for worker in self._cluster.workers.values():
+            for each in namesakes:  # which it may hide
+                self._cluster.tell(worker, self.message(each, worker))
             message = self.message(version, worker, is_new=True) if file else ForgetFile(version)
             self._cluster.tell(worker, message)
 
     def message(self, version: int, worker: Worker, is_new: bool = False) -> File:
         """To a worker of another environment, a plugin is one that has been withdrawn."""
         file = self.versions[version]
-        reaches = self._cluster.upgrades.inherits(worker.environment, file.environment)
-        content = file.content if reaches else b""
+        content = file.content if self._reaches(file, worker.environment) else b""
         user = number_of(file.user)
         return File(file.name, content, version, file.session, user, is_new, file.user)
 
     def reaches(self, file: StoredFile, session: Session) -> bool:
-        return self._cluster.upgrades.inherits(session.environment, file.environment)
+        return self._reaches(file, session.environment)
+
+    def has_own_workers(self, file: StoredFile) -> bool:
+        present = {each.environment for each in self._cluster.workers.values()}
+        return not all(differing(file.environment, each) for each in present)
+
+    def _reaches(self, file: StoredFile, environment: str) -> bool:
+        """An upgraded environment inherits a plugin until it registers or withdraws that name."""
+        for each in self._cluster.upgrades.line_of(environment):
+            if not differing(file.environment, each):
+                return True
+            own = (it.environment for it in self._namesakes(file).values())
+            if any(it and not differing(it, each) for it in own):
+                break
+        return False
+
+    def _namesakes(self, file: StoredFile) -> dict[int, StoredFile]:
+        """The other environments' plugins of its name, by version."""
+        others = {at: name for name, at in self.plugins().items() if name != file.name}
+        name = for_any_environment(file.name)
+        return {at: self.versions[at] for at in others if for_any_environment(others[at]) == name}
 
     def plugins(self) -> dict[str, int]:
         """The newest version of each."""

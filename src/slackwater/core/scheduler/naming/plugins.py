@@ -55,6 +55,12 @@ def stored_name(files: Files, session: Session, change: UploadFile) -> str:
             raise ValueError(
                 f"the plugin {plugin_name(name)!r} is {whose}'s, and you are {session.user}"
             )
+    file = present.get(name)
+    is_others = file and differing(file.environment, session.environment)
+    is_inherited = file and is_others and files.reaches(file, session)
+    if file and is_inherited and (change.content or files.has_own_workers(file)):
+        # The environment that it comes from keeps it.
+        return for_environment(for_any_environment(name), number_of(session.environment))
     return name
 
 

@@ -103,8 +103,8 @@ class Scripts:
             if (script.id, script.user) == (id, asker.user):
                 if script.digest != digest:
                     raise OrderFailed(
-                        f"job {script.job} has the id {id!r}, with another script, other "
-                        "arguments or other variables; give this one another id"
+                        f"job {script.job} has the id {id!r}, with another script or package, "
+                        "other arguments or other variables; give this one another id"
                     )
                 return key
         return None

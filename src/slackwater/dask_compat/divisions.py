@@ -1,0 +1,39 @@
+"""Keeps the divisions that Dask has computed apart for each job's variables and packages.
+
+Dask remembers them by the name of an expression, whose data may depend on those too.
+"""
+
+from __future__ import annotations
+
+from contextvars import ContextVar
+from typing import Any
+
+kit: ContextVar[bytes] = ContextVar("kit", default=b"")  # of the innermost `job_environment`
+
+
+class _ByKit:
+    def __init__(self, cache: Any) -> None:
+        self._cache = cache
+
+    def __contains__(self, key: object) -> bool:
+        return _named(key) in self._cache
+
+    def __getitem__(self, key: object) -> Any:
+        return self._cache[_named(key)]
+
+    def __setitem__(self, key: object, divisions: Any) -> None:
+        self._cache[_named(key)] = divisions
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._cache, name)
+
+    def get(self, key: object) -> Any:
+        return self._cache.get(_named(key))
+
+
+def install(shuffle: Any) -> None:
+    shuffle.divisions_lru = _ByKit(shuffle.divisions_lru)
+
+
+def _named(key: object) -> object:
+    return (kit.get(), key) if kit.get() else key
