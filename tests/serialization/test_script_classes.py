@@ -526,6 +526,55 @@ class Text:
 client.gather(client.map(Text, range(3)))
 assert WORDS == ["a", "b"]
 """,
+    "enums have their attributes, aliases and combinations": """
+import datetime, enum
+class Unit(enum.IntEnum):
+    def __new__(cls, metres, symbol):
+        member = int.__new__(cls, metres)
+        member._value_, member.symbols = symbol, [symbol]
+        return member
+class Length(Unit):
+    KM = 1000, "km"
+@dataclasses.dataclass(frozen=True)
+class Terms:
+    price: int
+    discount: int = 0
+class Plan(Terms, enum.Enum):
+    GOLD = 100, 20
+class Day(datetime.date, enum.Enum):
+    def __new__(cls, text):
+        member = datetime.date.__new__(cls, 2020, 1, len(text))
+        member._value_ = text
+        return member
+class Feast(Day):
+    FIRST = ONLY = "a"
+Field = enum.Enum("Field", {"name": 1, "title": 1})
+Right = enum.Flag("Right", {"READ": 1, "WRITE": 2, "EDIT": 3, "SEE": 1, "RUN": 4})
+def seen():
+    members = Length("km"), Plan.GOLD, Field.title, Right.READ | Right.RUN, Feast.ONLY
+    names = [list(each.__members__) for each in (Field, Right, Feast)], list(Right), Right(3).name
+    return members, names, Length.KM + 1, Length.KM.symbols, Plan.GOLD.discount, ~Right.RUN
+symbols = Length.KM.symbols
+assert client.submit(same, client.submit(seen)).result() == seen()
+assert Length.KM.symbols is symbols
+""",
+    "a dataclass's required fields are known": """
+@dataclasses.dataclass
+class Order:
+    id: int
+    notes: list = dataclasses.field(default_factory=list)
+    def look(self):
+        fields = dataclasses.fields(self)
+        return Order(1).notes, [each.default_factory is dataclasses.MISSING for each in fields]
+look(Order(1))
+""",
+    "periods that a task wrote are read as periods": """
+import tempfile, pandas as pd, pyarrow.parquet as pq
+frame = pd.DataFrame({"month": [pd.Period("2020-01")], "band": [pd.Interval(0, 1)]})
+with tempfile.TemporaryDirectory() as folder:
+    client.submit(frame.to_parquet, f"{folder}/0.parquet").result()
+    assert pq.read_table(folder).to_pandas(ignore_metadata=True).equals(frame)
+""",
     "a fetch undoes no setting": """
 import types
 class Model:

@@ -30,6 +30,8 @@ _REFUSED = ("get_task_metadata", "get_task_stream")
 def install() -> None:
     after_import("dask.base", _divert_dask)
     after_import("dask.bag.core", _divert_bags, needed_by="dask.bag")
+    for reader in ("pyarrow.dataset", "pyarrow.parquet"):
+        after_import(reader, lambda _: after_import("pandas", _register_arrow_types, "pandas.io"))
     for change in _changes_to_distributed():
         after_import("distributed", change, needed_by="distributed")
     after_import("joblib", _register_backends, needed_by="joblib")
@@ -43,6 +45,11 @@ def install() -> None:
         needed_by="dask_ml",
     )
     after_import("optuna_integration.dask", optuna.change_optuna, needed_by="optuna_integration")
+
+
+def _register_arrow_types(_: Any) -> None:
+    """pandas does so as it writes periods or intervals, but another process may read them."""
+    import pandas.core.arrays.arrow.extension_types  # noqa: F401
 
 
 def _divert_bags(module: Any) -> None:

@@ -18,7 +18,7 @@ from collections.abc import Callable
 from types import MemberDescriptorType
 from typing import Any, NamedTuple, TypeVar
 
-from slackwater.serialization import class_data
+from slackwater.serialization import class_data, enums, sentinels
 
 T = TypeVar("T")
 
@@ -83,14 +83,17 @@ def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
     if not isinstance(value, type) or reduced is NotImplemented or len(reduced) < 3:
         return reduced
     make, arguments, (attributes, slots) = reduced[:3]
-    if not isinstance(value, enum.EnumMeta):
+    setter = class_data.setter(reduced[5], value)
+    if isinstance(value, enum.EnumMeta):
+        (make, arguments), setter = enums.mended(value, (make, arguments), setter)
+    else:
         make, arguments = known_or_made, (make, *_as_defined(value, *arguments))
         attributes = {name: each for name, each in attributes.items() if not _is_slot(value, each)}
     names = [name for name in _EARLY if attributes.get(name)]
     if value.__base__ is tuple and attributes.keys() >= {"__new__", "_fields", "_make"}:
         names.append("__new__")
     made = (empty_class, (names, make, *arguments)) if names else (make, arguments)
-    return *made, (attributes, slots), None, None, class_data.setter(reduced[5], value)
+    return *made, (attributes, slots), None, None, setter
 
 
 def _as_defined(
@@ -147,7 +150,7 @@ def dumps(value: Any) -> bytes:
 
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         def reducer_override(self, value: Any) -> Any:
-            return reduce(super().reducer_override, value)
+            return sentinels.name_in_dataclasses(value) or reduce(super().reducer_override, value)
 
     Pickler(file := io.BytesIO()).dump(value)
     return file.getvalue()

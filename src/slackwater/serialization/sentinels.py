@@ -6,6 +6,7 @@ One that a task makes has no name, since its result must have the same bytes in 
 from __future__ import annotations
 
 import os
+import sys
 from typing import Any
 
 from slackwater.serialization import class_data
@@ -21,6 +22,13 @@ def reduce(sentinel: object) -> Any:
         _by_name[name := os.urandom(12)] = sentinel
         _names.setdefault(id(sentinel), name)
     return (named, (_names[id(sentinel)],)) if id(sentinel) in _names else NotImplemented
+
+
+def name_in_dataclasses(value: Any) -> str | None:
+    """Of one of that module's own sentinels, such as MISSING, which pickle would copy."""
+    if type(value).__module__ != "dataclasses":
+        return None
+    return next((n for n, each in vars(sys.modules["dataclasses"]).items() if each is value), None)
 
 
 def named(name: bytes) -> object:

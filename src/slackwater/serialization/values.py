@@ -450,6 +450,8 @@ class _Storing(Output):
         if kind is object:
             return sentinels.reduce(value)
         self.kinds.add(kind)
+        if self.mends_pickles and (name := sentinels.name_in_dataclasses(value)):
+            return name
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
         if self._is_first and not is_array(kind):
             reducer = None

@@ -1,0 +1,85 @@
+"""Sends a script's Enum whole.
+
+cloudpickle defines it again from its members' names and values. That leaves out aliases and named
+combinations of flags, and gives each member's constructor only its value.
+"""
+
+from __future__ import annotations
+
+import functools
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+from slackwater.serialization import class_data
+
+# The types whose instances can be made with none of a subclass's code, and how to read one.
+_BASES: dict[type, Any] = {
+    each: vars(each)["__getnewargs__"] for each in (int, float, str, bytes, tuple)
+}
+_BASES[object] = lambda _: ()
+_ENUMS_OWN = "_name_", "_value_", "_sort_order_"
+_DERIVED = "__objclass__", "_inverted_"
+
+
+def mended(kind: Any, made: tuple[Any, Any], setter: Any) -> tuple[tuple[Any, Any], Any]:
+    """Takes and gives the call that makes the class, and what sets its attributes."""
+    members = kind.__members__
+    extras = {each._name_: own for each in members.values() if (own := _extras(each))}
+    has_constructor = any(
+        "__new_member__" in vars(e) and e.__module__ != "enum" for e in kind.__mro__
+    )
+    if not (extras or has_constructor or len(members) > len(kind)):
+        return made, setter
+    make, (bases, name, qualname, _, *rest) = made
+    values = {name: each._value_ for name, each in members.items()}
+    hides_a_name = any(name in vars(base) for base in kind.__mro__[1:] for name in members)
+    if (base := _built_in_base(kind)) in _BASES and not hides_a_name:
+        parts = [
+            (name, _BASES[base](each), {n: v for n, v in vars(each).items() if n in _ENUMS_OWN})
+            for name, each in members.items()
+        ]
+        own = {name: each for name, each in vars(kind).items() if type(each) is int}  # flags' masks
+        own["_member_names_"] = kind._member_names_
+        made = with_members, (base, parts, own, make, bases, name, qualname, {}, *rest)
+    else:
+        made = make, (bases, name, qualname, values, *rest)
+    return made, functools.partial(set_attributes, extras, setter)
+
+
+def _extras(member: Any) -> dict[str, Any]:
+    return {name: each for name, each in vars(member).items() if name not in _ENUMS_OWN + _DERIVED}
+
+
+def _built_in_base(kind: type) -> Any:
+    return next(e for e in kind.__mro__ if getattr(vars(e).get("__new__"), "__self__", None) is e)
+
+
+def with_members(
+    base: Any, parts: list[Any], own: dict[str, Any], make: Callable[..., Any], *arguments: Any
+) -> Any:
+    """`make` is cloudpickle's, and gives an Enum with none. Stored values name this function."""
+    known = sys.modules[make.__module__]._DYNAMIC_CLASS_TRACKER_BY_ID
+    if (kind := known.get(arguments[5])) is not None:
+        return kind
+    kind = make(*arguments)
+    for name, contents, attributes in parts:
+        if (member := kind._member_map_.get(attributes["_name_"])) is None:
+            member = base.__new__(kind, *contents)
+            vars(member).update(attributes, __objclass__=kind)
+        kind._member_map_[name] = member
+        with suppress(TypeError):  # a value with no hash is found by a search
+            kind._value2member_map_.setdefault(member._value_, member)
+    for name, each in (own | kind._member_map_).items():
+        type.__setattr__(kind, name, each)
+    return kind
+
+
+def set_attributes(extras: dict[str, Any], setter: Any, kind: Any, state: Any) -> None:
+    """Stored values name this function."""
+    members = kind.__members__
+    for name, attributes in extras.items():
+        own = vars(members[name])
+        own |= attributes | own if class_data.is_client() else attributes
+    setter(kind, ({name: each for name, each in state[0].items() if name not in members}, state[1]))
