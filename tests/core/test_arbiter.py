@@ -20,7 +20,7 @@ class Bench:
     def __init__(self, holders="ab", others=""):
         self.cluster = cluster = Cluster(SchedulerSettings(), now=0.0)
         self.arbiter = Arbiter(cluster, Transfers(cluster))
-        job = SimpleNamespace(spilled_bytes=0, in_memory=0, peak=0, session=None)
+        job = SimpleNamespace(spilled_bytes=0, in_memory=0, distinct=0, peak=0, session=None)
         group = SimpleNamespace(job=job, in_memory=0, spilled_bytes=0, report=GroupReport("table"))
         self.table = make_task(KEY, "table", group, Batch(KEY), (), b"", None).result
         self.table.ready, self.table.size, self.table.checksum = True, 8 * MIB, 7

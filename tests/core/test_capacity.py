@@ -5,7 +5,7 @@ from core.graph_rig import Rig, state
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Health, Seceded
+from slackwater.protocol.workers import Fetched, Health, Seceded
 
 
 def nearly_full():
@@ -160,3 +160,50 @@ def test_a_guess_at_a_size_fails_no_task_and_holds_none_back_for_ever():
     assert (large.ready, state(waits), state(wakes)) == (True, "running", "held back")
     rig.pass_time(rig.cluster.settings.full_timeout + 1)
     assert (state(waits), state(wakes)) == ("running", "running")
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_job_waits_for_the_room_of_a_worker_that_is_cut_off(returns):
+    rig = Rig("a", "b", health=Health(room=60 * MIB, disk_room=40 * MIB))
+    rig.freeze("b")
+    for _ in range(10):
+        rig.finish(rig.submit(group="part"), size=10 * MIB)
+    last = rig.submit(group="part")
+    rig.pass_time(4 * rig.cluster.settings.full_timeout)
+    assert state(last) == "held back"
+    if returns:
+        rig.join("b")
+    rig.pass_time(rig.cluster.settings.holder_timeout)
+    assert state(last) == ("running" if returns else "failed")
+
+
+def test_copies_that_nobody_asked_for_take_nothing_of_a_quota():
+    rig = Rig("a", "b")
+    rig.session.principal.kept_quota = 100 * MIB
+    for _ in range(9):
+        part = rig.submit(group="part", on="a")
+        rig.pass_time(0.25)
+        assert state(part) == "running"
+        rig.finish(part, size=10 * MIB)
+        rig.say(rig.cluster.workers["b"], Fetched(part.key, 1, part.checksum, part.size))
+
+
+def test_many_small_results_keep_to_a_quota():
+    rig = Rig("a")
+    rig.engine.validate = lambda: None  # it would visit every task for each
+    rig.session.principal.kept_quota = 2 * MIB
+    for _ in range(2_200):
+        rig.cluster.now += 0.01
+        if state(row := rig.submit(group="row")) != "running":
+            break
+        rig.finish(row, size=1_000)
+    assert state(row) == "held back" and rig.cluster.stored > 1.99 * MIB
+
+
+def test_a_gang_keeps_to_a_quota():
+    rig = Rig("a", "b")
+    rig.session.principal.kept_quota = 10 * MIB
+    rig.finish(rig.submit(), size=11 * MIB)
+    ranks = [rig.submit(gang=(1, 2)) for _ in range(2)]
+    rig.pass_time(rig.cluster.settings.full_timeout + 2)
+    assert [each.error and each.error.cause for each in ranks] == [Cause.NO_ROOM] * 2

@@ -298,3 +298,34 @@ def test_a_teams_last_worker_stays_for_the_tasks_of_its_script():
     desk.wait(2)
     assert task in sent(desk, "old")
     assert "no other worker could run its tasks" in client.answer(retiring).error
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_lost_result_is_made_again_when_its_team_returns_but_a_failed_job_stays_so(restarts):
+    desk = Desk(environment_timeout=5.0, holder_timeout=1.0)
+    desk.worker("new", versions=NEW)
+    desk.worker("old", versions=OLD)
+    table = (client := connect(desk, 1, OLD)).submit()
+    desk.handle(events.WorkerSpoke("old", [workers.Done(table, 1, 1 << 20, 7, 0, 0.1)]))
+    lose(desk, "old")
+    taker = client.submit([table])
+    desk.wait(15)
+    assert desk.cluster.result(table).error.cause is Cause.UNLIKE
+    if restarts:
+        connect(desk := desk.restarted(), 1, OLD)
+    desk.mail["old"].clear()
+    desk.worker("old", versions=OLD, process=2)
+    desk.wait(10)
+    assert sent(desk, "old") == [table]
+    assert desk.cluster.result(taker).error.cause is Cause.UNLIKE
+
+
+def test_a_team_that_has_undone_an_upgrade_is_waited_for():
+    desk = Desk()
+    desk.worker("new", versions=NEW)
+    for versions in OLD, LATER, OLD:
+        desk.worker("old", versions=versions)
+        lose(desk, "old")
+    key = connect(desk, 1, OLD).submit()
+    desk.worker("old", versions=OLD)
+    assert sent(desk, "old") == [key]

@@ -237,3 +237,12 @@ def test_what_is_learnt_of_a_task_leaves_its_options_as_they_were():
         assert where(task) == "large" and task.task.options is options
     rig.say(task.task.worker, Erred(task.key, Failure(Cause.RAISED, "failed")))
     assert state(task) == "failed"
+
+
+def test_a_gang_that_can_never_fit_does_not_wait_for_a_resource_that_it_does_not_want():
+    rig = Rig()
+    rig.join("a", GPU=1)
+    rig.submit(resources={"GPU": 1})
+    ranks = gang(rig, "a", "a")
+    rig.pass_time(GANG_SECONDS + 1)
+    assert all("all at once" in each.error.text for each in ranks)

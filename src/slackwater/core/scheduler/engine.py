@@ -97,7 +97,7 @@ class Engine:
         forgetting = Forgetting(cluster, states)
         self._contents = forgetting.contents
         self.lifecycle = lifecycle = Lifecycle(cluster, states, failures, forgetting)
-        self.environments = Environments(cluster, placement, reservations, lifecycle)
+        self.environments = Environments(cluster, placement, reservations, lifecycle, failures)
         self.gangs = gangs = Gangs(cluster, states, lifecycle, reservations)
         self.generations = generations = Generations(cluster, facts, states, lifecycle, failures)
         self.exchanges = states.exchanges = Exchanges(
@@ -109,6 +109,7 @@ class Engine:
         self.delivery = Delivery(cluster, facts, lifecycle, failures, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
+        gangs.has_room = capacity.admits_ranks
         self.probes = Probes(cluster)
         self.printing, self.recording = Printing(cluster), Recording(cluster)
         self.claims = claims = Claims(
@@ -355,7 +356,7 @@ class Engine:
             self._placed = cluster.now
             self.placement.tick()
         remake_awaited(cluster, self.lifecycle)
-        is_at_rest = not (self.accounts.any_running or self.manager.changed)
+        is_at_rest = not (self.accounts.any_running or self.manager.has_news)
         if is_at_rest and cluster.now < self._rested + REST_SECONDS_A_WORKER * len(cluster.workers):
             return
         self._rested = cluster.now

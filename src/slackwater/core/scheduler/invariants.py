@@ -53,6 +53,8 @@ def validate(cluster: Cluster, owned_waits: list[tuple[int, Wait]]) -> None:
     runnable = Counter(task.group.job for task in tasks if RESERVING <= task.state <= RUNNING)
     for job in {task.group.job for task in tasks}:
         assert job.runnable == runnable[job], f"job {job.id} miscounts its runnable tasks"
+    distinct = sum(result.size for result in results if result.holders)
+    assert distinct == sum(job.distinct for job in {task.group.job for task in tasks})
     _check_workers(cluster)
     _check_runs(cluster, owned_waits)
 

@@ -280,7 +280,7 @@ class Group:
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
 
 
-@laid_out("finished", "active", "runnable", "live", "in_memory", "peak")
+@laid_out("finished", "active", "runnable", "live", "in_memory", "distinct", "peak")
 @dataclass(slots=True, eq=False, repr=False)
 class Job:
     id: str
@@ -306,6 +306,7 @@ class Job:
     retried_error: JobError | None = None  # which stands again unless all its tasks finish
     in_memory: int = 0  # bytes of every copy of its results
     spilled_bytes: int = 0  # and of those that are only on disk
+    distinct: int = 0  # of one copy of each
     peak: int = 0
     slowed_by: dict[str, str] = field(default_factory=dict)  # machines, with what was slow there
     groups: dict[str, Group] = field(default_factory=dict)

@@ -31,6 +31,8 @@ class Upgrades:
                     and is_upgrade(former, environment)
                 ):
                     self.stored.earlier[environment] = former
+        for its in (each for each in names.values() if name in each):
+            its.remove(name)
         names[environment] = [*names.pop(environment, ()), name][-REMEMBERED_NAMES:]
         if len(names) > REMEMBERED_ENVIRONMENTS:
             del names[next(iter(names))]
@@ -44,8 +46,9 @@ class Upgrades:
             self._history.replace(Shelf.UPGRADES, 0, self.stored)
 
     def current(self) -> list[str]:
-        """The environments that have had workers, and have not been upgraded."""
-        return [each for each in self.stored.names if each not in self.stored.earlier.values()]
+        """The environments that have had workers, but for those whose workers were all upgraded."""
+        upgraded = self.stored.earlier.values()
+        return [each for each, names in self.stored.names.items() if names or each not in upgraded]
 
     def line_of(self, environment: str) -> list[str]:
         """It, and all that it was upgraded from."""

@@ -10,9 +10,10 @@ from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import has_resources
 from slackwater.core.scheduler.placement.reservations import Reservations
+from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import QUEUED, RESERVING, Session, Worker
+from slackwater.core.state.records import QUEUED, RESERVING, WAITING, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredEnvironment
 from slackwater.protocol.base import Cause, Failure, Output
 from slackwater.protocol.clients import TaskSpec
@@ -44,11 +45,13 @@ class Environments:
         placements: Placements,
         reservations: Reservations,
         lifecycle: Lifecycle,
+        failures: Failures,
     ) -> None:
         self._cluster = cluster
         self._placements = placements
         self._reservations = reservations
         self._lifecycle = lifecycle
+        self._failures = failures
         self.sessions: dict[int, Session] = {}  # that have rows; some have left tasks behind
         self._rows: dict[int, StoredEnvironment] = {}
         self._waiting: dict[Session, float] = {}  # since when, while only others have workers
@@ -111,6 +114,7 @@ class Environments:
         """Some environment has its first worker."""
         self._placements.has_new_pool = False
         self._settle_all()
+        self._lifecycle.chores.start(self._remake_lost())
 
     def tick(self) -> None:
         cluster = self._cluster
@@ -231,11 +235,30 @@ class Environments:
         return found
 
     def _fail(self, session: Session, why: str) -> Chore:
+        """New tasks fail in their own right, and so stay failed if a lost input is made again."""
+        for is_due in _awaits_lost_input, _awaits_worker:
+            for tasks in self._cluster.tasks.pages():
+                for task in filter(is_due, [e for e in tasks if e.group.session is session]):
+                    self._failures.fail(task, Failure(Cause.UNLIKE, why))
+                yield
+
+    def _remake_lost(self) -> Chore:
+        """Results that failed only because their workers were away."""
         for tasks in self._cluster.tasks.pages():
-            for task in [each for each in tasks if each.group.session is session]:
-                if task.state in (RESERVING, QUEUED):
-                    self._lifecycle.fail(task, Failure(Cause.UNLIKE, why))
+            for task in [each for each in tasks if each.failure and each.made]:
+                is_unlike = task.failure is not None and task.failure.cause is Cause.UNLIKE
+                if is_unlike and self._workers_in(task.group.session.environment):
+                    self._failures.take_back(task)
             yield
+
+
+def _awaits_lost_input(task: Task) -> bool:
+    is_new = task.state == WAITING and not task.made
+    return is_new and any(dep.task.made and not dep.ready for dep in task.deps)
+
+
+def _awaits_worker(task: Task) -> bool:
+    return task.state in (RESERVING, QUEUED)
 
 
 def _unlike(session: Session, theirs: str) -> str:

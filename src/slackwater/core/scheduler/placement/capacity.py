@@ -76,6 +76,15 @@ class Capacity:
             if task.state == QUEUED and self._is_limited(task) and quota.free_on(worker) < 0:
                 self._hold(task)
 
+    def admits_ranks(self, ranks: list[Task]) -> bool:
+        """Holds back those of a gang that is about to start, if their user is past a quota."""
+        if not self.quota.may_bind(ranks[0].group.session.principal):
+            return True
+        self.quota.survey()
+        for task in (barred := [each for each in ranks if not self.quota.admits(each)]):
+            self._hold(task)
+        return not barred
+
     @property
     def holds_any_back(self) -> bool:
         return any(map(Queue.first, self._held_back.values()))
@@ -90,6 +99,7 @@ class Capacity:
         worker.refused_at = self._cluster.now
         began = max(shortage.began, self._cluster.objects.relieved_at)
         refusers, is_overdue = shortage.refusers, self._cluster.now - began > timeout
+        is_overdue &= not self._failures.absences.may_bring_room
         if worker.name in refusers and is_overdue:
             return False  # it keeps coming back, so the untried workers have no room either
         refusers.add(worker.name)
@@ -115,6 +125,8 @@ class Capacity:
         stuck = self._wholly(_is_stuck)
         overdue: dict[Job, None] = {}
         for group, relieved in self._short_of_room(stuck).items():
+            is_barred = group.session.principal.kept_quota and group.job in self._held_back
+            relieved |= self._failures.absences.may_bring_room and not is_barred
             if relieved or now - cluster.objects.relieved_at < RELIEF_SECONDS:
                 self._shortage(group).waiting_since = now
             elif self._shortage(group).waiting_since < lately:

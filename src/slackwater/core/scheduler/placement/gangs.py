@@ -7,9 +7,16 @@ started a second time, would wait for the others for ever.
 from __future__ import annotations
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from slackwater.core.scheduler.placement.constraints import candidates, keepers, preferred, tied_to
+from slackwater.core.scheduler.placement.constraints import (
+    candidates,
+    keepers,
+    preferred,
+    resources_of,
+    tied_to,
+)
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -49,6 +56,8 @@ class Gangs:
 
     It goes by the ranks' states and by `Cluster.begun`, so it carries on after a restart.
     """
+
+    has_room: Callable[[list[Task]], bool]  # see Capacity
 
     def __init__(
         self,
@@ -150,14 +159,16 @@ class Gangs:
         for task in gang.ranks:
             if task.state == RESERVING and not all(dep.ready for dep in task.deps):
                 self._states.wait_again(task)
-        if not all(map(self._is_ready, gang.ranks)):
+        if not (all(map(self._is_ready, gang.ranks)) and self.has_room(gang.ranks)):
             gang.since = self._cluster.now
             return {}
         started = [each for each in self._gangs.values() if each.started]
         taken = {t.worker for each in started for t in each.ranks}
         taken.update(w for each in started for w in each.returned.values())
         places = self._fit(gang, {w for w in self._cluster.workers.values() if w.open} - taken)
-        if not places and (self._reservations.booked or any(taken)):
+        wanted = {name for task in gang.ranks for name in resources_of(task)}
+        rivals = (t for t in self._reservations.booked if not wanted.isdisjoint(resources_of(t)))
+        if not places and (any(rivals) or any(taken)):
             gang.since = self._cluster.now  # what it needs may be in use
         elif not places and self._is_overdue(gang):
             gang.broken = (

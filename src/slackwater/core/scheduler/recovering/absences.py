@@ -139,6 +139,10 @@ class Absences:
         """Those that may be back to take the results of a worker that is stopping."""
         return [each.worker for each in self._absent.values() if each.is_peer]
 
+    @property
+    def may_bring_room(self) -> bool:
+        return any(each.is_peer and not each.is_overdue for each in self._absent.values())
+
     def process_ended(self, process: Process) -> None:
         for absence in self._absent.values():
             if absence.worker.process == process:

@@ -140,7 +140,7 @@ class Exchanges:
         again, self._to_measure_again = self._to_measure_again, {}
         for exchange in again.values():
             self._measure(exchange)
-        if self._away:
+        if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
         if self._cluster.stored > FILLED * self._cluster.capacity > 0:

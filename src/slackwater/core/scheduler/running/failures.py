@@ -173,6 +173,11 @@ class Failures:
             self.revived += task.results
         list(self.clear_dependents(task, failure, self._states.wanted))
 
+    def take_back(self, task: Task) -> None:
+        """What kept a lost result from being made again has passed."""
+        self.clear(task)
+        self._revive(task, self._states.wanted)
+
     def retrying(
         self,
         results: list[Result],

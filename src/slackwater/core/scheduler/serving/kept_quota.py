@@ -28,7 +28,9 @@ from slackwater.core.state.users import User
 
 def kept_growth(task: Task) -> int:
     """What running a task is expected to add to the bytes that are kept."""
-    return _beyond_inputs(task, task.group.size) if task.group.size > INLINE_BYTES else 0
+    group = task.group
+    is_many = group.session.principal.kept_quota and group.in_memory + group.spilled_bytes > MIB
+    return _beyond_inputs(task, group.size) if group.size > INLINE_BYTES or is_many else 0
 
 
 def _beyond_inputs(task: Task, size: int) -> int:
@@ -39,8 +41,27 @@ def _is_unknown(task: Task) -> bool:
     return not (task.group.size or (task.options and task.options.sets_up))
 
 
+def _asker(cluster: Cluster, result: Result) -> User:
+    """Of the most copies."""
+    counts = cluster.copies_asked(result.key)
+    return cluster.sessions.get(max(counts, key=counts.__getitem__), result.group.session).principal
+
+
+def kept_by_user(cluster: Cluster) -> Counter[User]:
+    """Each result counts once. A further copy counts for the user who asked for it, if any did."""
+    kept = Counter[User]()
+    for job in cluster.jobs.values():
+        kept[job.session.principal] += job.distinct
+    for result in cluster.results(cluster.requested_copies):
+        made = max(min(len(result.holders or ()), cluster.requested_copies[result.key]), 1)
+        own = min(max(cluster.copies_asked(result.key)[0], 1), made)
+        kept[result.group.session.principal] += (own - 1) * result.size
+        kept[_asker(cluster, result)] += (made - own) * result.size
+    return kept
+
+
 class KeptQuota:
-    """Counts what each user keeps, but for the copies that the memory manager chose to make."""
+    """Says which tasks and copies their users have room for."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
@@ -75,14 +96,13 @@ class KeptQuota:
         if cluster.now < self.next_survey:
             return
         self._spare = {}
-        records = len(cluster.jobs) + len(cluster.hot) + SURVEYED_A_SLOT * cluster.slots
-        self.kept, self._coming = Counter(), Counter()
+        records = len(cluster.jobs) + SURVEYED_A_SLOT * cluster.slots
+        self.kept, self._coming = kept_by_user(cluster), Counter()
         self._guessed, self._largest = Counter(), Counter()
         lately = cluster.now - IDLE_SHARE * cluster.settings.full_timeout
         self._working = set()
         for job in cluster.jobs.values():
             user = job.session.principal
-            self.kept[user] += job.held
             if job.held:
                 sizes = (group.size for group in job.groups.values())
                 self._largest[user] = max(self._largest[user], 0, *sizes)
@@ -91,7 +111,7 @@ class KeptQuota:
                 self._working.add(user)
         records += len(cluster.requested_copies) + len(cluster.guest_copies)
         self.next_survey = cluster.now + SURVEY_SECONDS_A_RECORD * records
-        self._count_copies()
+        self._count_coming_copies()
         earlier, self._guessed_since = self._guessed_since, {}
         for worker in cluster.workers.values():
             for task in worker.assigned.values():
@@ -105,23 +125,12 @@ class KeptQuota:
         self._present = {each.principal for each in cluster.sessions.values()}
         self._free = cluster.capacity - self.kept.total() - self._coming.total()
 
-    def _count_copies(self) -> None:
-        """Each further copy is on the account of the user who asked for it, or on nobody's."""
+    def _count_coming_copies(self) -> None:
         cluster, requested = self._cluster, self._cluster.requested_copies
-        for result in {*cluster.hot.values(), *cluster.results(cluster.guest_copies)}:
-            own = cluster.copies_asked(result.key)[0]
-            further = max(len(result.holders or ()) - max(own, 1), 0)
-            self.kept[result.group.session.principal] -= further * result.size
         for result in cluster.results(requested):
-            count, asker = min(requested[result.key], len(cluster.workers)), result.group.session
-            made = min(len(result.holders or ()), count)
-            counts = cluster.copies_asked(result.key)
-            number, own = max(counts, key=counts.__getitem__), counts[0]
-            if guest := cluster.sessions.get(number):
-                asker = guest
-                self.kept[guest.principal] += max(made - max(own, 1), 0) * result.size
-            if asker.principal.kept_quota and result.refs:
-                self._coming[asker.principal] += (count - made) * result.size
+            lacking = min(requested[result.key], len(cluster.workers)) - len(result.holders or ())
+            if lacking > 0 and result.refs and (asker := _asker(cluster, result)).kept_quota:
+                self._coming[asker] += lacking * result.size
 
     def take_copies(self, user: User, results: list[Result], count: int) -> str:
         """Counts what `count` copies of each would add, or says why there is no room for that."""

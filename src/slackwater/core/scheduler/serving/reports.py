@@ -21,6 +21,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.fleet.demand import Demand
 from slackwater.core.scheduler.naming import plugins
+from slackwater.core.scheduler.serving.kept_quota import kept_by_user
 from slackwater.core.state.objects import Objects
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.core.state.stored import StoredWorker
@@ -99,10 +100,9 @@ class Reports:
 
     def users(self) -> list[views.UserView]:
         clients = Counter(each.user for each in self._cluster.sessions.values() if each.connected)
-        kept, running = Counter[str](), Counter[str]()
+        kept, running = kept_by_user(self._cluster), Counter[str]()
         for job in self._cluster.jobs.values():
             if job.live:
-                kept[job.session.user] += job.held
                 running[job.session.user] += is_running(job)
         workers = self._cluster.workers.values()
         in_slots = (task for each in workers for task in islice(each.assigned.values(), each.slots))
@@ -110,7 +110,7 @@ class Reports:
         found = (
             views.UserView(
                 *(name, bool(user.ticket), user.weight, clients[name]),
-                *(user.stored, user.state_quota, kept[name], user.kept_quota, running[name]),
+                *(user.stored, user.state_quota, kept[user], user.kept_quota, running[name]),
                 *(slots[name], user.min_slots, user.max_slots),
             )
             for name, user in sorted(self._cluster.users.items())

@@ -48,6 +48,7 @@ void record_copy(Any cluster, Result *result, Any worker, Any copy) {
     bool is_known = result->holders == worker;
     if (is_known || !result->holders) {
         result->copy = as_int(copy), store(&result->holders, worker);
+        if (!is_known) ADD(job_of(result->task), distinct, result->size);
         if (!is_known && result->size > INT(cluster, _least_large)) CALL(cluster, _track_large, result);
     } else {
         store(&result->holders, GET(result, holders));
@@ -76,7 +77,7 @@ static void strike(Any cluster, Result *result, Any worker) {
     else
         count_in_memory(cluster, result, worker, -result->size);
     if (are_several && length(result->holders)) return;
-    store(&result->holders, NULL);
+    store(&result->holders, NULL), ADD(job_of(result->task), distinct, -result->size);
     Any largest = GET(cluster, largest);
     if (take(largest, key) && length(largest) < WHOLE(CLUSTER, TRACKED_LARGEST) / 4)
         SET_INT(cluster, _least_large, 0);
