@@ -3,10 +3,12 @@ import signal
 import socket
 import subprocess
 import sys
+from contextlib import nullcontext
 
 import pytest
 
 from slackwater import Client, LocalCluster
+from slackwater.client import local_cluster
 from slackwater.deploy import machine
 from slackwater.net.links import parse_address
 from slackwater.net.tokens import token_path
@@ -135,3 +137,23 @@ def test_it_leaves_alone_the_cluster_that_the_variables_name(tmp_path, monkeypat
     with LocalCluster(n_workers=1, memory_limit="256MiB") as cluster, Client(cluster) as client:
         assert client.submit(abs, -1).result() == 1
     assert theirs.read_text() == "another cluster's"
+
+
+def test_a_refused_twin_leaves_the_token_file_alone(tmp_path, monkeypatch):
+    with LocalCluster(n_workers=0, state_dir=str(tmp_path)) as first:
+        port = parse_address(first.scheduler_address)[1]
+        # Two that start together can both reserve the port.
+        monkeypatch.setattr(local_cluster, "reserved_port", lambda *_: nullcontext(port))
+        with pytest.raises(StartError):
+            LocalCluster(n_workers=0, state_dir=str(tmp_path), scheduler_port=port)
+        assert token_path(port).read_text() == first.token
+
+
+def test_a_failing_preload_is_raised_by_the_start(tmp_path):
+    script, begun = tmp_path / "late.py", tmp_path / "begun"
+    script.write_text(f"open({str(begun)!r}, 'w').close()")
+    with LocalCluster(n_workers=1, memory_limit="256MiB", preload=str(script)):
+        assert begun.exists()
+    script.write_text("import time\ntime.sleep(1)\nraise ValueError('no licence')")
+    with pytest.raises(StartError, match="no licence"):
+        LocalCluster(n_workers=1, memory_limit="256MiB", preload=str(script)).close()

@@ -7,7 +7,8 @@ from pathlib import Path
 import dask.config
 import pytest
 
-from slackwater import Client, Event, SLURMCluster
+from slackwater import Client, Event, SLURMCluster, WorkerPlugin, get_worker
+from slackwater.client.errors import TeardownError
 from slackwater.config.settings import SettingError
 from slackwater.deploy import slurm
 from slackwater.deploy.jobqueue import JobScript, notice_for
@@ -88,6 +89,31 @@ def test_a_job_that_fails_is_named_and_not_sent_again_at_once(jobs, caplog, monk
             cluster.scale(1)
         with pytest.raises(ValueError, match="no whole number of jobs of 2"):
             cluster.adapt(maximum=1)
+
+
+def test_closing_waits_for_teardowns_and_raises_if_one_fails(jobs):
+    class Saver(WorkerPlugin):
+        def setup(self, worker):
+            self.lines = []
+
+        def teardown(self, worker):
+            for path, line in self.lines:
+                with open(path, "a") as file:
+                    file.write(line)
+
+    def note(path):
+        get_worker().plugins["saver"].lines.append((path, "kept"))
+
+    with SLURMCluster(2, **SMALL) as cluster:
+        client = Client(cluster, set_as_default=False)
+        client.wait_for_workers(2, 60)
+        client.register_plugin(Saver(), name="saver")
+        for worker, path in zip(cluster.workers, ("saved", "missing/saved"), strict=True):
+            client.submit(note, str(jobs / path), workers=worker).result(60)
+        with pytest.raises(TeardownError, match=r"saver.*\(SLURMCluster-0-1: .*FileNotFoundError"):
+            cluster.close()
+        assert (jobs / "saved").read_text() == "kept"
+        assert cluster.status == "closed" and not listed(jobs)
 
 
 def test_the_script_follows_jobqueues_arguments_and_configuration():

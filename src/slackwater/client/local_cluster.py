@@ -207,6 +207,19 @@ class LocalCluster:
 
         if added:
             self._wait_for(have_joined, START_SECONDS + len(added))
+        if added and self.worker_settings.preload:
+            self._wait_for_preloads(added)
+            self._wait_for(have_joined, START_SECONDS)
+
+    def _wait_for_preloads(self, names: set[str]) -> None:
+        """Workers join before their preloads end, and leave if one fails."""
+        from slackwater.client.client import Client
+
+        with (
+            Client(self, set_as_default=False) as client,
+            contextlib.suppress(ValueError),  # one has left already
+        ):
+            client.run(os.getpid, workers=sorted(names), on_error="ignore")
 
     def wait_for_workers(self, n_workers: int, timeout: float | None = None) -> None:
         self._wait_for(lambda names: len(names) >= n_workers, timeout)
@@ -255,7 +268,6 @@ class LocalCluster:
         with reserved_port(settings.host, settings.port) as port:
             settings = replace(settings, port=port)
             self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
-            self._supervisor.remove_afterwards(token_path(port), if_holds=self.token)
             arguments = [SCHEDULER, *as_flags(settings)]
             child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
             # A scheduler with much to recover could outlast a `death_timeout`.
@@ -265,6 +277,8 @@ class LocalCluster:
                 "the scheduler",
                 START_SECONDS + count,
             )
+        # Until now, the file could be that of another cluster with the same state folder.
+        self._supervisor.remove_afterwards(token_path(port), if_holds=self.token)
         # If it is started again, it must come back where clients look for it.
         settings = replace(settings, dashboard_port=Outcome.read(child.outcome_file).dashboard_port)
         child.arguments, child.restart = [SCHEDULER, *as_flags(settings)], self._restart

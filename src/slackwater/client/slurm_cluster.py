@@ -18,6 +18,7 @@ from dask.utils import parse_bytes
 from slackwater import unsupported
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.client import Client
+from slackwater.client.errors import complain_of_losses
 from slackwater.client.local_cluster import ASKING_SECONDS, LocalCluster
 from slackwater.deploy import nodes
 from slackwater.deploy.adaptive import Adaptive, Workers
@@ -137,30 +138,44 @@ class SLURMCluster(LocalCluster):
         self._stop_adapting()
         return self._adapt(each * ceil(least), each * most, seconds(interval) or 0, wait_count)
 
-    def close(self, timeout: float | None = None) -> None:
-        """Cancels its jobs, and stops the scheduler."""
-        self._stop_adapting()
-        try:
-            if self._jobs is not None:
-                self._jobs.close()
-        finally:
-            super().close()
-
     def __repr__(self) -> str:
         return f"SLURMCluster({self.scheduler_address!r}, workers={len(self.workers)})"
+
+    def _end_processes(self) -> None:
+        try:
+            if self._jobs is not None:
+                self._end_jobs(self._jobs)
+        finally:
+            super()._end_processes()
+
+    def _end_jobs(self, jobs: Jobs) -> None:
+        """The scheduler outlasts them, since it alone hears how their teardowns went."""
+        before: dict[str, Any] = {}
+        try:
+            before = self._status() if jobs.are_ours_to_end else {}
+        finally:
+            jobs.close({each["name"] for each in before.get("workers", ())})
+        if before.get("plugins"):
+            earlier = _losses(before)
+            complain_of_losses(each for each in _losses(self._status()) if each not in earlier)
+
+    def _status(self) -> dict[str, Any]:
+        """Empty if the scheduler is away, or Python is exiting and so starts no thread."""
+        with (
+            contextlib.suppress(OSError, RuntimeError),
+            Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,
+        ):
+            return dict(client.ask("status"))
+        return {}
 
     def _launcher(self) -> Jobs:
         assert self._jobs is not None
         return self._jobs
 
     def _review(self) -> Workers:
-        if self._jobs is not None and self.workers:
-            with (
-                contextlib.suppress(OSError),
-                Client(self, set_as_default=False, timeout=ASKING_SECONDS) as client,
-            ):
-                self._jobs.review(workers := list(client.ask("status")["workers"]))
-                return workers
+        if self._jobs is not None and self.workers and (status := self._status()):
+            self._jobs.review(workers := list(status["workers"]))
+            return workers
         return []
 
     def _in_jobs(
@@ -183,6 +198,14 @@ class SLURMCluster(LocalCluster):
         scheduler_file.write(path, self.scheduler_address, self.token)
         self._supervisor.remove_afterwards(path, if_holds=path.read_text())
         return f"--scheduler-file {shlex.quote(str(path))}"
+
+
+def _losses(status: dict[str, Any]) -> list[tuple[str, dict[str, str], bool]]:
+    return [
+        (plugin["name"], {worker: why}, plugin["has_rows"])
+        for plugin in status.get("plugins", ())
+        for worker, why in plugin["lost_teardowns"].items()
+    ]
 
 
 def _place(host: str | None, port: int | None, interface: str | None) -> tuple[str, int | None]:

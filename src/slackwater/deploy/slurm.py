@@ -15,7 +15,9 @@ from dataclasses import dataclass
 from math import ceil
 
 from slackwater.deploy.adaptive import Workers
+from slackwater.deploy.janitor import TEARDOWN_SECONDS
 from slackwater.deploy.jobqueue import JobScript
+from slackwater.deploy.nodes import EXIT_SECONDS
 
 log = logging.getLogger(__name__)
 
@@ -115,20 +117,49 @@ class Jobs:
                 self._forget([job for job in absent if job.id not in listed])
             return {name for job in self._jobs for name in job.workers}
 
-    def close(self) -> None:
-        if os.getpid() != self._owner:  # a fork inherits exit handlers, but not the cluster
+    @property
+    def are_ours_to_end(self) -> bool:
+        """Whether there are any. A fork inherits exit handlers, but not the cluster."""
+        return bool(self._jobs) and os.getpid() == self._owner
+
+    def close(self, present: Collection[str]) -> None:
+        """Waits for the jobs that have had workers. `present` may name some that are new."""
+        if os.getpid() != self._owner:
             return
         self._is_closed = True
         with self._lock:
             jobs, self._jobs = self._jobs, []
-            with contextlib.suppress(SlurmError):  # after a plain `scancel`, they await heirs
-                running = self._listed("--states=RUNNING") if jobs else []
-                self._signal("INT", [job for job in jobs if job.id in running])
             try:
-                if jobs:
-                    self._run(["scancel", "--quiet", *(job.id for job in jobs)])
-            except SlurmError as error:
-                log.warning("its jobs will end only after their death_timeout: %s", error)
+                with contextlib.suppress(SlurmError):  # after a plain `scancel`, they await heirs
+                    self._signal("INT", running := self._running(jobs))
+                    for job in running:
+                        job.has_joined |= any(name in present for name in job.workers)
+                    ending = [job for job in running if job.has_joined]
+                    self._cancel([job for job in jobs if job not in ending])
+                    jobs = ending
+                    jobs = self._await_ends(jobs)
+            finally:
+                self._cancel(jobs)
+
+    def _await_ends(self, jobs: list[Job]) -> list[Job]:
+        """Returns those that outlast the time for teardowns, which `scancel` would cut short."""
+        began = time.monotonic()
+        while jobs and (waited := time.monotonic() - began) < TEARDOWN_SECONDS + EXIT_SECONDS:
+            time.sleep(min(0.25 + waited / 2, POLL_SECONDS))
+            with contextlib.suppress(SlurmError):
+                jobs = self._running(jobs)
+        return jobs
+
+    def _running(self, jobs: list[Job]) -> list[Job]:
+        listed = set(self._listed("--states=RUNNING") if jobs else ())
+        return [job for job in jobs if job.id in listed]
+
+    def _cancel(self, jobs: list[Job]) -> None:
+        try:
+            if jobs:
+                self._run(["scancel", "--quiet", *(job.id for job in jobs)])
+        except SlurmError as error:
+            log.warning("its jobs will end only after their death_timeout: %s", error)
 
     def _submit(self, name: str) -> None:
         try:
