@@ -19,6 +19,7 @@ import zarr
 from slackwater.dask_compat.writing.drafts import on_disk, open_draft
 from slackwater.graph.batch import GraphError
 from slackwater.graph.hazards import _partly_written
+from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
 from tests.libraries.test_appending import ROWS, frame, runs_once
 
@@ -170,3 +171,26 @@ def test_a_byte_order_mark_comes_though_the_first_partition_is_empty(default, tm
     rows = frame()[frame().a > 150]
     rows.to_csv(path := tmp_path / "a.csv", single_file=True, header=False, encoding="utf-16")
     assert path.read_bytes() == ROWS[151:].to_csv(header=False).encode("utf-16")
+
+
+def test_a_wide_frame_is_not_written_to_the_workers_memory(default):
+    rows = pd.DataFrame({f"column_{number}": [1] for number in range(300)})
+    with pytest.raises(GraphError, match="memory://"):
+        dd.from_pandas(rows, 1).to_parquet("memory://wide")
+
+
+def test_a_failed_jobs_writer_does_not_write_later(default, tmp_path):
+    def load(day):
+        if not day:
+            os.symlink(str(os.getpid()), tmp_path / "slow")
+        while not os.path.lexists(tmp_path / ("slow" if day else "go")):
+            time.sleep(0.02)
+        return 1 / 0 if day else ROWS
+
+    with pytest.raises(ZeroDivisionError):
+        dd.from_map(load, [0, 1], meta=ROWS[:0]).to_parquet(tmp_path / "out")
+    try:
+        eventually(lambda: not os.path.exists(f"/proc/{os.readlink(tmp_path / 'slow')}"))
+    finally:
+        (tmp_path / "go").touch()
+    assert not os.listdir(tmp_path / "out")

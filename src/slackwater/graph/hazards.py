@@ -36,6 +36,7 @@ DASK_CONFIG: dict[str, Any] = {
 }
 
 _STORE = "dask.array.core.load_store_chunk"
+_IN_MEMORY = "memory:// files exist only in this process; use a path that the workers share"
 _HOLD_FILES = ("zarr.", "fsspec.", "xarray.", "dask.dataframe.io.")
 _ARCHIVE_MODES = {"ZipStore": "_zmode", "ZipFileSystem": "mode"}
 _MEMORY_STORES = frozenset({"MemoryStore", "GpuMemoryStore", "KVStore", "MemoryFileSystem"})
@@ -56,9 +57,7 @@ def refuse_disk_shuffle(topology: Topology) -> None:
 def check_pickle(data: bytes) -> None:
     """Called for every function and small argument."""
     if b"fsspec.implementations.memory" in data:
-        raise GraphError(
-            "memory:// files exist only in this process; use a path that the workers share"
-        )
+        raise GraphError(_IN_MEMORY)
 
 
 def guarded(value: Any) -> Any:
@@ -68,7 +67,7 @@ def guarded(value: Any) -> Any:
     if type(value).__module__.startswith("xarray.backends") and hasattr(value, "datastore"):
         _check_netcdf(value)  # a target of writes: what is only read comes wrapped
     if str(type(value).__module__).startswith(_HOLD_FILES):
-        _check_archives(value)
+        _check_files(value)
     function = value.func if type(value) is partial else value
     if (drafting := with_drafts(value)) is not value or type(function) is not FunctionType:
         return drafting
@@ -127,27 +126,30 @@ def _as_slices(index: Any, axes: int) -> list[slice]:
     return parts + [slice(None)] * (axes - len(parts))
 
 
-def _check_archives(value: Any) -> None:
-    """Before it is sent, since even unpickling one may empty it."""
-    finder = _ArchiveFinder(io.BytesIO())
+def _check_files(value: Any) -> None:
+    """Before it is sent, since even unpickling an archive may empty it."""
+    finder = _FileFinder(io.BytesIO())
     with suppress(Exception):  # as in `_check_target`
         finder.dump(value)
-    if finder.found:
+    if finder.is_in_memory:
+        raise GraphError(_IN_MEMORY)
+    if finder.has_archive:
         raise GraphError(
             "this uses a zip archive that is open for writing, which several processes can't "
             "share. Write to a folder and zip that afterwards, or to read it, open it with mode='r'"
         )
 
 
-class _ArchiveFinder(pickle.Pickler):
+class _FileFinder(pickle.Pickler):
     """Looks only into containers, and the objects of libraries that hold files."""
 
-    found = False
+    has_archive = is_in_memory = False
 
     def persistent_id(self, value: Any) -> int | None:
         kind = type(value)
         if field := _ARCHIVE_MODES.get(kind.__name__):
-            self.found |= getattr(value, field, "r") != "r"
+            self.has_archive |= getattr(value, field, "r") != "r"
+        self.is_in_memory |= kind.__module__ == "fsspec.implementations.memory"
         is_searched = kind in (tuple, list, dict) or str(kind.__module__).startswith(_HOLD_FILES)
         return None if is_searched else 0
 

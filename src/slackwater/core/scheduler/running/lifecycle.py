@@ -386,7 +386,9 @@ class Lifecycle:
             self._forgetting.candidates.append(task)
 
     def _release_running(self, task: Task) -> None:
-        is_cancelled = task.result.cancelled is not None
+        # Left to finish, one of Dask's writers could replace what a later job has written.
+        would_write = task.is_writer and not (task.is_once or task.made)
+        is_cancelled = task.result.cancelled is not None or would_write
         if is_cancelled or self._states.strays.is_deserted(task):
             self._states.recall(
                 task, stop=True, deserted=not is_cancelled and self._states.strays.may_finish(task)
