@@ -196,7 +196,7 @@ def test_a_fork_is_not_held_up_by_a_full_node_or_by_tasks_that_wait_for_memory(w
     node.comes_up(3, 100)
     node.comes_up(4, 2)
     assert node.grows(1, 100) and node.grows(2, 100) and node.grows(0, 680)
-    node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x"))
+    node.says(1, Holding(100 * MIB, 0), process.Result(1, CHECKSUM, 0.1, b"x", tainted=True))
     node.tell(events.Ended(1))
     node.run(4)
     assert node.take(Start)[-1] == Start(5, parent=4)
