@@ -68,7 +68,7 @@ def leader_without_a_disk():
 
     leading = SimpleNamespace(address="a:1", view=lambda: Standbys([], []), is_certain=True)
     leading.wants_write, leading.write, leading.spare = False, write, SpareRows()
-    leading.error, leading.standby_joined, leading.stop_marking = "", asyncio.Event(), lambda: None
+    leading.doubt, leading.standby_joined, leading.stop_marking = "", asyncio.Event(), lambda: None
     return leading
 
 
@@ -176,7 +176,7 @@ def test_one_users_clients_share_one_turn_to_submit(play, monkeypatch):
 def test_a_leader_that_may_have_been_replaced_refuses_no_one_for_good(play):
     async def story(running):
         doubtful = SimpleNamespace(is_certain=False, address="a:1", view=lambda: Standbys([], []))
-        doubtful.error = ""
+        doubtful.doubt = ""
         running.scheduler._leading = doubtful
         channel = await running.call(clients.ClientHello(1, "ann"), user_token(TOKEN, 5))
         assert not (await expect(channel, Rejected)).final

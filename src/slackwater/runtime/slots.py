@@ -413,7 +413,7 @@ class SlotDriver:
         self.recorder.note(logging.WARNING, f"a task process ended with code {code}")
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
-        died.overreached = gate.overreached
+        died.overreached, died.had_effect = gate.overreached, gate.had_effect
         self._machine.collect(time.monotonic())
         self._report(died)
         self._step()
