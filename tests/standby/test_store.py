@@ -3,7 +3,10 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from slackwater import Client
+from slackwater.runtime import StartError
 from tests.cluster.rig import eventually
 from tests.cluster.stores import Place
 from tests.standby.pair import TOKEN, Pair
@@ -23,6 +26,20 @@ def test_a_dataset_outlasts_the_leader_and_every_worker(etcd, tmp_path, monkeypa
         assert client.get_dataset("noise").result() == seen
         client.unpublish_dataset("noise")
         eventually(lambda: not Place(url).parts())
+
+
+@pytest.mark.parametrize("store", ["", "elsewhere"])
+def test_a_standby_without_the_store_is_refused_while_the_leader_lives(etcd, tmp_path, store):
+    pair = Pair(etcd, tmp_path, started=0)
+    pair.start(0, f"--store={tmp_path / 'store'}")
+    pair.run("worker", "worker", pair.address, "--memory-limit=256MiB")
+    with Client(pair.address, token=TOKEN, set_as_default=False) as client:
+        client.publish_dataset(noise=client.submit(os.urandom, 100_000))
+        eventually(lambda: client.ask("status")["store"]["results"])
+        pair.start(1, f"--store={store and tmp_path / store}")
+        with pytest.raises(StartError, match="start with that store"):
+            eventually(etcd.check)
+        eventually(lambda: not client.ask("status")["standbys"]["in_step"])
 
 
 def test_the_objects_of_temporary_state_folders_go_with_them(etcd, tmp_path, monkeypatch):

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import logging
 import os
 import shutil
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -23,6 +24,7 @@ from slackwater.net.addresses import format_address
 from slackwater.net.interfaces import reachable_name
 from slackwater.net.tokens import TOKEN_VARIABLE, published_token, token_path
 from slackwater.observe.text import size_text
+from slackwater.runtime import StartError
 
 ETCD_MEMBERS = 3
 MOST_STANDBYS = 4
@@ -44,6 +46,7 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         state = (
             supervisor.folder / "state" if first.state_dir == os.devnull else Path(first.state_dir)
         )
+        stack.enter_context(_alone_in(state))
         token = given_token() or kept_token(str(state))
         environment = nodes.child_environment(
             {TOKEN_VARIABLE: token, "SLACKWATER_LOG_LEVEL": str(logging.root.level)}
@@ -77,6 +80,21 @@ def up(first: SchedulerSettings, worker: WorkerSettings, count: int | None, stan
         while any(name.startswith("scheduler") for name in supervisor.names()):
             time.sleep(POLL_SECONDS)
             supervisor.reap_orphans()
+
+
+@contextlib.contextmanager
+def _alone_in(state: Path) -> Iterator[None]:
+    """A second `up` would be refused only after it had taken on the first one's token files."""
+    with contextlib.ExitStack() as stack:
+        try:
+            state.mkdir(mode=0o700, parents=True, exist_ok=True)
+            lock = stack.enter_context(open(state / "up.lock", "a"))
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise StartError(f"another `slackwater up` is using the state folder {state}") from None
+        except OSError as error:
+            raise StartError(f"can't use the state folder {state}: {error.strerror}") from None
+        yield
 
 
 def _etcd_ports(state: Path, first: int) -> list[int]:

@@ -63,6 +63,7 @@ from slackwater.runtime.mending import keep_checking
 from slackwater.runtime.shipping import pages
 from slackwater.runtime.spare_rows import SpareRows
 from slackwater.runtime.standing import GIVING_UP, noting, standing_of, this_peer
+from slackwater.runtime.store_keeper import rehearse_adoption
 from slackwater.runtime.vacancy import Vacancy
 
 log = logging.getLogger(__name__)
@@ -116,6 +117,7 @@ class Standby:
         self._spare = SpareRows()  # of those that are in the machine
         self._said = ""
         self._obstructed_beats = 0
+        self._has_read_store = False
 
     async def win(self, stop: Callable[[Exception], None]) -> tuple[SchedulerMachine, Leading]:
         """Returns once this scheduler leads."""
@@ -128,6 +130,9 @@ class Standby:
             while True:
                 if following and following.done():
                     following = following.result()
+                if following and self._machine and not self._has_read_store:
+                    objects = self._machine.cluster.objects
+                    self._has_read_store = await rehearse_adoption(self._settings.store, objects)
                 try:
                     if time.monotonic() - candidacy.looked_at > UNRENEWED_SECONDS:
                         await asyncio.to_thread(etcd.survey)

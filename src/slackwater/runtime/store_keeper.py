@@ -56,6 +56,24 @@ async def adopt(url: str, objects: Objects) -> None:
             raise StartError(f"{text}; {left_behind}" if sample else text) from None
 
 
+async def rehearse_adoption(url: str, objects: Objects) -> bool:
+    """Refuses a standby now, if its takeover would be. Returns whether it has read an object."""
+
+    def sample() -> Object | None:
+        rows = (objects.rows[row] for row in objects.by_key.values())
+        return next((each.object for each in rows if each.is_whole), None)
+
+    if url == objects.store.url or (tried := sample()) is None:
+        return False
+    try:
+        await adopt(url, objects)
+    except StartError:
+        if sample() == tried:  # or the leader has deleted it meanwhile
+            raise
+        return False
+    return True
+
+
 class StoreKeeper:
     def __init__(self, url: str, handle: Callable[[Event[None]], None]) -> None:
         self._porter = Porter(url, LANES)
