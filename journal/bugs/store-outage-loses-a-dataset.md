@@ -8,6 +8,7 @@ Status: fixed
 - **Cause:** The dispute replaced the checksum, so the object no longer counted as needed.
 - **Fix:** A marked task does not run again while the store may have its result. If it does after a
   restart, [the original is withheld and kept](second-run-deletes-a-dataset.md).
-- **Cost:** Its readers wait for the store, and fail after `holder_timeout` until it is back.
+- **Cost:** Its readers wait until the store is back, the object proves lost or `holder_timeout` has
+  passed. In the last two cases it runs again.
 - **Test:**
   `tests/scenarios/test_store.py::test_a_task_with_an_effect_does_not_run_again_for_an_outage`

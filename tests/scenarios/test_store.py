@@ -82,6 +82,18 @@ def test_a_task_with_an_effect_does_not_run_again_for_an_outage():
     run(program, Upload(place := Place()))
 
 
+def test_such_a_task_runs_again_once_its_object_proves_lost():
+    def program(world, client, task):
+        yield from replace_worker(world, client)
+        written = dict(place.entries)
+        world.store.fail(100)
+        world.store.harm(1.0, removes=True)
+        yield from client.collect([task])
+        assert place.entries != written
+
+    run(program, Upload(place := Place()))
+
+
 def need_a_changed_source_again(world, client, source):
     part, report = (client.task(name, [source], 40 * MIB) for name in ("part", "report"))
     client.submit([part, report], want=[part, report])

@@ -54,6 +54,8 @@ class SecondRuns:
             self._states.finish(task)
         elif failure := self._objection(task):
             self._failures.fail(task, failure)
+        elif task.has_effect and not task.is_repeatable and self._is_in_failing_store(task):
+            self._failures.await_original(task)
         else:
             return True
         return False
@@ -85,9 +87,6 @@ class SecondRuns:
         if self.restored.is_barred(task):
             return self._states.once.objection(task)
         result = task.result
-        if task.has_effect and not task.is_repeatable and self._is_in_failing_store(task):
-            text = "has side effects, so it is not run again while the store may have its result"
-            return Failure(Cause.DIVERGED, text)
         any_will_do = task.is_repeatable or is_for_its_only_taker(result)
         if result.stays and result.checksum and not any_will_do and too_late([result]):
             text = (

@@ -96,7 +96,9 @@ class Absences:
 
     def is_set_aside(self, holder: str, result: Result) -> bool:
         absence = self._unreadable.get(holder)
-        return absence is not None and absence.copies.get(result.key) == result.checksum
+        if absence is None or absence.is_overdue:
+            return False
+        return absence.copies.get(result.key) == result.checksum
 
     def has_unreadable(self, worker: Worker) -> bool:
         return worker.name in self._unreadable

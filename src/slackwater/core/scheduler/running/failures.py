@@ -41,6 +41,7 @@ class _Wait:
     is_own: bool
     holder: Absence | None = None
     cap: int = 0  # that it does not fit, if it waits for a worker with more
+    then_runs: bool = False  # in place of failing
 
 
 def _unfinished_after(tasks: list[Task]) -> list[Result]:
@@ -105,6 +106,11 @@ class Failures:
             self._states.recall(task, stop=False)
             if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
                 self.condemn(task, failure)
+
+    def await_original(self, task: Task) -> None:
+        """It has not been tried again, and is only once its original is waited for no longer."""
+        self._states.set_aside(task, MISSING)
+        self._missing[task] = _Wait(Failure(Cause.LOST, "is out of reach"), True, then_runs=True)
 
     def condemn(self, task: Task, failure: Failure) -> None:
         """Fails a task whatever copies there are."""
@@ -278,7 +284,10 @@ class Failures:
                     self.condemn(task, wait.failure)
             elif not (task.result.checksum and self._may_return(task, wait)):
                 del self._missing[task]
-                (self.fail if wait.is_own else self.inherit)(task, wait.failure)
+                if wait.then_runs:
+                    self._states.wait_again(task)
+                else:
+                    (self.fail if wait.is_own else self.inherit)(task, wait.failure)
 
     def _may_return(self, task: Task, wait: _Wait) -> bool:
         wait.holder = self.absences.holder(task.result, wait.holder)
