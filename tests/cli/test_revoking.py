@@ -1,11 +1,17 @@
 """What a user had when her token stopped working."""
 
+import asyncio
+import contextlib
+import os
 import urllib.error
 import urllib.request
 
 import pytest
 
 from slackwater import Lock
+from slackwater.net.blobs import announced_size
+from slackwater.net.links import Purpose, connect
+from slackwater.protocol.transfers import Get
 from tests.deploy.processes import eventually
 
 
@@ -24,6 +30,34 @@ def test_her_lock_is_held_until_she_lets_go_and_then_passes_on(fleet, ends_by):
     assert not lock.acquire(timeout=0.5)
     hers.release() if ends_by == "release" else ann.close()
     assert lock.acquire(timeout=30)
+
+
+@pytest.mark.parametrize("action", ["revoke", "add"])
+def test_workers_stop_serving_her_on_old_links_and_new(fleet, action):
+    (worker,) = fleet.start(workers=1).nthreads()
+    ann = fleet.client(token=(token := new_token(fleet)))
+    table = ann.submit(os.urandom, 1_000_000)
+    value = table.result(60)
+    ann.publish_dataset(table=table)
+    request = Get(list(table.session.holds.delivered()))
+
+    async def read(link):
+        link.send(request)
+        await link.receive_into(memoryview(data := bytearray(await announced_size(link))))
+        return data
+
+    async def main():
+        with contextlib.closing(await connect(worker, token, Purpose.DATA)) as old:
+            assert value in await read(old)
+            ended = await asyncio.to_thread(fleet.command, "user", action, "ann", "--timeout=60")
+            assert ended.returncode == 0
+            with pytest.raises(ConnectionError):
+                await read(old)
+        new = await connect(worker, token, Purpose.DATA)
+        with contextlib.closing(new), pytest.raises(ConnectionError):
+            await read(new)
+
+    asyncio.run(main())
 
 
 def test_her_dashboard_key_stops_working(fleet):

@@ -56,6 +56,12 @@ class PutDone(Message):
     full: bool = False  # the state folder is full or failing, so a later try may work
 
 
+class Vouch(Message):
+    """Asks the scheduler whether a user's token still holds. Answered by a bool."""
+
+    ticket: int
+
+
 PIECE_BYTES = 256 * KIB  # between machines; every hop of a broadcast is late by one piece's time
 ABSENT = -1
 BUSY = -2  # sent each second while a slow disk is read; the real Blob follows

@@ -12,7 +12,7 @@ from typing import cast
 
 from msgspec.msgpack import Decoder
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import MIB, STALL_SECONDS
 from slackwater.core.worker.effects import Busy, Copy, Send
 from slackwater.core.worker.events import Doubted, Event, Lagging, Received, Requested, Sent
 from slackwater.net.blobs import REQUEST_BYTES, receive_result, send_slowly
@@ -22,7 +22,7 @@ from slackwater.net.links import Pool, Purpose
 from slackwater.net.schedulers import Schedulers
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.store import IN_STORE
-from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece
+from slackwater.protocol.transfers import ABSENT, Blob, Follow, Get, Piece, Vouch
 from slackwater.protocol.truces import Fence, Fenced, Plea, Truce
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.following import (
@@ -45,6 +45,7 @@ LEAST_SHARED_OUT = MIB // 4  # a smaller result is not worth another link
 LEAST_PACKED = MIB  # of the largest result in a batch
 _Request = Get | Follow | GetSections | Plea | Fence
 _REQUEST: Decoder[_Request] = Decoder(_Request)
+_VOUCHED = Decoder(bool)
 
 
 class Peers:
@@ -107,6 +108,8 @@ class Peers:
             channel.send(self._schedulers.named)
         while purpose is Purpose.DATA:
             request = await channel.receive(_REQUEST, REQUEST_BYTES)
+            if channel.ticket and not await self._is_vouched_for(channel.ticket):
+                return
             if isinstance(request, GetSections):
                 await self._sections.serve(channel, request)
             elif isinstance(request, Plea | Fence):
@@ -121,6 +124,15 @@ class Peers:
                 for key, checksum in request.wanted:
                     if not await self.lend(key, checksum, send):
                         channel.send(Piece(ABSENT, 0, 0) if request.worth else Blob(ABSENT))
+
+    async def _is_vouched_for(self, ticket: int) -> bool:
+        """Only the scheduler knows of revocations. A client that is turned away asks it next."""
+        with contextlib.suppress(OSError):
+            leader = self._schedulers.leader
+            async with asyncio.timeout(STALL_SECONDS), self._pool.channel(leader) as channel:
+                channel.send(Vouch(ticket))
+                return await channel.receive(_VOUCHED)
+        return False
 
     def lent(self, send: Send) -> None:
         cast("asyncio.Future[Copy | None]", send.ticket).set_result(send.copy)

@@ -19,9 +19,9 @@ from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.net.blobs import REQUEST_BYTES, announced_size, is_coming, send_slowly
 from slackwater.net.channel import Channel, framed
 from slackwater.net.links import Pool
-from slackwater.protocol.base import as_checksum
+from slackwater.protocol.base import as_checksum, session_of
 from slackwater.protocol.exchanges import GetSections
-from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone
+from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone, Vouch
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Leading
 from slackwater.runtime.literals import MISMATCH
@@ -36,7 +36,8 @@ from slackwater.runtime.uploads import Uploads
 
 PIECE_BYTES = MIB
 STANDBY_SECONDS = 8.0  # for which a damaged literal waits for a standby that has it to join
-_REQUEST: Decoder[Get | GetSections | Put] = Decoder(Get | GetSections | Put)
+_Request = Get | GetSections | Put | Vouch
+_REQUEST: Decoder[_Request] = Decoder(_Request)
 
 
 class Relay:
@@ -85,15 +86,31 @@ class Relay:
                     await self._send(channel, key, checksum)
             elif isinstance(request, GetSections):
                 await self._send_sections(channel, request)
+            elif isinstance(request, Vouch):
+                channel.send(not channel.ticket and self._machine.accepts(request.ticket))
             elif request.size <= PUT_RUN_BYTES:
                 run_bytes = request.size + (run_bytes if unanswered else 0)
                 await channel.receive_into(memoryview(data := bytearray(request.size)))
                 unanswered.append(self._uploads.add(request, data))
                 unanswered[-1].add_done_callback(answer)
+            elif objection := self._past_quota(request):
+                async for _ in _pieces(channel, request.size):
+                    pass  # the client reads its answer only once it has sent them all
+                channel.send(_done(objection))
             else:
                 key, size, checksum = request.key, request.size, request.checksum
                 error = await self._journal.literals.receive(key, size, checksum, channel)
                 channel.send(_done(error))
+
+    def _past_quota(self, put: Put) -> str:
+        """Why a new literal that alone passes its user's quota is not written, or else ""."""
+        cluster = self._machine.cluster
+        if (session := cluster.sessions.get(session_of(put.key))) is None:
+            return ""  # it ended while earlier ones were written, so a sweep deletes them all
+        user = session.principal
+        if 0 < user.state_quota < put.size and cluster.result(put.key) is None:
+            return self._machine.engine.quota.objection(user, 0, put.size)
+        return ""
 
     async def keep_literals_whole(self) -> None:
         due = self._leading.standby_joined if self._leading else asyncio.Event()
