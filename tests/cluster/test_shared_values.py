@@ -15,8 +15,9 @@ from slackwater import get_worker
 from tests.cluster.rig import MIB, Rig
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def client():
+    """Each test has its own, as an earlier one's copies would leave no room to keep partitions."""
     with Rig(1, slots=3, cap=768 * MIB) as rig:
         yield rig.client
 
