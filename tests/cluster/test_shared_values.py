@@ -17,7 +17,7 @@ from tests.cluster.rig import MIB, Rig
 
 @pytest.fixture
 def client():
-    """Each test has its own, as an earlier one's copies would leave no room to keep partitions."""
+    """Each test has its own, as no partition is kept while idle processes fill most of a cap."""
     with Rig(1, slots=3, cap=768 * MIB) as rig:
         yield rig.client
 

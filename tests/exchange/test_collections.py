@@ -167,7 +167,14 @@ def test_a_rechunk_of_any_shape(seed):
     new = tuple(widths(length, *each) for length, each in zip(shape, counts[::-1], strict=True))
     if seed % 3 == 0:
         old, new = new, old
-    assert meetings(check(lambda: da.from_array(data, old, asarray=False).rechunk(new), same_block))
+
+    def build(**options):
+        return lambda: da.from_array(data, old, asarray=False).rechunk(new, **options)
+
+    graph = check(build(), same_block)
+    if np.ma.isMaskedArray(data):  # it takes Dask's steps, which here are too narrow to exchange
+        graph = check(build(threshold=10**6), same_block)
+    assert meetings(graph)
 
 
 def test_blocks_that_need_not_meet_are_in_separate_exchanges():

@@ -34,13 +34,15 @@ def test_only_the_calls_that_rely_on_a_change_are_refused(client, library):
 def test_every_change_of_ours_bears_a_library_that_has_none_of_its_names(monkeypatch):
     assert Client and {"dask", "dask.array.core", "distributed", "xarray"} <= set(imports._changes)
     ours = {name: each for name, each in imports._changes.items() if "slackwater" not in name}
+    only_awaited = {"pandas", "pyarrow.dataset", "pyarrow.parquet"}  # none of their names is used
     for name, changes in ours.items():
         monkeypatch.setattr(imports, "_changes", {})
         monkeypatch.setattr(imports, "_misfits", {})
         monkeypatch.setitem(sys.modules, name, ModuleType(name))
         for change, needed_by in changes.items():
             imports.after_import(name, change, needed_by)
-        assert [name.partition(".")[0] in each for each in imports._misfits.values()] == [True]
+        named = [name.partition(".")[0] in each for each in imports._misfits.values()]
+        assert named == ([] if name in only_awaited else [True])
         monkeypatch.undo()
 
 

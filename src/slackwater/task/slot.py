@@ -255,7 +255,7 @@ class Slot:
         outcome.tainted |= tainted
         if isinstance(outcome, Result):
             outcome.had_effect = had_effect
-            if had_effect and outcome.data is None:
+            if had_effect and (outcome.data is None or order.repeatable):
                 outcome.own_files = self._effects.own_files()
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:

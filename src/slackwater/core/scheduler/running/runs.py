@@ -41,7 +41,8 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
     may_have_finished = task.made or cluster.begun.get(task.key) == Begun.RESUMED
     if may_have_finished and not options.repeatable:
-        own_files = task.own_files + (BUILT_ON if task.is_built_on else b"")
+        lent = b"".join(dep.task.own_files for dep in task.deps if dep.task.is_repeatable)
+        own_files = task.own_files + lent + (BUILT_ON if task.is_built_on else b"")
         fields += [True, True, cluster.progress.get(task.key, b""), own_files]
     return list(map(encode, fields))
 
