@@ -96,6 +96,7 @@ since. [The docs](../README.md#documentation) describe today's product, and
 | [cost-in-a-slot](cost-in-a-slot.md) | Tidying only what a task touched | |
 | [cost-of-an-object](cost-of-an-object.md) | Storing and hashing many small objects | |
 | [what-still-loses](what-still-loses.md) | What still loses to Dask | |
+| [cost-of-the-fixes-for-0-5](cost-of-the-fixes-for-0-5.md) | The main jobs before and after the fixes for 0.5 | |
 | [loaded-values](loaded-values.md) | Keeping partitions, caches and sessions loaded | |
 | [waiting-for-storage](waiting-for-storage.md) | Readers that wait for storage | |
 | [idle-slots](idle-slots.md) | Why slots were idle in TPC-H | Its way of reading Parquet files apart, by the exact one in [same-as-dask](same-as-dask.md) |

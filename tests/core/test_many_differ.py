@@ -9,8 +9,9 @@ from itertools import count
 import pytest
 from core.graph_rig import Rig, sent, state
 
+from slackwater.core.scheduler import chores
 from slackwater.protocol.base import Cause
-from slackwater.protocol.workers import Damaged, Run
+from slackwater.protocol.workers import Damaged, Done, Run
 
 
 def chain(made, sources):
@@ -109,3 +110,17 @@ def test_a_wide_task_does_not_start_again_for_each_input_that_is_replaced():
     rig.pass_time(1)
     assert state(top) == "running"
     assert [run.key for run in sent(other, Run)].count(top.key) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/undoing-is-one-turn.md")
+def test_undoing_is_done_in_slices(monkeypatch):
+    rig = Rig("a", "b")
+    rig.waits = False
+    source = rig.made(on="a", allow_other_workers=True)
+    derived = [rig.made(source, on="b") for _ in range(40)]
+    rig.submit(source, *derived, resources={"LATER": 1})
+    rig.kill("a")
+    rig.pass_time(10)
+    monkeypatch.setattr(chores, "TASKS_AT_ONCE", 4)
+    rig.engine.worker_said(source.task.worker, [Done(source.key, 9, source.size, 99, 0, 0.1)])
+    assert sum(not each.ready for each in derived) <= 8

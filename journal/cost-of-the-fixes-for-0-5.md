@@ -1,0 +1,27 @@
+# What the fixes for 0.5 cost
+
+The preview, `d2af37a9`, and `5beba477` ran in turn, three times each, on one machine of 32 cores
+that ran nothing else:
+
+```sh
+python -m benchmarks.table nightly nightly-4 latency tiny-tasks blocks scoring \
+    --columns slackwater --repeats 1 --seed 2028
+```
+
+| Seconds, in the order of the runs | Preview | With the fixes |
+|---|---|---|
+| The nightly graph on 64 nodes | 15.5, 16.5, 14.9 | 14.5, 17.9, 15.1 |
+| The same on 4 workers of 8 slots | 10.8, 14.8, 13.1 | 11.2, 12.5, 11.8 |
+| 32,768 small blocks | 3.38, 4.84, 3.68 | 3.18, 3.56, 3.16 |
+| Its fullest node, in MiB | 884, 859, 870 | 1,053, 1,132, 1,066 |
+| Scoring with a hot value | 9.67, 12.0, 10.1 | 8.88, 9.47, 8.82 |
+| 100,000 empty tasks | 1.84, 2.27, 2.29 | 1.84, 2.05, 1.82 |
+| One task, in ms | 3.51, 4.95, 4.37 | 4.15, 4.18, 4.07 |
+
+No time is worse beyond the noise. The host was busy in the second round. A node of the job on small
+blocks takes about 200 MiB more, probably because used processes are no longer replaced in order to
+share libraries.
+
+The later commit also has the speed work that followed the preview, so a small cost could be hidden.
+Jobs that relied on [forks of used processes](bugs/forks-of-used-processes-repeat-rows.md) were not
+timed again, nor were writers, or reads with a user's token. Each bug's entry has its own cost.
