@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Generator, Hashable, Iterable
 from concurrent.futures import Future as Reply
 from contextlib import suppress
+from functools import partial
 from typing import Any, ClassVar, Self
 
 import msgspec
@@ -31,13 +32,14 @@ from slackwater.client.outgoing import UNNUMBERED
 from slackwater.client.results import Deadline
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
-from slackwater.protocol.coordination import Item, Outcome, receipt_number
+from slackwater.protocol.coordination import Item, Outcome
 from slackwater.system.liveness import this_process
 from slackwater.task import worker
 from slackwater.task.worker import blocked
 
 BRIEF_SECONDS = 0.5  # a task tells its worker of a longer wait
 ANSWER_SECONDS = 10.0  # past a timeout, for which the scheduler's word on it is awaited
+_UNSENT = -1  # as a receipt's number
 
 
 class HolderSilent(ClusterError):
@@ -77,22 +79,29 @@ class _Shared:
     def __repr__(self) -> str:
         return f"<{type(self).__name__}: {self.name!r}>"
 
-    def _do(self, step: steps.Step, timeout: Timeout = None, *, waits: bool = True) -> _Result:
+    def _do(
+        self,
+        step: steps.Step,
+        timeout: Timeout = None,
+        *,
+        waits: bool = True,
+        result: _Result | None = None,
+    ) -> _Result:
         """If this raises, as at Ctrl-C, whatever the step leased, took or added is put back.
 
         Only a `timeout` limits the wait for a scheduler that is away, whether or not the step
-        `waits` for its turn.
+        `waits` for its turn. A caller that gives the `result` can settle it at any moment.
         """
         client, limit = self.client, seconds(timeout)
         session = client.session
-        request, reply = session.coordinate(step, limit if waits else 0)
-        result = _Result(client, receipt_number(session.number, request))
+        result = result or _Result(client)
         try:
+            note = partial(setattr, result, "receipt")
+            _, reply = session.coordinate(step, limit if waits else 0, note)
             outcome = msgspec.convert(self._answer(reply, limit), Outcome)
             result.done, result.count = outcome.done, outcome.count
             result.values = [revive(item.data, client) for item in outcome.items if item.data]
-            if outcome.tentative:
-                result.went_back = not self._keep(result.receipt)
+            result.went_back = outcome.tentative and not self._keep(result.receipt)
         except BaseException:
             result.settle(undo=self._takes_back)
             raise
@@ -137,9 +146,11 @@ class _Shared:
                 "again, but it is not known whether it had taken effect"
             ) from None
 
-    def _do_until_kept(self, step: steps.Step, timeout: Timeout, waits: bool = True) -> _Result:
+    def _do_until_kept(
+        self, step: steps.Step, timeout: Timeout, waits: bool = True, result: _Result | None = None
+    ) -> _Result:
         deadline = Deadline(seconds(timeout))
-        while (result := self._do(step, deadline.left(), waits=waits)).went_back:
+        while (result := self._do(step, deadline.left(), waits=waits, result=result)).went_back:
             pass
         return result
 
@@ -148,8 +159,8 @@ class _Shared:
 
 
 class _Result:
-    def __init__(self, client: Any, receipt: int) -> None:
-        self.client, self.receipt = client, receipt
+    def __init__(self, client: Any) -> None:
+        self.client, self.receipt = client, _UNSENT
         self.done, self.count = False, 0
         self.values: list[Any] = []
         self.went_back = False  # its values or lease, since this client fell silent meanwhile
@@ -157,6 +168,8 @@ class _Result:
 
     def settle(self, undo: bool, wait: bool = False) -> None:
         """If the session is lost first, the next one's greeting leaves the receipt out."""
+        if self.receipt == _UNSENT:
+            return
         link = self.client.link
         link.session.unsettled.discard(self.receipt)
         link.session.leases.pop(self.receipt, None)
@@ -178,7 +191,7 @@ def release_abandoned() -> None:
 
 
 def _abandon(lease: _Result) -> None:
-    del _held[lease]
+    _held.pop(lease, None)
     lease.settle(undo=True)
 
 
@@ -211,8 +224,10 @@ class _Leased(_Shared):
             raise ValueError("can't specify a timeout for a non-blocking call")
         name = worker.current.name if (task := worker.task) and worker.current else ""
         step = steps.Acquire(self._labels, needed, limit, this_process(self.client.link.host, name))
-        lease = self._do_until_kept(step, timeout, blocking)
-        if lease.done:
+        lease = _Result(self.client)
+        try:
+            if not self._do_until_kept(step, timeout, blocking, lease).done:
+                return False
             lease.in_task = bool(name)
             _held[lease] = threading.current_thread()  # before another thread can release it
             if task and _task_ends not in task.at_end:
@@ -222,10 +237,14 @@ class _Leased(_Shared):
                 return self._acquire(needed, limit, blocking, timeout)
             self._leases.append(lease)
             when_returned(lambda claimed: None if claimed else self._give_up(lease))
-        return lease.done
+        except BaseException:  # Ctrl-C may come between any two of these
+            self._give_up(lease)
+            raise
+        return True
 
     def _give_up(self, lease: _Result) -> None:
-        self._leases.remove(lease)
+        with suppress(ValueError):
+            self._leases.remove(lease)
         _abandon(lease)
 
     def acquire(self) -> bool:
@@ -235,10 +254,18 @@ class _Leased(_Shared):
         found = False
         with suppress(IndexError):
             while True:
-                lease, found = self._leases.popleft(), True
-                if _held.pop(lease, None):  # or else it ended with its task
-                    lease.settle(undo=True, wait=True)
-                    break
+                lease = self._leases[0]  # Ctrl-C could lose the value of a `popleft`
+                try:
+                    self._leases.remove(lease)
+                    found = True
+                    if _held.pop(lease, None):  # or else it ended with its task
+                        lease.settle(undo=True, wait=True)
+                        break
+                except ValueError:
+                    continue  # another thread is releasing that one
+                except BaseException:
+                    self._give_up(lease)
+                    raise
         if not found:
             raise _NotHeld(f"released too often: {self!r} is not held through this object")
         return True

@@ -25,6 +25,7 @@ from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.kits import in_open_blocks
 from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.replies import new_reply
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import Session
 from slackwater.dask_compat.diverting import StandIn
@@ -193,7 +194,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def _outlive_task(self, lease: Lease | None, result: int) -> Reply[None]:
         """The lease keeps it until the scheduler has heard that it is in that task's result."""
-        heard: Reply[None] = Reply()
+        heard: Reply[None] = new_reply()
         if self.session.error is None:
             self.session.send(Contain(UNNUMBERED, result, [self.id]), reply=heard)
         else:  # its client has been closed, so there is nothing left to keep
@@ -238,7 +239,7 @@ def _watching(
     futures: Sequence[Future[Any]], timeout: float | None, until: str
 ) -> Iterator[Reply[None]]:
     """Gives a reply that is set once enough of the futures have ended."""
-    enough: Reply[None] = Reply()
+    enough: Reply[None] = new_reply()
     count = itertools.count(1)
 
     def ended(future: Future[Any]) -> None:

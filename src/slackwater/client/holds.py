@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Container, Hashable, Iterable
 from concurrent.futures import CancelledError
 
 from slackwater.client.errors import as_exception
+from slackwater.client.replies import Condition
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Value
 
@@ -78,7 +79,7 @@ class Holds:
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
         self._being_named: dict[int, Collection[Hashable]] = {}
-        self._named = threading.Condition(self._lock)
+        self._named = Condition(self._lock)
 
     def lease(self, ids: Iterable[int]) -> list[Lease]:
         """Comes before a key is sent, so that news of its end is never missed."""

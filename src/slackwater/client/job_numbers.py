@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future as Reply
 from contextlib import contextmanager
 
+from slackwater.client.replies import new_reply
 from slackwater.protocol.base import Failure
 
 CALLS_GAP_SECONDS = 2.0
@@ -26,7 +27,7 @@ class JobNumbers:
     def new(self) -> Iterator[tuple[int, Reply[Failure]]]:
         """Gives a new job's number, and a reply that is set if any of its tasks fails."""
         number = next(self._numbers)
-        self._failures[number] = Reply()
+        self._failures[number] = new_reply()
         try:
             yield number, self._failures[number]
         finally:

@@ -195,9 +195,15 @@ class Link:
 
     def _wake(self) -> None:
         if not self._woken:
-            self._woken = True
-            with contextlib.suppress(RuntimeError):  # the loop has closed
+            try:
+                self._woken = True
                 self._loop.call_soon_threadsafe(self._flush)
+            except RuntimeError:
+                pass  # the loop has closed
+            except BaseException:  # as at Ctrl-C, after which nothing would ever be sent
+                self._woken = False
+                self._wake()
+                raise
 
     async def _stay_connected(self) -> None:
         self.transfers = Transfers()

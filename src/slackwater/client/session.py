@@ -28,6 +28,7 @@ from slackwater.client.job_numbers import JobNumbers
 from slackwater.client.outgoing import UNNUMBERED, Outgoing, Uploads, pieces, size_of
 from slackwater.client.refusals import Refusals
 from slackwater.client.repeats import Repeats
+from slackwater.client.replies import Condition, new_reply
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
@@ -89,7 +90,7 @@ class Session:
         self._posted: deque[Outgoing | Hold] = deque()
         self.lingering: deque[Hold] = deque()  # dropped, and not yet posted
         self._numbering = threading.Lock()
-        self._room = threading.Condition()
+        self._room = Condition()
         self._unacknowledged_bytes = 0
         self._stall = ""  # why the scheduler can acknowledge nothing, while it can't
         self._numbers = itertools.count(1)
@@ -136,7 +137,7 @@ class Session:
         self._post(Outgoing(change, size, reply, uploads))
 
     def commit(self, change: Change, uploads: Uploads = ()) -> None:
-        reply: Reply[None] = Reply()
+        reply: Reply[None] = new_reply()
         self.send(change, uploads, reply)
         reply.result()
 
@@ -168,7 +169,7 @@ class Session:
 
     def pose(self, verb: str, arguments: dict[str, Any]) -> Reply[Any]:
         question = Ask(next(self._numbers), verb, arguments)
-        reply: Reply[Any] = Reply()
+        reply: Reply[Any] = new_reply()
         self._post(Outgoing(question, size_of(question), reply))
         return reply
 
@@ -179,10 +180,14 @@ class Session:
         except TimeoutError:
             raise TimeoutError(f"the scheduler did not answer {verb!r} in {timeout} s") from None
 
-    def coordinate(self, step: Step, seconds: float | None) -> tuple[int, Reply[Any]]:
+    def coordinate(
+        self, step: Step, seconds: float | None, note: Callable[[int], object] = lambda _: None
+    ) -> tuple[int, Reply[Any]]:
+        """`note` is given the receipt's number before anything is sent."""
         request = Coordinate(next(self._numbers), step, seconds)
-        self.unsettled.add(receipt_number(self.number, request.request))
-        reply: Reply[Any] = Reply()
+        note(receipt := receipt_number(self.number, request.request))
+        self.unsettled.add(receipt)
+        reply: Reply[Any] = new_reply()
         deadline = None if seconds is None else time.monotonic() + seconds
         self._post(Outgoing(request, size_of(request), reply, deadline=deadline))
         return request.request, reply
@@ -194,7 +199,7 @@ class Session:
 
     def collect(self, ids: list[int], fetched: int) -> tuple[int, Reply[Collected]]:
         request = Collect(next(self._numbers), ids, fetched)
-        reply: Reply[Collected] = Reply()
+        reply: Reply[Collected] = new_reply()
         self._post(Outgoing(request, size_of(request), reply))
         return request.request, reply
 

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import CancelledError
@@ -17,6 +16,7 @@ from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
 from slackwater.client.outgoing import UNNUMBERED, pieces
+from slackwater.client.replies import Condition
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import Session
 from slackwater.config.limits import MIB
@@ -81,7 +81,7 @@ class as_completed:
         self.with_results = with_results
         self.raise_errors = raise_errors
         self._deadline = Deadline(seconds(timeout))
-        self._changed = threading.Condition()
+        self._changed = Condition()
         self._ready: deque[Future[Any]] = deque()
         self._pending = 0
         self._fetched: dict[int, Any] = {}  # results that came along with an earlier one

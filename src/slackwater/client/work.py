@@ -25,6 +25,7 @@ from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.outgoing import UNNUMBERED, pieces
+from slackwater.client.replies import new_reply
 from slackwater.client.results import collect
 from slackwater.client.session import Session
 from slackwater.client.spans import checked_name, span_name
@@ -138,7 +139,7 @@ class Job:
         size = sum([value.size for _, value in batch.uploads])
         if size > self.may_copy:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
-            self._uploading.append((Reply(), size))
+            self._uploading.append((new_reply(), size))
             session.send(submit, batch.uploads, self._uploading[-1][0])
         else:
             self.may_copy -= size

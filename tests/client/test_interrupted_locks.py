@@ -1,0 +1,56 @@
+"""Wherever Ctrl-C lands in a lock's own code, the lock is free, or `release()` frees it."""
+
+import contextlib
+import itertools
+import sys
+
+import pytest
+
+from slackwater import Client, Lock
+from slackwater.client.replies import new_reply
+from slackwater.system.collector import collector_paused
+
+
+@contextlib.contextmanager
+def interrupt_at(number, modules="slackwater.client"):
+    """Python handles a signal as a function begins, and as a built-in one returns."""
+    points = itertools.count()
+
+    def watch(frame, event, _):
+        caller = {"call": frame.f_back, "c_return": frame}.get(event)
+        is_ours = caller and caller.f_globals["__name__"].startswith(modules)
+        if is_ours and next(points) == number:
+            raise KeyboardInterrupt
+
+    sys.setprofile(watch)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize("method", ["acquire", "release"])
+def test_an_interrupt_strands_no_lease(cluster, method):
+    with Client(cluster) as client:
+        for number in itertools.count():
+            lock = Lock(client=client)
+            assert method == "acquire" or lock.acquire()
+            with contextlib.suppress(KeyboardInterrupt), collector_paused(), interrupt_at(number):
+                getattr(lock, method)()
+                break
+            with contextlib.suppress(RuntimeError):
+                lock.release()
+            assert lock.acquire(timeout=20), number
+            lock.release()
+    assert number > 10
+
+
+def test_an_interrupt_leaves_no_reply_locked():
+    for number in itertools.count():
+        (reply := new_reply()).set_result(1)
+        interrupt = interrupt_at(number, ("concurrent", "threading"))
+        with contextlib.suppress(KeyboardInterrupt), collector_paused(), interrupt:
+            reply.result()
+            break
+        assert not reply._condition._is_owned(), number
+    assert number
