@@ -5,9 +5,11 @@ import pickle
 import dask
 import dask.array as da
 import numpy as np
+import pandas as pd
 import pytest
 
 from slackwater import program
+from slackwater.graph import encoding
 from slackwater.serialization import deserialize, serialize
 
 
@@ -53,3 +55,21 @@ def test_a_task_of_a_release_stores_views_as_that_did():
             assert deserialize(memoryview(serialize(view).tobytes())).flags.c_contiguous
     finally:
         program.unload()
+
+
+def test_a_task_of_a_release_hands_on_arrays_and_frames_as_that_did():
+    whole, frame = np.arange(9.0), pd.DataFrame({"a": [1]})
+    frame.source = "a file"
+    program.load(pickle.dumps([("old", (), None)]))
+    try:
+        stored = serialize((whole, whole[:3], frame)).tobytes()
+    finally:
+        program.unload()
+    whole, part, frame = deserialize(memoryview(stored))
+    assert not np.shares_memory(whole, part) and not hasattr(frame, "source")
+
+
+def test_a_view_keeps_its_gaps_among_very_many_inputs(client, monkeypatch):
+    monkeypatch.setattr(encoding, "MOST_UNPACKED", 3)
+    views = client.map(lambda at: np.full((5, 5), at)[:, :2], range(5))
+    assert not client.submit(lambda *all: any(each.flags.forc for each in all), *views).result()

@@ -194,9 +194,7 @@ class Encoder:
             name, deps = f"{steps[-1][0]}-inputs-{start}", inputs[start : start + PACK_INPUTS]
             step = name, range(len(deps)), (LIST, *[(INPUT, at) for at in range(len(deps))])
             scope.take(key := self.filler.reserve(1))
-            self.filler.add(
-                TaskSpec(key, name, index, deps, pickle.dumps([step], 5), 1, 0, options)
-            )
+            self.filler.add(TaskSpec(key, name, index, deps, self._payload([step]), 1, 0, options))
         packed: list[EncodedStep] = []
         for name, positions, expression in steps:
             packs = tuple(dict.fromkeys(at // PACK_INPUTS for at in positions))

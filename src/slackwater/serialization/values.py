@@ -167,7 +167,8 @@ def _dump_whole(value: Any, start: Callable[[], _Storing]) -> _Storing:
         (output := start()).hosts = hosts
         return output
 
-    output = dump(value, start, True)
+    if not (output := dump(value, start, True)).mends_pickles:
+        return output
     arrays = [each for each in output.met_arrays if id(each) not in output.owners.arrays]
     return dump(value, again, True) if (hosts := overlaps.hosts_of(arrays)) else output
 
@@ -425,7 +426,8 @@ class _Storing(Output):
         self.names_nans = not self._is_former
         self._is_first = self._is_former and in_first_way.get()
         self._arrays: dict[int, list[memoryview]] = {}  # by the id of the buffer that stands in
-        self.mends_pickles = not is_of_a_release()  # see `attributes` and `owners`
+        # See `attributes`, `overlaps` and `owners`.
+        self.mends_pickles = not (is_of_a_release() or views.keeps_fewer.get())
         self.owners = owners.Owners()
         self.met_arrays: list[Any] = []
         self.hosts: list[overlaps.Host] = []

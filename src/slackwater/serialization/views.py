@@ -19,7 +19,8 @@ from typing import Any, NamedTuple
 from slackwater.serialization.canonical import Call
 
 # Set for a task from state folders 1 to 5. They have the checksums of results whose views of
-# integers lost their gaps, and whose broadcasts of one float were loaded dense.
+# integers lost their gaps, whose broadcasts of one float were loaded dense, and whose arrays lost
+# their attributes and the memory that they shared; and of all that was computed from those.
 keeps_fewer = ContextVar("keeps_fewer", default=False)
 
 
