@@ -10,7 +10,7 @@ Status: fixed
 - **Fix:** In a client, a load sets only what a task has changed. Where the loaded value holds a
   copy of one of the class's objects, it is given the original. Descriptors and scalars such as
   `__version__` have versions.
-- **Cost:** A fetch of such a class's instance walks the value once. An object that only a set of
-  the class holds comes back as a copy.
+- **Cost:** A fetch of such a class's instance walks the value once. For copies that can't be
+  replaced, see `fetched-constant-is-a-copy.md`.
 - **Test:** `tests/serialization/test_script_classes.py`, "a fetch leaves a class tied to the
   script's objects" and "a fetch undoes no setting"

@@ -1,6 +1,6 @@
 # Ties may differ from one machine's after a frame with Arrow text is persisted
 
-Status: stated limit
+Status: open
 
 - **Found by:** a comparison with Dask, while fixing `ties-differ-after-second-persist.md`
 - **Showed as:** A sort orders equal keys otherwise, if a persisted partition's text is a slice, as
@@ -10,5 +10,7 @@ Status: stated limit
 - **Fix:** None that keeps the cap. Each slice would have to travel with its whole column, and an
   exchange would have to keep each of Dask's pieces as a chunk.
   One machine has no one answer: with Dask's defaults, six runs of this sort gave five or six orders of ties, in each of four processes.
+  The synchronous scheduler with `shuffle_method="tasks"` does give one order, and the cluster's is another.
 - **Cost:** none
-- **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`
+- **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`,
+  and `test_with_persisted_text_ties_come_as_from_one_thread`, which is expected to fail

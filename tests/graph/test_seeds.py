@@ -168,3 +168,11 @@ def test_futures_with_one_key_stay_apart(client):
     first, second = (client.scatter({"same": value})["same"] for value in (1, 2))
     assert client.gather([client.submit(abs, first), client.submit(abs, second)]) == [1, 2]
     assert (dask.delayed(first) - dask.delayed(second)).compute(scheduler=client.get) == -1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ties-differ-with-persisted-text")
+def test_with_persisted_text_ties_come_as_from_one_thread(client):
+    table = jobs.TABLE.assign(text=jobs.TABLE.k.astype("string[pyarrow]"))
+    expected, runs = in_both_ways(client, lambda: dd.from_pandas(table, 4).persist())
+    is_same = runs[0] == expected  # pytest would take long to show the difference
+    assert is_same

@@ -632,6 +632,41 @@ assert Unit.known == {unit, later}
     run(cluster, script)
 
 
+HOLDERS = {  # how a task wraps a constant, how to get it back, and whether the class is untouched
+    "a deque": ("collections.deque([State.ON], 3)", "got[0]", True),
+    "an array": ("np.array([[State.ON, None]] * 2).T", "got[0, 1]", True),
+    "a frame": ("pd.DataFrame({'state': [State.ON]})", "got.state[0]", True),
+    "a list with its enum": ("[State.ON, State.ON.level]", "got[0]", True),
+    "an error": ("ValueError(State.ON)", "got.args[0]", False),
+    "a partial": ("functools.partial(id, State.ON)", "got.args[0]", False),
+    "a list with its method": ("[State.ON, State.ON.look]", "got[0]", False),
+    "a bound method": ("State.ON.look", "got()", False),
+    "a list with a set's member": (
+        "[State.ON, *State.rare]",
+        "got[got[1] not in State.rare]",
+        False,
+    ),
+}
+
+
+@pytest.mark.parametrize("case", HOLDERS)
+def test_a_fetched_constant_is_the_one_that_its_class_has(cluster, case):
+    wrapped, unwrapped, is_untouched = HOLDERS[case]
+    script = f"""
+import enum, numpy as np, pandas as pd
+SETTINGS = dict(rate=1)
+class State:
+    settings = SETTINGS
+    def look(self): return self
+State.ON = first = State()
+State.all, State.rare, first.level = [first], set([State()]), enum.Enum("Level", "LOW").LOW
+got = client.submit(lambda: {wrapped}).result()
+assert {unwrapped} is State.ON is State.all[0] and State.settings is SETTINGS
+assert State.ON is first or not {is_untouched}
+"""
+    run(cluster, script)
+
+
 TALLIES = {
     "a count": ("0", "Node.seen += 1", "3"),
     "a sum": ("0.0", "Node.seen = Node.seen + item + 1", "6"),
@@ -863,6 +898,13 @@ assert client.submit(lambda model: model.look(), earlier).result() == helper() !
 
 
 OPEN = {
+    "some-shared-values-still-part": """
+SETTINGS = {}
+class Model:
+    settings = SETTINGS
+    def __init__(self): self.size = functools.partial(len, self.settings)
+assert client.submit(Model).result().settings is SETTINGS
+""",
     "cleared-class-cache-comes-back": """
 class Model:
     cache = {}

@@ -205,13 +205,13 @@ class Arrival:
     def _loaded(self) -> Parts:
         return Parts(self.kind, self._attributes)
 
-    def unchanged(self) -> Iterator[tuple[Any, Any]]:
-        """The parts that are alike on both sides, each with its loaded copy."""
+    def unchanged(self) -> Iterator[tuple[str, registries.Pair]]:
+        """By name, the parts that are alike on both sides, each with its loaded copy."""
         for name, own in self._present.values.items() if self._present else ():
             one, other = (each.get(name, NEVER) for each in (self._own, self._stamp))
             is_alike = one._replace(digest=None) == other._replace(digest=None)
             if is_alike and name in self._loaded.values:
-                yield own, self._loaded.values[name]
+                yield name, (own, self._loaded.values[name])
 
     def needs_copies(self) -> bool:
         """A task has changed a global in a way that the script's own can't follow."""
@@ -347,7 +347,9 @@ def settle(arrivals: list[Arrival], value: Any) -> Any:
     """Gives `value`. In a client, also sees to the objects that it shares with what is not set."""
     roots = [value, *[each.others for each in arrivals]]
     if is_client():
-        registries.with_originals(roots, [pair for each in arrivals for pair in each.unchanged()])
+        pairs = (pair for each in arrivals for _, pair in each.unchanged())
+        if not registries.with_originals(roots, pairs):
+            _set_shared_copies(arrivals, roots)
         _settle_methods(arrivals, roots)
         _settle_data(arrivals, roots)
     for each in arrivals:
@@ -358,6 +360,23 @@ def settle(arrivals: list[Arrival], value: Any) -> Any:
     for each in arrivals:
         each.finish()
     return roots[0]
+
+
+def _set_shared_copies(arrivals: list[Arrival], roots: list[Any]) -> None:
+    """Sets the attributes whose objects the value holds as copies, so that the two still agree."""
+    loaded = list(contents.within(roots))  # some last only as long as this does
+    held = set(map(id, loaded))
+    left = {
+        (one, name): registries.copied_in([pair])
+        for one in arrivals
+        for name, pair in one.unchanged()
+        if name in one.unset
+    }
+    while shared := [place for place, ids in left.items() if not held.isdisjoint(ids)]:
+        for one, name in shared:
+            held |= left.pop((one, name))
+            one.others.append(copy := one.unset.pop(name))
+            type.__setattr__(one.kind, name, copy)
 
 
 def _follow_script(arrivals: list[Arrival], roots: list[Any]) -> None:

@@ -5,14 +5,17 @@ from __future__ import annotations
 import copyreg
 import gc
 import operator
+import sys
 import weakref
-from collections import OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections import OrderedDict, deque
+from collections.abc import Callable, Container, Iterable, Iterator
 from types import CellType, CodeType
 from typing import Any, NamedTuple
 
 from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
+
+Pair = tuple[Any, Any]  # an original, and its loaded copy
 
 
 class Entry(NamedTuple):
@@ -52,50 +55,77 @@ def adopt(shared: list[Entry], data: list[Any]) -> None:
                 registry[key] = copy
 
 
-def with_originals(roots: list[Any], pairs: Iterable[tuple[Any, Any]]) -> None:
+def with_originals(roots: list[Any], pairs: Iterable[Pair]) -> bool:
     """Has the loaded `roots` hold the objects of each pair's original in place of its copy's.
 
-    But not if they hold one whose original is unknown, such as a set's member.
+    False if they keep the copies: they hold one whose original is unknown, such as a set's member,
+    or hold one where it can't be replaced, as a bound method does.
     """
-    if not (originals := _originals(pairs)):
-        return
-    loaded = {id(each): each for each in contents.within([roots], originals) if _can_change(each)}
-    copies = [loaded[each] for each in originals.keys() & loaded.keys()]
-    held = (each() if isinstance(each, weakref.ref) else each for each in contents.within(copies))
-    inside = set(map(id, held)) - originals.keys()
-    if not copies or not inside.isdisjoint(loaded):
-        return
+    twins, unpaired = _paired(pairs)
+    if not (twins or unpaired):
+        return True
+    loaded = _changeable(roots, twins)
+    held = [twins[each] for each in twins.keys() & loaded.keys()]
+    if not loaded.keys().isdisjoint(copied_in(held + unpaired) - twins.keys()):
+        return False
+    if not held:
+        return True
+    holders = [roots, *(each for number, each in loaded.items() if number not in twins)]
+    _swap(holders, {number: own for number, (own, _) in twins.items()})
+    copies = {id(own): copy for own, copy in held}
+    if twins.keys().isdisjoint(_changeable(roots, copies)):
+        return True
+    _swap(holders, copies)
+    return False
+
+
+def copied_in(pairs: list[Pair]) -> set[int]:
+    """The ids of the copies' objects, but for those that the originals have too, such as enums."""
+    found = _changeable([copy for _, copy in pairs]).values()
+    ids = {id(each() if isinstance(each, weakref.ref) else each) for each in found}
+    return ids - _changeable([own for own, _ in pairs]).keys()
+
+
+def _changeable(roots: list[Any], closed: Container[int] = ()) -> dict[int, Any]:
+    return {id(each): each for each in contents.within(roots, closed) if _can_change(each)}
+
+
+def _swap(holders: list[Any], others: dict[int, Any]) -> None:
+    """Replaces each object that they hold, if `others` has one for its id."""
 
     def swapped(value: Any) -> Any:
-        if id(value) not in originals and isinstance(value, tuple | frozenset):
-            originals[id(value)] = value
+        if id(value) not in others and isinstance(value, tuple | frozenset):
+            others[id(value)] = value
+            replaced.append(value)
             if _differ(items := list(map(swapped, value)), value):
                 base: Any = tuple if isinstance(value, tuple) else frozenset
-                originals[id(value)] = made = base.__new__(type(value), items)
+                others[id(value)] = made = base.__new__(type(value), items)
                 getattr(made, "__dict__", {}).update(getattr(value, "__dict__", {}))
-        return originals.get(id(value), value)
+        return others.get(id(value), value)
 
-    for holder in loaded.values():
-        if id(holder) not in originals:
-            _swap_in(holder, swapped)
+    replaced: list[Any] = []  # so that no new tuple gets the id of an old one
+    for holder in holders:
+        _swap_in(holder, swapped)
 
 
-def _originals(pairs: Iterable[tuple[Any, Any]]) -> dict[int, Any]:
-    """By their copies' ids."""
-    found, stack = dict[int, Any](), list(pairs)
+def _paired(pairs: Iterable[Pair]) -> tuple[dict[int, Pair], list[Pair]]:
+    """The objects in them, by their copies' ids, and the sets whose members can't be paired."""
+    found, unpaired, stack = dict[int, Pair](), list[Pair](), list(pairs)
     while stack:
-        own, copy = stack.pop()
+        own, copy = pair = stack.pop()
         if own is copy or type(own) is not type(copy) or id(copy) in found:
             continue
         if _can_change(copy):
-            found[id(copy)] = own
+            found[id(copy)] = pair
         if isinstance(own, dict) and len(own) == len(copy):
             stack += zip([*own, *own.values()], [*copy, *copy.values()], strict=True)
-        elif isinstance(own, list | tuple) and len(own) == len(copy):
+        elif isinstance(own, list | tuple | deque) and len(own) == len(copy):
             stack += zip(own, copy, strict=True)
+        elif isinstance(own, set | frozenset) and not SCALARS.issuperset(map(type, copy)):
+            unpaired.append(pair)
         elif id(copy) in found and not contents.is_opaque(copy):
             stack.append((vars(own), vars(copy)))
-    return found
+    return found, unpaired
 
 
 def _can_change(value: Any) -> bool:
@@ -107,6 +137,11 @@ def _differ(new: Iterable[Any], old: Iterable[Any]) -> bool:
 
 
 def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
+    numpy = sys.modules.get("numpy")
+    if numpy and type(holder) is numpy.ndarray and holder.dtype == object:
+        for at, item in enumerate(holder.flat if holder.flags.writeable else ()):
+            if (other := swapped(item)) is not item:
+                holder[numpy.unravel_index(at, holder.shape)] = other
     if not _differ(map(swapped, held := gc.get_referents(holder)), held):
         return
     if isinstance(holder, dict):
@@ -117,6 +152,8 @@ def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
     elif isinstance(holder, list | set):
         base, items = list if isinstance(holder, list) else set, list(map(swapped, holder))
         base.__init__(holder, items)
+    elif isinstance(holder, deque):
+        deque.__init__(holder, list(map(swapped, holder)), holder.maxlen)
     elif type(holder) is CellType:
         holder.cell_contents = swapped(holder.cell_contents)
     if type(holder).__dictoffset__:

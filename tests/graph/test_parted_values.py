@@ -1,0 +1,78 @@
+"""What still differs from one machine: journal/bugs/some-shared-values-still-part.md."""
+
+from types import SimpleNamespace
+
+import dask
+import dask.array as da
+import dask.bag as db
+import numpy as np
+import pytest
+from dask import delayed
+
+from slackwater import LimitExceeded
+
+
+def stored(make, look):
+    return delayed(look)(delayed(make)(np.arange(100_000.0)).persist()).compute()
+
+
+def views_with_gaps():
+    return stored(lambda whole: (whole[::2], whole[::4]), lambda pair: np.shares_memory(*pair))
+
+
+def view_beside_odd_bytes():
+    return stored(lambda whole: (whole.view("B")[3:], whole[1:]), lambda two: two[1].flags.aligned)
+
+
+def view_as_another_argument():
+    whole = np.arange(9.0)
+    return delayed(lambda one, other: np.shares_memory(one, other))(whole, whole[:3]).compute()
+
+
+def persisted_transpose():
+    matrix = da.random.default_rng(0).random((500, 20), chunks=-1)
+    matrix, transpose = dask.persist(matrix, matrix.T)
+    return (transpose @ matrix).compute().tobytes()
+
+
+def keyword_of_a_block():
+    def look(block, one, other):
+        return block * 0 + (one.items is other.items)
+
+    one, other = SimpleNamespace(items=(items := [])), SimpleNamespace(items=items, more=1)
+    return da.arange(4, chunks=2).map_blocks(look, one, other=other, dtype=int).sum().compute()
+
+
+def generators_in_a_bag():
+    def scaled(items, factor=2):
+        for item in items:
+            yield (item * factor for _ in range(2))
+
+    whole = db.range(6, npartitions=2).map_partitions(scaled).repartition(npartitions=1)
+    return whole.map(list).compute()
+
+
+JOBS = views_with_gaps, view_beside_odd_bytes, view_as_another_argument, keyword_of_a_block
+
+
+def known(job, strict=True):
+    raises = AssertionError, LimitExceeded
+    return pytest.param(job, marks=pytest.mark.xfail(strict=strict, raises=raises, reason="open"))
+
+
+# The last two depend on the BLAS, and on where their tasks run.
+@pytest.mark.parametrize(
+    "job", [*map(known, JOBS), known(persisted_transpose, False), known(generators_in_a_bag, False)]
+)
+def test_a_job_has_one_machines_answer(client, job):
+    with client.as_current():
+        with dask.config.set(scheduler="sync"):
+            expected = job()
+        assert job() == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
+def test_an_argument_that_holds_a_future_shares_its_other_objects(client):
+    station = SimpleNamespace()
+    network = [station, client.submit(abs, -1)]
+    assert client.submit(lambda all, one: all[0] is one, network, station).result()
