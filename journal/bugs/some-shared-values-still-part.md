@@ -11,6 +11,8 @@ Status: open
   - a class's attribute and the script's other name for it, once a fetched partial, error or bound
     method has held it.
 
+  A class's constant in a raised error is a copy. A rechunk of masked blocks under a `meta` that is
+  not masked keeps other empty masks than Dask's.
   A bag's items that are generators over their partition's variables stay in their process, so a
   task that needs those of two workers raises `LimitExceeded`.
 - **Cause:** They are pickled apart, or share no buffer without gaps. A shared buffer starts at its

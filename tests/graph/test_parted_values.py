@@ -43,6 +43,13 @@ def keyword_of_a_block():
     return da.arange(4, chunks=2).map_blocks(look, one, other=other, dtype=int).sum().compute()
 
 
+def masks_under_a_plain_meta():
+    data = np.ma.masked_greater(np.random.default_rng(0).random((60, 60)), 0.999)
+    rows = da.from_array(data, (2, 60), asarray=False)
+    columns = da.Array(rows.dask, rows.name, rows.chunks, float).rechunk((60, 2))
+    return [each.mask.shape for each in dask.compute(*columns.to_delayed().flat)]
+
+
 def generators_in_a_bag():
     def scaled(items, factor=2):
         for item in items:
@@ -52,7 +59,13 @@ def generators_in_a_bag():
     return whole.map(list).compute()
 
 
-JOBS = views_with_gaps, view_beside_odd_bytes, view_as_another_argument, keyword_of_a_block
+JOBS = (
+    views_with_gaps,
+    view_beside_odd_bytes,
+    view_as_another_argument,
+    keyword_of_a_block,
+    masks_under_a_plain_meta,
+)
 
 
 def known(job, strict=True):

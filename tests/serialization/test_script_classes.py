@@ -898,6 +898,12 @@ assert client.submit(lambda model: model.look(), earlier).result() == helper() !
 
 
 OPEN = {
+    "some-shared-values-still-part, in a raised error": """
+class State: pass
+State.ON = State()
+def fail(): raise ValueError(State.ON)
+assert client.submit(fail).exception().args[0] is State.ON
+""",
     "some-shared-values-still-part": """
 SETTINGS = {}
 class Model:
