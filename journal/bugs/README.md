@@ -6,22 +6,33 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
-- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
-- [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
+- [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
-- [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
-- [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
-- [A worker's brief reconnection can still end a gang, rarely](reconnection-rarely-ends-a-gang.md)
-- [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
-- [A script's output can be empty after a full state disk](script-output-is-lost-after-a-full-disk.md)
-- [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
-- [Tasks that finish while the state disk is full silently run again](unrecorded-finishes-run-again.md)
+- [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
+- [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
+- [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
+- [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
+- [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
+- [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
+- [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
+- [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
+- [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
+- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
+- [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
+- [Training opens ports on every address](training-opens-ports-with-no-token.md)
+- [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
+- [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
+- [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
+- [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
+- [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
+- [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
+- [Some of the dashboard's reports are untrue](untrue-reports.md)
 
 ## Stated limits
 
@@ -31,12 +42,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script that ends while its worker is cut off counts as lost](cut-off-script-that-ended-is-lost.md)
 - [An early teardown undoes what is not a file, while other processes use it](early-teardown-undoes-shared-work.md)
 - [A run on a frozen node keeps its locks, so the second run fails](frozen-node-keeps-its-locks.md)
-- [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [Code that needs no total can't read a class's tally](harmless-read-of-a-tally-raises.md)
 - [A returned text file that is open for reading and writing can't be made again](lost-text-file-diverges.md)
 - [A stored set of a user's own objects may iterate in another order than on one machine](set-of-instances-changes-order.md)
 - [Ties may differ from this process's Dask if steps that branch lie between two `persist` calls](ties-differ-after-fused-steps.md)
-- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [A lost result that can't be pickled fails its tasks, once something made from it has been delivered](unpicklable-input-diverges.md)
 - [A task can't take results that can't be pickled from two processes](unpicklable-results-cannot-meet.md)
 - [An object in its own set, or a class whose base requires a keyword, fails to load](value-fails-to-load.md)
@@ -45,6 +54,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 
 - [A teardown without rows, or one that moves or deletes objects, wipes another's rows](a-teardown-without-rows-wipes-a-key.md)
 - [`release` leaves a lock held, if an earlier task ended while holding it through the same object](abandoned-lease-is-released-again.md)
+- [An abandoned job's writer replaced the next job's file](abandoned-writer-overwrites-the-next.md)
 - [A result was given up after 30 s though its holder came back](absent-result-is-given-up.md)
 - [A scheduler that is away for 20 s makes healthy tasks return wrong totals, or repeat rows](absent-scheduler-spoils-tasks.md)
 - [With a store, one small published result keeps `adapt` from reaching zero](adapt-keeps-a-worker-for-a-published-mean.md)
@@ -53,8 +63,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
 - [On Python 3.14, a script's annotated class came back with copies of its globals](annotated-classes-lose-their-globals-on-3-14.md)
+- [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
 - [Each task's copy of an argument deletes its files](argument-copies-delete-its-files.md)
+- [One call's arguments were copied apart](arguments-are-copied-apart.md)
 - [Arrays that tasks add to a file of set-up are overwritten, once a task has read it or sought in it](arrays-after-a-read-are-overwritten.md)
 - [Parquet with an Arrow filesystem object takes a relative path from the worker's folder](arrow-filesystem-reads-workers-folder.md)
 - [An Arrow table that one task destroyed crashed the next](arrow-self-destruct-crashes-next-task.md)
@@ -72,6 +84,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A bag's items were copied at the moment when they were yielded](bag-items-are-deep-copied.md)
 - [A bag's reduction whose last step yields can't be fetched](bag-reduction-cannot-be-an-iterator.md)
 - [Partitions from `Bag.to_delayed()` could not leave their process](bag-to-delayed-is-not-listed.md)
+- [A bag's groups arrived empty](bags-groups-arrive-empty.md)
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
@@ -81,6 +94,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
+- [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
@@ -99,6 +113,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
 - [A cancelled run committed half an object, through a future that was cancelled with it](cancelled-future-unwinds-a-stopped-run.md)
+- [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
@@ -110,31 +125,40 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
+- [One thread's `compute` diverted the others to its cluster](compute-diverts-other-threads.md)
 - [A `TemporaryDirectory` that `compute` returns is already deleted](computed-folder-is-deleted.md)
+- [Constant blocks and views of integers gave other last digits](constant-and-integer-views-are-stored-dense.md)
 - [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
+- [Ctrl-C left a lock held, and `release()` did not free it](ctrl-c-leaves-a-lock-held.md)
 - [A scheduler that was cut off calls a healthy lock holder silent](cut-off-scheduler-blames-lock-holder.md)
 - [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
+- [A cut-off worker fails a job that fits the cluster](cut-off-worker-fails-a-job-as-full.md)
 - [A cut-off worker's stale task truncated a finished file](cut-off-writer-truncates-csv.md)
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
 - [A damaged row of the history stopped a crashed scheduler's start](damaged-history-stops-a-start.md)
+- [A damaged literal waits minutes for its repair](damaged-literal-waits-for-its-repair.md)
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
+- [A script's dataclass had no required fields in tasks](dataclass-loses-missing.md)
+- [A dataset stays failed after its team's workers return](dataset-fails-while-its-team-is-away.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
+- [A task runs again after its result was delivered](delivered-task-runs-again.md)
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [No one could stop a second run whose client had gone](deserted-second-run-cannot-be-cancelled.md)
 - [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
+- [An earlier task's signal handler let SIGTERM cut a later task's output](earlier-handler-lets-a-signal-cut-output.md)
 - [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
 - [`nodes` with no name, started before its last start has exited, strands that one's results](early-nodes-strands-spill.md)
 - [A worker that starts before its predecessor has exited never opens its spill file](early-successor-strands-spill.md)
@@ -142,10 +166,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Some plugins are torn down with a task process, while others use their files](early-teardown-of-what-cannot-wait.md)
 - [An early teardown still finds what it has removed](early-teardown-sees-what-it-removed.md)
 - [A task misses an edit to a class's large table](edit-to-large-class-data-is-missed.md)
+- [An edited function did not reach tasks](edited-function-misses-tasks.md)
 - [A task's edit of a large container never reaches the worker's teardown](edits-in-a-large-container-are-lost.md)
 - [An edit deep in a large object that a teardown only closes is lost](edits-that-closing-would-save-are-lost.md)
 - [After etcd is restored, a leader's empty folder hides a standby that joined late](empty-folder-hides-later-standby.md)
 - [A fault run excused an empty frame that was made again in other bytes](empty-frame-diverges.md)
+- [A single CSV lacked its byte order mark](empty-partition-loses-byte-order-mark.md)
 - [An empty standby could found the cluster, ahead of the folder with the data](empty-standby-founds-cluster.md)
 - [After a scheduler's restart, a lost result waits for a silent worker that never had any](empty-worker-is-awaited-after-restart.md)
 - [A lock did not pass on when the task that held it ended in a tile](ended-member-keeps-lock.md)
@@ -155,14 +181,22 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
+- [An outage of etcd deletes scripts' stored output](etcd-outage-deletes-output.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
 - [One failed future makes `as_completed` drop the other results of its batch](failed-future-loses-its-batch.md)
+- [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
+- [A failed write to the store is never tried again](failed-write-to-the-store.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
+- [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
+- [A fenced run still removed or overwrote finished output](fenced-run-still-harms-output.md)
+- [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
+- [A fetched constant was not the one that its class has](fetched-constant-is-a-copy.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
 - [A table that each task fills on first use can't be read](filled-table-is-taken-for-a-tally.md)
@@ -170,10 +204,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
+- [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
+- [`--follow` shows output and ends that are not on record](follow-tells-an-unrecorded-end.md)
 - [A test of forks hung now and then](fork-test-hangs.md)
+- [A forked child's client hung](forked-client-hangs.md)
+- [Forks of a used process repeated rows, and overwrote each other's files](forks-of-used-processes-repeat-rows.md)
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
+- [Tasks imported an older module than their script or their latest upload](four-places-order-the-import-path.md)
 - [A task that fits is refused now and then, for heap that it had freed](free-heap-refuses-a-task.md)
 - [A frozen scheduler makes running tasks start again](frozen-scheduler-restarts-tasks.md)
 - [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
@@ -185,14 +224,21 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
 - [A worker whose spill disk had filled went silent, and was given up](full-disk-silences-a-worker.md)
+- [A full worker's tasks start again elsewhere, unannounced](full-worker-repeats-a-task.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
 - [`Future(key)` and a failed `retire` gave misleading errors](future-from-a-key.md)
+- [A gang runs twice if its workers die with the scheduler](gang-runs-twice-after-a-reboot.md)
+- [A gang that can never fit waits for as long as anything is booked](gang-that-cannot-fit-waits-for-ever.md)
+- [Gangs ignore the quota](gangs-ignore-the-quota.md)
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
+- [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
+- [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
+- [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
 - [A second restore deletes the unclaimed results that a restarted worker had inherited](heir-forgets-what-it-inherited.md)
 - [A held run's shared lock fails its second run](held-reader-fails-second-run.md)
@@ -208,21 +254,26 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A disk that hangs as a task writes its result is not noticed](hung-write-of-a-result-is-unseen.md)
 - [An idle connection to SQLite makes other tasks start again when the scheduler stalls](idle-lock-restarts-other-tasks.md)
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
+- [Idle processes were killed with unwritten rows](idle-processes-are-killed-with-rows.md)
 - [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
 - [`to_json(indent=2)` wrote other bytes than Dask's](indented-json-differs-from-dasks.md)
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
+- [`set_index` reused the divisions of a job with other variables](index-comes-from-another-jobs-variables.md)
 - [A plugin that loads a large table through SQLAlchemy fails each process's first query](inherited-pool-fails-tasks.md)
+- [The futures inside a published value never reach the store](inner-futures-miss-the-store.md)
 - [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
 - [A value that loading kept in a module turned into other results' bytes](interned-value-turns-into-other-data.md)
+- [A job is refused during a restart, after an upgrade was undone](job-is-refused-after-an-undone-upgrade.md)
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
+- [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
@@ -247,17 +298,20 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
+- [A `LocalCluster` takes a running cluster's scheduler file](local-cluster-takes-the-scheduler-file.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
+- [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
 - [What `client.run` did was lost silently with the base and the template](lost-run-goes-unnoticed.md)
 - [A lock was given to a waiter whose machine was lost](lost-waiter-is-given-the-lock.md)
+- [The memory manager's copies use up a user's quota](managers-copies-use-up-the-quota.md)
 - [Losing many results that differ when remade freezes the scheduler](many-differing-results-freeze-scheduler.md)
 - [A task that filled 154 MiB on 32 threads was once refused under a cap of 256](margins-refuse-a-task-that-fills-a-reserve.md)
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
@@ -311,6 +365,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
+- [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
 - [The systemd recipe never restarted a scheduler that had found its disk full or its port taken](passing-faults-stop-the-scheduler-for-good.md)
 - [A past checkpoint's copies failed a job that would have fitted](past-checkpoint-fills-the-disks.md)
@@ -318,13 +373,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A short pause loses a result that was made from two unseeded inputs](pause-replaces-one-of-two-inputs.md)
 - [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
 - [A short pause has all of a result's inputs made again, though the result is back](pause-reruns-whole-lineage.md)
+- [Periods from Parquet became numbers](periods-from-parquet-become-numbers.md)
 - [A worker with its own process ids counted its neighbours' memory](pid-namespace-counts-neighbours.md)
 - [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
 - [A plugin that reads its table from S3 passes the cap, or stalls its worker](plugin-copies-pass-the-cap.md)
 - [A plugin that exited failed every user's tasks](plugin-exit-fails-everyones-tasks.md)
+- [A plugin that was registered again was not set up](plugin-registered-again-is-not-set-up.md)
 - [Rows that a plugin has gathered are lost silently](plugin-rows-are-lost.md)
 - [A power cut could lose a state folder whose parents were new](power-cut-loses-new-folder.md)
 - [A preload script was skipped if its name was taken](preload-script-never-runs.md)
+- [What tasks print during a scheduler's restart vanishes](prints-vanish-in-a-restart.md)
 - [A program with its own `/proc` printed a loader error, and ran without the gate](programs-get-the-gate-through-proc.md)
 - [A future that a dataset holds twice comes back as two that are not equal](published-future-loses-its-identity.md)
 - [A pure call gave its old result after an edit was uploaded](pure-call-ignores-uploaded-edit.md)
@@ -340,9 +398,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Work that a leader's folder acknowledged without etcd was overwritten](ran-alone-then-overwritten.md)
 - [`da.random.default_rng().choice` was refused when Dask copied its task](random-choice-is-refused.md)
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
+- [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
+- [A worker's brief reconnection ends a gang](reconnection-rarely-ends-a-gang.md)
 - [Two shapes of value came back from records unlike from pickle](records-differ-from-pickle.md)
 - [A worker's pause destroys a finished result that lies on another worker](redoing-destroys-irreplaceable-result.md)
 - [A finished insert was redone from another sample](redone-insert-repeats-its-rows.md)
@@ -350,6 +411,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [xarray 2026.12's locks could not be loaded in a task](reentrant-locks-of-xarray-do-not-load.md)
 - [A refused call was fired and forgotten, or published, with no error](refused-call-is-handed-on.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
+- [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
 - [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
@@ -370,17 +432,21 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After a scheduler's restart, a second run is stopped half way through a finished file](restart-forgets-how-long-a-rewrite-takes.md)
 - [A restarted scheduler forgets which teardowns were owed](restart-forgets-lost-teardowns.md)
 - [A scheduler's restart forgets used retries, and which tasks drew the same random numbers](restart-forgets-retries-and-draws.md)
+- [A worker that starts again with the same cap lacks some of its results](restart-forgets-spilled-results.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
+- [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
 - [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
+- [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
 - [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
 - [A fetched instance does not find its objects in its class's registry](result-is-not-in-its-registry.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
@@ -391,7 +457,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A retiring worker took a result's second copy with it](retiring-takes-the-second-copy.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
 - [A retry fails if its binary file was closed, or is a compressed stream](retry-cannot-rewind-its-file.md)
+- [`retry` destroys a saved result](retry-destroys-a-saved-result.md)
 - [A task's second run empties a returned file that is open for reading and writing](retry-empties-returned-file.md)
+- [`retry` gives an error whose cause has been mended](retry-gives-a-stale-error.md)
 - [A retry deletes a shared cursor or file, and gives `ResultDiverged`](retry-gives-up-a-shared-input.md)
 - [A retry just after a scheduler's restart raises the old error of an earlier task](retry-in-a-restart-misses-heirs.md)
 - [After a `retry` during a restart, `result` raises the old error](retry-in-a-restart-raises-old-error.md)
@@ -412,9 +480,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
 - [Some objects that a bag's generator reuses are seen in their last state only](reused-items-show-their-last-state.md)
+- [A revoked token reads results from workers](revoked-token-reads-from-workers.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
 - [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
+- [A revoked user's published tasks ran without their plugin](revoking-spoils-a-published-dataset.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
 - [A large group-by, or a skewed merge, of floats that lie row by row ran out of memory](row-major-merge-does-not-fit.md)
 - [Frames of one row changed the last bits of totals after a merge](row-major-slices-of-one-row.md)
@@ -422,8 +492,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Rows that a library keeps for a plugin are lost silently](rows-in-a-librarys-object-are-lost.md)
 - [A plugin whose rows have an `id` gets `TeardownError`](rows-with-an-id-get-a-teardown-error.md)
 - [Some tasks did not see what `client.run` had done](run-misses-some-tasks.md)
+- [Two appends to one S3 object lost rows](s3-appends-overwrite-each-other.md)
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
+- [A read from S3 missed what the script had just written](s3-listing-is-stale.md)
+- [`submit --id` returned the old job although its package had changed](same-id-hides-a-changed-package.md)
+- [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
+- [Results that finish while etcd elects a leader are never saved](saves-are-given-up-during-an-election.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
 - [`scatter` waits for ever for a larger worker that was killed](scatter-awaits-a-dead-worker.md)
 - [`scatter` fails if the scheduler is out of reach for 30 s, though other calls wait ten minutes](scatter-does-not-wait-for-the-scheduler.md)
@@ -432,20 +507,29 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
 - [Another Python that a submitted script starts imports the worker's libraries](script-breaks-other-pythons.md)
 - [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
+- [Scripts' output and jobs' records are lost after a full state disk](script-output-is-lost-after-a-full-disk.md)
+- [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
+- [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
+- [A lost second copy is never restored if many are lost with it](second-copy-is-never-restored.md)
 - [A small held result stays on one machine if its other copy was lost with the scheduler](second-copy-is-not-restored-after-a-restart.md)
+- [A second copy waits behind another client's](second-copy-waits-behind-another-job.md)
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
+- [A second merge stripped the first one's index](second-merge-strips-an-index.md)
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [Two quick restarts of a scheduler hold every task for 300 s](second-restart-waits-for-dead-jurors.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
+- [A second run that differs deletes every copy of a published dataset](second-run-deletes-a-dataset.md)
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
 - [A first run counts as finished after a second that was lost with its scheduler and worker](second-run-is-lost-with-its-scheduler.md)
+- [A second run was not fenced, and cleared finished output](second-run-is-not-fenced.md)
 - [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
+- [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A seek past the end of a set-up's file is forgotten when the next task starts](seek-past-the-end-is-forgotten.md)
 - [A `SerializableLock` from a plugin, or made in a task, locked only one process](serializable-lock-stays-local.md)
@@ -456,10 +540,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
+- [Queues and locks followed the newest client](shared-objects-follow-the-newest-client.md)
 - [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
 - [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
+- [A task's `shrink_mask` reached later tasks](shrunk-mask-leaks-between-tasks.md)
+- [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
@@ -477,31 +564,42 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
+- [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
+- [Small results ignore the quota](small-results-ignore-the-quota.md)
+- [Past the quota of saved results, finished tasks repeat their effects](small-results-past-the-quota-run-again.md)
 - [A small user with its own table waited behind large ones](small-user-with-a-table-waits.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
+- [A stopped writer left a file cut short](some-files-are-not-drafted.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
 - [A child that outlived its parent's lost run had its own children stopped](spared-child-loses-its-children.md)
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
 - [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
+- [A finished task added its rows again](sql-after-a-comment-is-not-seen.md)
+- [A `method` that committed by its cursor doubled rows](sql-method-commits-by-cursor.md)
+- [A reader of SQLite could not be run again](sqlite-reader-is-stopped.md)
+- [A staged writer failed if its own frame made the folder](stage-precedes-its-inputs.md)
 - [A returning run overwrote a file from an older generation](stale-run-overwrites-redone-file.md)
 - [A task that holds a file lock starts again if its scheduler is silent for 13.5 s](stalled-scheduler-restarts-lock-holder.md)
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
 - [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
+- [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
+- [A worker writes its results to a removed file, and exits with 0](stop-writes-to-a-removed-spill-file.md)
 - [A task succeeds though its argument's finaliser saved nothing](stopped-copy-saves-nothing.md)
 - [A failed job published cut-short objects](stopped-run-commits-half-an-object.md)
 - [A stopped task cancelled the children that it had fired or published](stopped-task-cancels-fired-children.md)
 - [A worker that is stopped along with its scheduler finishes no task](stopped-worker-holds-its-task.md)
 - [A stopping worker could exit without writing its latest result](stopping-worker-skips-late-result.md)
 - [`da.store(lock=True)` lost values through two handles of one Zarr array](store-lock-dropped.md)
+- [A store's outage of 20 s loses a published dataset for good](store-outage-loses-a-dataset.md)
 - [A stored frame whose floats have gaps came back column by column](stored-frame-loses-its-gaps.md)
 - [A plugin's teardown writes a replaced process's rows to a copy of its file](stored-plugin-writes-to-memory.md)
 - [A stored set may iterate in another order than on one machine](stored-set-changes-order.md)
@@ -541,6 +639,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A finished export is cleared again after a full state disk and a restart](told-work-reruns-after-a-full-disk.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
+- [Two sentinels had one key](two-sentinels-share-a-key.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
@@ -548,36 +647,46 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
 - [A result that stayed in its process saw later tasks' changes to its input](unpicklable-result-sees-later-changes.md)
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
+- [Tasks that finish while the journal fails silently run again](unrecorded-finishes-run-again.md)
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
+- [An update of an array in place was applied twice](update-in-place-applies-twice.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
 - [Means and shuffled frames that 0.1 had finished could not be made again](upgrade-loses-results-of-0-1.md)
+- [An upgrade lost results that were computed from shared views](upgrade-loses-results-of-shared-views.md)
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
+- [A team that upgraded took a plugin from the team that stayed](upgraded-team-takes-a-plugin.md)
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
 - [An uploaded file does not reach a library that has imported the module](upload-misses-a-library.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
+- [Used processes kept an old upload, or another job's data or variables](used-processes-keep-other-code.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
 - [Some users got no slots at all](users-starve-beside-others.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
+- [Views parted from their array, and attributes vanished](views-part-from-their-array.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
+- [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
 - [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
+- [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A worker that has joined the wrong cluster leaves its results there](wrong-cluster-takes-results.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
 - [XGBoost trained on only one of each repeated partition](xgboost-drops-repeated-partitions.md)
+- [Writes to one Zarr chunk by integer overwrote each other](zarr-integer-regions-race.md)
+- [A zip archive got no chunks](zip-archive-gets-no-chunks.md)
 - [A thousand zombies hid a program from the guard](zombies-blind-the-guard.md)
 
 ## No bug after all
