@@ -384,3 +384,48 @@ def test_a_script_goes_on_after_an_operators_plugin_that_its_user_must_inherit(f
     operator.register_plugin(Table())
     (owner.folder / "go").touch()
     assert owner.outcome(job)[0] == 7
+
+
+ENDS_UNHEARD = """
+import os, sys, time
+print("begun")
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.02)
+print("x" * int(sys.argv[3]))
+sys.exit(int(sys.argv[2]))
+"""
+
+
+TOO_MUCH = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/wordy-script-is-lost-in-a-long-outage.md",
+)
+
+
+@pytest.mark.filterwarnings("ignore:a task was stopped")
+@pytest.mark.parametrize("size", [100_000, pytest.param(600_000, marks=TOO_MUCH)])
+def test_scripts_that_exit_in_a_long_outage_keep_status_and_output(fleet, owner, tmp_path, size):
+    def outlast_the_lease(note):
+        note.write_text(str(os.getpid()))
+        signal.pause()
+
+    client = fleet.start(2, "--longest-outage=10", cap="384MiB", slots=2)
+    gates = {code: tmp_path / f"go-{code}" for code in (0, 7)}
+    jobs = [
+        owner.submit(ENDS_UNHEARD, gates[code], code, size, flags=["--restarts=1"])
+        for code in gates
+    ]
+    for job in jobs:
+        owner.await_output(job, b"begun")
+    witness = client.submit(outlast_the_lease, note := tmp_path / "pid")
+    eventually(lambda: note.exists() and note.read_text())
+    fleet.kill("scheduler")
+    witness.release()
+    for gate in gates.values():
+        gate.touch()
+    eventually(lambda: not Path("/proc", note.read_text()).exists())
+    fleet.restart("scheduler")
+    whole = b"begun\n" + b"x" * size + b"\n"
+    outcomes = [(status, out == whole) for status, out, _ in map(owner.outcome, jobs)]
+    assert outcomes == [(0, True), (7, True)]

@@ -4,7 +4,7 @@ from slackwater.client.output import Printer
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.core.worker import events, printing, reports
 from slackwater.protocol import prints
-from slackwater.protocol.base import Cause, Failure, Output
+from slackwater.protocol.base import Cause, Failure, Output, ScriptEnded
 from slackwater.protocol.slots import Raised
 from slackwater.protocol.tasks import Erred, Recorded
 from tests.core.desk import Desk
@@ -78,3 +78,16 @@ def test_prints_wait_for_a_client_that_is_reconnecting():
     desk.handle(WorkerSpoke("a", [line := Output(key, "stdout", "a", 1, 1)]))
     desk.wait(1)
     assert desk.client(1).heard(Output) == [line] and not desk.client(2).heard(Output)
+
+
+def test_a_scripts_end_is_repeated_until_it_is_on_record():
+    node = Busy(slots=1)
+    node.run(1)
+    node.says(0, ended := ScriptEnded(1, 77, 0, [(0, b"last")]))
+    assert node.take(ScriptEnded) == [ended]
+    node.take(Recorded)
+    node.connect(scheduler=2)
+    assert node.greeting[-1].scripts_ended == [ended]
+    node.tell(*node.take(Recorded))
+    node.connect(scheduler=3)
+    assert not node.greeting[-1].scripts_ended

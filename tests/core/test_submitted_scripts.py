@@ -10,7 +10,7 @@ from slackwater.core.scheduler.scripts import drivers, output
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol import clients, workers
 from slackwater.protocol import scripts as steps
-from slackwater.protocol.base import TASK_TICKET, Cause, Failure
+from slackwater.protocol.base import TASK_TICKET, Cause, Failure, ScriptEnded
 from tests.core.desk import FollowedDesk
 from tests.core.test_rights import ANN, BOB, people
 
@@ -267,3 +267,14 @@ def test_trouble_with_the_journal_deletes_no_stored_output(desk, state):
     do(driver, steps.Write(key, RUNNER, size, b"more"))
     desk.wait(2 * drivers.SWEEP_SECONDS)
     assert desk.machine.durable.scripts.total > before >= size
+
+
+def test_an_end_that_a_worker_brings_counts_once_and_only_for_the_current_run(desk):
+    key, _ = submitted(desk)
+    do(begun(desk, key), steps.Write(key, RUNNER, 0, b"one"))
+    ended = ScriptEnded(key, RUNNER, 3, [(0, b"one"), (3, b"two")])
+    stale = ScriptEnded(key, RUNNER + 1, 0, [(6, b"old")])
+    desk.handle(events.WorkerSpoke("w", [ended, ended, stale]))
+    crash(desk, key)
+    assert do(desk.ann, steps.Wait("10-0"))["exit_status"] == 3
+    assert do(desk.ann, steps.Read("10-0"))["data"] == b"onetwo"

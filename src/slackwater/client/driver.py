@@ -15,16 +15,18 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import CancelledError
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
 from slackwater.client.connection import Connection
-from slackwater.client.errors import ClusterFull, SessionLost
+from slackwater.client.errors import ClusterError, ClusterFull, SessionLost
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.text import count_text
 from slackwater.protocol import scripts as steps
+from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
@@ -81,21 +83,29 @@ def run_script(*fields: Any) -> None:
             backlog.add(f"\nslackwater: run {permit.run} begins, as {permit.lost}\n".encode())
 
         def forward() -> None:
-            while piece := backlog.take():
-                _insist(client, steps.Write(access.key, runner, *piece))
-                backlog.ended.wait(PAUSE_SECONDS)
+            with contextlib.suppress(CancelledError, ClusterError):  # this run is over
+                while piece := backlog.take():
+                    _insist(client, steps.Write(access.key, runner, *piece))
+                    backlog.ended.wait(PAUSE_SECONDS)
 
         forwarding = threading.Thread(target=forward, name="slackwater-script", daemon=True)
         forwarding.start()
+        rest = None
         try:
             with _own_folder() as home, _working_copy(program, home, backlog) as folder:
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
                 code = _run(command, folder, _environment(access, permit), backlog)
+            # To wait for the scheduler is to risk being killed at the end of the lease.
+            if (rest := backlog.take_rest()) is not None:
+                worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest))
         finally:
             backlog.end()
-            forwarding.join()
-        _insist(client, steps.Exit(access.key, runner, code))
+            if rest is None:
+                forwarding.join()
+        if rest is None:
+            _insist(client, steps.Exit(access.key, runner, code))
+    forwarding.join()
     if code:
         raise ScriptFailed(f"the script {steps.exit_words(code)}")
 
@@ -108,6 +118,7 @@ class Backlog:
         self.ended = threading.Event()
         self._head, self._tail = bytearray(), bytearray()
         self._size = start  # of all the output so far
+        self._taken = start, b""  # the latest piece, which may not have arrived
         self._changed = threading.Condition()
 
     def add(self, data: bytes) -> None:
@@ -132,7 +143,16 @@ class Backlog:
             start = (min(self._size, HEAD_BYTES) if self._head else self._size) - len(part)
             data = bytes(part[:PIECE_BYTES])
             del part[:PIECE_BYTES]
-            return (start, data) if data else None
+            self._taken = start, data
+            return self._taken if data else None
+
+    def take_rest(self) -> list[tuple[int, bytes]] | None:
+        """Ends it, and gives all that may not have arrived, unless that is too much to keep."""
+        with self._changed:
+            self.end()
+            if len(self._head) + len(self._tail) > PIECE_BYTES:
+                return None
+            return [self._taken, *iter(self.take, None)]
 
 
 def _insist(client: Connection, step: steps.Step) -> Any:

@@ -88,6 +88,15 @@ class Output(Message):
     number: int = 0  # among that one's, since it may be repeated on a new link
 
 
+class ScriptEnded(Message):
+    """A driver leaves this with its worker, which outlasts any outage of the scheduler."""
+
+    key: int
+    runner: int
+    code: int
+    pieces: list[tuple[int, bytes]]  # of output that may not have arrived, each with its place
+
+
 class Ping(Message):
     """Proof of life. The scheduler sends one to every peer that it has nothing else for.
 

@@ -6,7 +6,7 @@ Execute, Result and Raised go on the cards of a board instead: see core/worker/b
 
 from __future__ import annotations
 
-from slackwater.protocol.base import Failure, Message, Output, Record
+from slackwater.protocol.base import Failure, Message, Output, Record, ScriptEnded
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Costly, Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
@@ -247,7 +247,8 @@ _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn 
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied | Closed
-FromSlot = Idle | Stale | _Needs | _Ends | Output | _Watched | _SetUp | Importing | Secede
+_Said = Output | ScriptEnded
+FromSlot = Idle | Stale | _Needs | _Ends | _Said | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised
 UNORDERED = Ring, Sampled  # a process goes on to no task while any other message is unheard
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from slackwater.protocol.base import Failure, Message, Output, Record
+from slackwater.protocol.base import Failure, Message, Output, Record, ScriptEnded
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
 Drawn = tuple[int, dict[int, str]]  # a key, and its Done.drew
@@ -179,4 +179,4 @@ class Describe(Message):
 
 
 ToTasks = Run | Recall | Lease | File | ForgetFile | Recorded
-FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output | Recorded
+FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output | Recorded | ScriptEnded

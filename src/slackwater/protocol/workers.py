@@ -6,7 +6,7 @@ an earlier connection counts on a later one. Within it, every copy has a number 
 
 from __future__ import annotations
 
-from slackwater.protocol.base import Message, Ping, Record, Rejected
+from slackwater.protocol.base import Message, Ping, Record, Rejected, ScriptEnded
 from slackwater.protocol.coordination import HeldLocks, Process
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
@@ -72,6 +72,7 @@ class Register(Message):
     runs: list[int] = []  # the number of each of `running`
     jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces
     erred: list[tuple[int, int]] = []  # the key and run of each Erred that it is about to repeat
+    scripts_ended: list[ScriptEnded] = []  # that may not be on record
 
 
 class Health(Message):

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
 from slackwater import program
+from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, Secede
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
@@ -119,6 +120,9 @@ class Task:
                 assert isinstance(answer, Access)
                 self.access = answer
             return self.access
+
+    def leave_with_worker(self, ended: ScriptEnded) -> None:
+        self._link.send(ended)
 
     def count_waiters(self, seceded: int, blocked: int = 0) -> None:
         with self._link.lock:

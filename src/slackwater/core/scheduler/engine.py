@@ -53,7 +53,7 @@ from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol import workers
-from slackwater.protocol.base import Output
+from slackwater.protocol.base import Output, ScriptEnded
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
@@ -186,6 +186,7 @@ class Engine:
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
             Recorded: self.recording.asked,
+            ScriptEnded: lambda _, ended: self.recording.script_ended(ended),
             Renew: self.leases.renew,
             Heeded: self.leases.heeded,
             Farewell: lambda worker, _: self.leases.surrendered(worker),

@@ -119,6 +119,7 @@ class Enrolment:
             begun=list(self._tasks.begun),
             jury=jury,
             erred=[(each.key, each.run) for each in erred],
+            scripts_ended=reports.scripts_ended,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:

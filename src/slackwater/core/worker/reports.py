@@ -8,6 +8,7 @@ from __future__ import annotations
 from collections import deque
 
 from slackwater.config.limits import MIB
+from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.tasks import Done, Erred, Recorded
 
 RECENT_RESULTS = 1_024  # are kept even so, for a scheduler that starts from a backup
@@ -22,13 +23,18 @@ class Reports:
     def __init__(self) -> None:
         self.finished: deque[Done] = deque()
         self._erred: dict[int, tuple[int, Erred]] = {}  # by key, with its place
+        self._scripts: list[tuple[int, ScriptEnded]] = []  # with their places
         self._places: deque[int] = deque()  # of those that have finished
         self._place = self._asked = self._recorded = 0  # in the bytes of all that there have been
-        self._has_new_error = False
+        self._has_news = False  # an error or a script's end, which it asks about at once
 
     @property
     def erred(self) -> list[Erred]:
         return [report for _, report in self._erred.values()]
+
+    @property
+    def scripts_ended(self) -> list[ScriptEnded]:
+        return [report for _, report in self._scripts]
 
     @property
     def are_too_many(self) -> bool:
@@ -46,7 +52,12 @@ class Reports:
         failure = erred.failure
         size = len(failure.text) + len(failure.exception) + len(failure.traceback)
         self._place += REPORT_BYTES + size
-        self._erred[erred.key], self._has_new_error = (self._place, erred), True
+        self._erred[erred.key], self._has_news = (self._place, erred), True
+
+    def add_script_end(self, ended: ScriptEnded) -> None:
+        self._place += REPORT_BYTES + sum(len(data) for _, data in ended.pieces)
+        self._scripts.append((self._place, ended))
+        self._has_news = True
 
     def sent_again(self, key: int) -> None:
         """Its scheduler has decided on another run."""
@@ -54,18 +65,19 @@ class Reports:
 
     def connected(self) -> None:
         """No answer is coming to what it has asked."""
-        self._asked, self._has_new_error = self._recorded, bool(self._erred)
+        self._asked, self._has_news = self._recorded, bool(self._erred or self._scripts)
 
     def question(self) -> Recorded | None:
         """To follow all the reports so far, if it is time."""
         has_many = ASKED_SHARE * (self._place - self._asked) >= MOST_UNRECORDED_BYTES
-        if not (has_many or self._has_new_error):
+        if not (has_many or self._has_news):
             return None
-        self._asked, self._has_new_error = self._place, False
+        self._asked, self._has_news = self._place, False
         return Recorded(self._place)
 
     def recorded(self, answer: Recorded) -> None:
         self._recorded = answer.place
+        self._scripts = [each for each in self._scripts if each[0] > answer.place]
         self._erred = {key: each for key, each in self._erred.items() if each[0] > answer.place}
         self._forget_finishes()
 

@@ -29,7 +29,7 @@ from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.protocol import slots as process
 from slackwater.protocol import tasks as link
-from slackwater.protocol.base import Cause, Failure, Output, basis_of
+from slackwater.protocol.base import Cause, Failure, Output, ScriptEnded, basis_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Costly, Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory, Stage
@@ -75,7 +75,7 @@ class Tasks:
 
     def slot_said(self, index: int, message: process.FromSlot | process.Outcome | FromGate) -> None:
         slot = self._slots.at(index)
-        if slot.is_ending and not isinstance(message, Applied | Output):
+        if slot.is_ending and not isinstance(message, Applied | Output | ScriptEnded):
             return
         if slot.task and isinstance(message, Holding | NeedMemory):
             slot.task.had_effect = message.had_effect
@@ -93,6 +93,9 @@ class Tasks:
                 self._slots.tell(slot, process.Granted())
             case Output() if (task := self.assigned.get(message.key)) and not task.abandoned:
                 self.printing.say(message)
+            case ScriptEnded():
+                self.reports.add_script_end(message)
+                self._outbox.append(message)
             case NeedMemory():
                 slot.request = message
             case process.NeedOutput():

@@ -12,7 +12,7 @@ from slackwater.core.scheduler.scripts.output import Output
 from slackwater.core.state.records import Session
 from slackwater.core.state.stored import Shelf, StoredScript
 from slackwater.protocol import scripts as steps
-from slackwater.protocol.base import session_of
+from slackwater.protocol.base import ScriptEnded, session_of
 from slackwater.protocol.questions import Question, Script
 from slackwater.protocol.scripts import ScriptView, State
 
@@ -30,6 +30,7 @@ class Scripts:
         self._output = Output(durable, engine.quota)
         self.drivers = Drivers(engine, durable, self._output)
         self._recorded: dict[int, int] = {}  # bytes, of each script that has output on its way
+        engine.recording.script_ended = self._ended
 
     def answer(self, asker: Session, step: steps.Step) -> Order:
         match step:
@@ -60,13 +61,22 @@ class Scripts:
                 return self._begin(asker, step)
             case steps.Write(key, runner, start, data):
                 self._check_runner(key, runner)
-                self._recorded.setdefault(key, self._output.size(key))
-                self._output.add(key, start, data)
-                self._cluster.history.after_disk(partial(self._stored, key, self._output.size(key)))
+                self._write(key, start, data)
             case steps.Exit(key, runner, code):
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
         return None
+
+    def _ended(self, ended: ScriptEnded) -> None:
+        if self._is_runner(ended.key, ended.runner):
+            for start, data in ended.pieces:
+                self._write(ended.key, start, data)
+            self.drivers.change(ended.key, code=ended.code)
+
+    def _write(self, key: int, start: int, data: bytes) -> None:
+        self._recorded.setdefault(key, self._output.size(key))
+        self._output.add(key, start, data)
+        self._cluster.history.after_disk(partial(self._stored, key, self._output.size(key)))
 
     def _stored(self, key: int, size: int) -> None:
         self._recorded[key] = size
@@ -132,8 +142,11 @@ class Scripts:
         runs = self._rows.all[key].runs
         return steps.Permit(script.job, runs, self._output.size(key), script.reason)
 
+    def _is_runner(self, key: int, runner: int) -> bool:
+        return key in self._rows.live and 0 != runner == self._rows.all[key].runner
+
     def _check_runner(self, key: int, runner: int) -> None:
-        if not (runner and key in self._rows.live and self._rows.all[key].runner == runner):
+        if not self._is_runner(key, runner):
             raise OrderFailed("this run of the script has been given up")
 
     def _visible(self, asker: Session, name: str | None) -> list[int]:

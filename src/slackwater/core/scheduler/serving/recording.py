@@ -2,16 +2,20 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import partial
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Worker
+from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.tasks import Recorded
 from slackwater.protocol.workers import Register
 
 
 class Recording:
     """Whatever follows from a report is in the next write, or the first after a recovery."""
+
+    script_ended: Callable[[ScriptEnded], None]  # set by `Scripts`
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
@@ -23,6 +27,8 @@ class Recording:
             if run > self._cluster.erred_runs.get(key, -1):
                 hello.running.append(key)
                 hello.runs.append(run)
+        for ended in hello.scripts_ended:
+            self.script_ended(ended)
 
     def asked(self, worker: Worker, question: Recorded) -> None:
         self._asked[worker] = question
