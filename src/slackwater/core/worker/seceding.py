@@ -103,6 +103,11 @@ class Seceding:
             task = max(held_up, key=lambda task: task.run.depth)
             self._refused = task.run.key
             reason = f"does not fit beside {depths.total()} waiting tasks that hold {held:,} MiB"
+            if any(each.task and each.task.must_go_on for each in slots.seceded):
+                reason += (
+                    ". Those that have had side effects were not started again to make room. "
+                    "If they may be, give them retries or annotate them repeatable"
+                )
             self._tasks.end(task, Failure(Cause.NO_ROOM, reason))
 
     def _would_be_smaller(self, slot: Process) -> bool:
