@@ -165,6 +165,8 @@ class Scheduler(Process):
             self._write(ready.write)
         for key, checksum in ready.to_save:
             self._save(key, checksum)
+        for copy in ready.to_read_back:
+            self.after(self.journal.sync_seconds, self._handle, events.ReadBack(copy.key, True))
         for errand in ready.store_errands:
             world.store.run(self, errand, partial(self._store_answered, errand))
         if not self.machine.interlude.is_on:

@@ -7,7 +7,7 @@ import contextlib
 import errno
 import random
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
 
 import xxhash
 from msgspec.msgpack import Decoder
@@ -58,6 +58,7 @@ class Relay:
         self._leading = leading
         self._mending = Mending(journal.literals, self)
         self._errands = Errands()
+        self._reading_back = asyncio.Lock()
         self.packages = PackageSources(machine.is_worker)
         self.store = StoreKeeper(machine.cluster.settings.store, handle)
         self.saves = Saves(machine.source, self._reading, journal.literals, self._uploads, handle)
@@ -114,18 +115,40 @@ class Relay:
 
     async def keep_literals_whole(self) -> None:
         due = self._leading.standby_joined if self._leading else asyncio.Event()
-        await keep_checking(self._mending.check, due)
+        await keep_checking(self._check_literals, due)
+
+    async def _check_literals(self) -> list[int]:
+        """A lost one may be whole without mending, in the folder of a standby that took over."""
+        left = await self._mending.check()
+        if lost := self._machine.lost_literals():
+            for key in lost.keys() - await asyncio.to_thread(self._journal.literals.faulty, lost):
+                self._handle(events.LiteralMended(key))
+        return left
+
+    async def read_back(self, copies: Sequence[events.OwnCopy]) -> None:
+        """A damaged file is first mended, from the worker that is waiting to drop its own."""
+        async with self._reading_back:
+            in_rows = [each for each in copies if each.shelf is not None]
+            whole = await asyncio.to_thread(self._shelved.whole_on_disk, in_rows)
+            for each in in_rows:
+                self._handle(events.ReadBack(each.key, each.key in whole))
+            for each in (each for each in copies if each.shelf is None):
+                self._journal.literals.distrust(each.key)
+                is_whole = await self._mending.mend(each.key, each.checksum)
+                self._handle(events.ReadBack(each.key, is_whole))
 
     def expected(self) -> dict[int, int]:
         return self._machine.literals()
 
     async def restore(self, key: int, checksum: int) -> bool:
-        if (source := self._machine.source(key, checksum)) is None:
+        result = self._machine.cluster.result(key)  # which may have failed for this
+        if result is None or result.checksum != checksum:
             return False
-        if self._leading and await self._leading.fetch(key, source.size, checksum):
+        size, source = result.size, self._machine.source(key, checksum)
+        if self._leading and await self._leading.fetch(key, size, checksum):
             return True
-        for holder in source.holders:
-            if await self._copy(holder, key, source.size, checksum):
+        for holder in source.holders if source else ():
+            if await self._copy(holder, key, size, checksum):
                 return True
         return False
 

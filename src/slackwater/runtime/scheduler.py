@@ -320,6 +320,8 @@ class Scheduler:
             self._journal.write(ready.write.rows, partial(self._written, ready.write.number))
         for key, checksum in ready.to_save:
             self._errands.start(self._relay.saves.save(key, checksum))
+        if ready.to_read_back:
+            self._errands.start(self._relay.read_back(ready.to_read_back))
         for errand in ready.store_errands:
             self._errands.start(self._relay.store.run(errand))
         if ready.refused_bytes:

@@ -3,10 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import sqlite3
+from collections import defaultdict
 
 import xxhash
 
+from slackwater.core.scheduler.events import OwnCopy
 from slackwater.core.state.facts import kept_in
 from slackwater.core.state.stored import Shelf
 from slackwater.protocol.base import as_checksum
@@ -36,6 +39,20 @@ class Shelved:
             if len(self._cached) > CACHED_BATCHES:
                 del self._cached[next(iter(self._cached))]
         return kept[key] if _matches(kept.get(key), checksum) else None
+
+    def whole_on_disk(self, copies: list[OwnCopy]) -> set[int]:
+        """Their keys. A small literal is in its batch's own row. Blocks."""
+        by_row, whole = defaultdict(list), set[int]()
+        for each in copies:
+            by_row[each.shelf, each.batch].append(each)
+        for (shelf, batch), some in by_row.items():
+            with contextlib.suppress(OSError, StartError):
+                if shelf == Shelf.FACTS:
+                    kept = self._load(batch)
+                    whole.update(e.key for e in some if _matches(kept.get(e.key), e.checksum))
+                elif self._journal.whole_rows(Shelf.BATCH, batch):
+                    whole.update(each.key for each in some)
+        return whole
 
     def _load(self, batch: int) -> dict[int, bytes]:
         try:

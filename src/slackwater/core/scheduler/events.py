@@ -172,6 +172,31 @@ class LiteralDamaged(Event[None]):
 
 
 @dataclass(slots=True)
+class LiteralMended(Event[None]):
+    """One that had been given up has a whole file again."""
+
+    key: int
+
+
+@dataclass(slots=True)
+class OwnCopy:
+    """A result in the state folder: in its batch's rows on `shelf`, or else in a file."""
+
+    key: int
+    checksum: int
+    batch: int
+    shelf: int | None
+
+
+@dataclass(slots=True)
+class ReadBack(Event[None]):
+    """Answers one of `Ready.to_read_back`."""
+
+    key: int
+    whole: bool
+
+
+@dataclass(slots=True)
 class Write:
     """To be stored whole or not at all, after earlier ones, and reported with Written."""
 
@@ -191,6 +216,7 @@ class Ready:
     write: Write | None = None
     dead_literals: Sequence[int] = ()  # their files can go
     to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
+    to_read_back: Sequence[OwnCopy] = ()  # from the disk, whatever is remembered of them
     store_errands: Sequence[Errand] = ()
     refused_bytes: int = 0  # that the state folder's disk had no room for
     warnings: Sequence[str] = ()  # for the log

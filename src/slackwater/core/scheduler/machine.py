@@ -27,6 +27,7 @@ from slackwater.core.scheduler.serving.reports import Reports
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.history import encode
+from slackwater.core.state.records import Result
 from slackwater.core.state.stored import Row, Shelf
 from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.coordination import Process
@@ -41,6 +42,15 @@ RECORD_SECONDS = 0.1  # the same, for facts that no client waits on
 SWEEP_SECONDS = 5.0  # between looks for unused versions of files
 STUCK_SECONDS = 10.0  # a standby takes over from such a disk sooner
 STUCK = f"has waited over {STUCK_SECONDS:g} s for a write to its state folder"
+
+
+def _own_copy(result: Result) -> events.OwnCopy:
+    shelf = (Shelf.BATCH if result.task.payload else None) if result.literal else Shelf.FACTS
+    return events.OwnCopy(result.key, result.checksum, result.batch.key, shelf)
+
+
+def _is_lost(result: Result) -> bool:
+    return result.task.failure is not None and result.task.failure.cause is Cause.LOST
 
 
 class SchedulerMachine:
@@ -93,6 +103,8 @@ class SchedulerMachine:
             events.StoreAnswered: self._store_answered,
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
+            events.LiteralMended: self._literal_mended,
+            events.ReadBack: lambda e: engine.storing.last_copies.was_read(e.key, e.whole),
         }
         self.interlude = Interlude(engine, links, lambda event: self._handlers[type(event)](event))
         self._cycled = self._swept = self._wrote = self._confirmed_at = now
@@ -128,6 +140,8 @@ class SchedulerMachine:
         ready.write = self._next_write(now)
         ready.job_news = engine.accounts.take_news()
         ready.to_save = engine.saving.take_due()
+        if unread := engine.storing.last_copies.take_due():
+            ready.to_read_back = list(map(_own_copy, unread))
         ready.refused_bytes, engine.quota.refused = engine.quota.refused, 0
         if errands := engine.storing.upkeep.errands:
             ready.store_errands = errands.copy()
@@ -166,6 +180,11 @@ class SchedulerMachine:
         """The checksum of each literal that has a file in the state folder, by its key."""
         results = self.cluster.results(self.engine.quota.literals())
         return {result.key: result.checksum for result in results}
+
+    def lost_literals(self) -> dict[int, int]:
+        """Those of them that have failed for want of a whole copy."""
+        results = self.cluster.results(self.engine.quota.literals())
+        return {result.key: result.checksum for result in results if _is_lost(result)}
 
     def blob_of(self, shelf: int, name: int) -> bytes:
         """What a damaged row may have held."""
@@ -313,6 +332,15 @@ class SchedulerMachine:
             self.durable.holds.commit(result, Fact.SAVED, result.size)
 
     def _literal_damaged(self, event: events.LiteralDamaged) -> None:
+        self.engine.reachability.excuse_fetchers()
         if (result := self.cluster.result(event.key)) and not result.holders:
             text = "is kept in the scheduler's state folder, and that copy is missing or damaged"
-            self.engine.lifecycle.fail(result.task, Failure(Cause.LOST, text))
+            self.engine.failures.fail_damaged(result.task, Failure(Cause.LOST, text))
+
+    def _literal_mended(self, event: events.LiteralMended) -> None:
+        result = self.cluster.result(event.key)
+        if result and _is_lost(result) and not self.cluster.recovering:
+            self.cluster.note("keep", result, None, "the state folder has it whole again")
+            self.engine.failures.clear(result.task)
+            self.engine.states.finish(result.task)
+            self.cluster.weakened[result.key] = result

@@ -78,7 +78,7 @@ class Absences:
     def had(self, worker: Worker, results: list[Result]) -> None:
         """Before these are struck. Copies that others have count too: those may be lost next."""
         if (absence := self._absent.get(worker.name)) and absence.unstruck is worker.held:
-            absence.copies |= {each.key: each.checksum for each in results if not each.literal}
+            absence.copies |= {each.key: each.checksum for each in results}
 
     def set_aside(self, worker: Worker, key: int, checksum: int) -> None:
         """Its disk may give this back. A bad sector never will, so this wait ends too."""

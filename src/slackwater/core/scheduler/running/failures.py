@@ -97,6 +97,7 @@ class Failures:
         self.absences = Absences(cluster)
         self._after_restart = 0.0  # seconds for which any result may still be with an absent worker
         self._missing: dict[Task, _Wait] = {}
+        self._damaged: dict[Task, _Wait] = {}  # in the state folder, and whole on absent workers
         self.revived: list[Result] = []  # no longer failed; `Delivery` tells their clients
 
     def fail(self, task: Task, failure: Failure) -> None:
@@ -106,6 +107,15 @@ class Failures:
             self._states.recall(task, stop=False)
             if not (self._spared(task, failure, own=True) or self._awaits_room(task, failure)):
                 self.condemn(task, failure)
+
+    def fail_damaged(self, task: Task, failure: Failure) -> None:
+        """The state folder's copy is damaged, and no worker here has one. While one that had may
+        return, the result stays ready, and its readers try again, each time with this call."""
+        wait = _Wait(failure, True)
+        if task.result.ready and (self._cluster.recovering or self._may_return(task, wait)):
+            self._damaged[task] = wait
+        else:
+            self.fail(task, failure)
 
     def await_original(self, task: Task) -> None:
         """It has not been tried again, and is only once its original is waited for no longer."""
@@ -262,6 +272,9 @@ class Failures:
         for task, wait in self._missing.items():
             if wait.holder is not None and task.state == MISSING:
                 found.setdefault(wait.holder, []).append(task)
+        for task, wait in self._damaged.items():
+            if wait.holder is not None and task.result.ready:
+                found.setdefault(wait.holder, []).append(task)
         return found
 
     def suspects(self) -> list[Process]:
@@ -273,6 +286,9 @@ class Failures:
         """Waits run only while the scheduler hears from someone, as no one can return otherwise."""
         self._after_restart -= listened
         self.absences.tick(listened)
+        for task, wait in list(self._damaged.items()):
+            if task.result.holders or not (task.result.ready and self._may_return(task, wait)):
+                del self._damaged[task]
         for task, wait in list(self._missing.items()):
             if task.state != MISSING:
                 del self._missing[task]

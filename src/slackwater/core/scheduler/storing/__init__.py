@@ -13,6 +13,7 @@ from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
+from slackwater.core.scheduler.storing.last_copies import LastCopies
 from slackwater.core.scheduler.storing.rows import Rows
 from slackwater.core.scheduler.storing.upkeep import Upkeep
 from slackwater.core.scheduler.storing.witness import Witness
@@ -44,6 +45,7 @@ class Storing:
         self.is_on = bool(cluster.settings.store)
         self.rows = Rows(cluster)
         self.deposits = Deposits(cluster, self.rows, arbiter)
+        self.last_copies = LastCopies(cluster, arbiter)
         self.upkeep = Upkeep(cluster, self.rows, claims, absences)
         self._witness = Witness(cluster, self.upkeep.errands, self._has_later_stamp)
         self._fullness = FULL
@@ -81,8 +83,7 @@ class Storing:
         if not (self.is_on and self.deposits.is_working(worker)):
             return False
         some = islice(worker.held.values(), SLICE)
-        is_last = not self._cluster.staying
-        return any(can_be_stored(r) or (is_last and (r.literal or r.kept)) for r in some)
+        return any(can_be_stored(r) or self.last_copies.may_go(r) for r in some)
 
     def take(self, result: Result, worker: Worker, reason: str) -> None:
         """No other worker takes this from one that is leaving."""
@@ -91,7 +92,7 @@ class Storing:
         if not (result.literal or result.kept):
             self.deposits.begin(result, worker, reason, drops=True)
         elif not self._cluster.staying:
-            self._arbiter.commit(result, worker, f"{reason}; the state folder has it")
+            self.last_copies.propose(result, worker, reason)
 
     def ask_witness(self) -> bool:
         """While recovering. True while it may be about to show that the state folder is old."""
@@ -142,6 +143,7 @@ class Storing:
             self.rows.stamp()
         self._witness.cycle()
         self.deposits.cycle()
+        self.last_copies.cycle()
         self._full = [each for each in self._cluster.workers.values() if self._excess(each) > 0]
         if self.upkeep.error or self.deposits.errors():
             self.upkeep.prepare()
