@@ -1,6 +1,8 @@
 # Uploads past a quota fill the state disk
 
-Status: open for values that pass the quota only together; fixed for one that passes it alone
+Status: open
+
+It is fixed for a value that passes the quota alone, but not for those that pass it only together.
 
 - **Found by:** an independent test of credentials and quotas
 - **Showed as:** A user with a state quota of 10 MiB scattered 46 MiB from each of four clients. That filled a disk of 200 MiB, and another user's call waited 9 s.

@@ -1,0 +1,65 @@
+"""Scripts, and clients in tasks, while the scheduler is away or a spill disk refuses writes."""
+
+import pytest
+
+from slackwater import Client, get_client
+from slackwater.config.settings import SchedulerSettings
+from tests.deploy.processes import eventually, free_port
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@open_bug("script-cannot-connect-during-an-outage")
+def test_a_scripts_new_client_waits_out_the_longest_outage(fleet):
+    fleet.start(1, cap="512MiB")
+    (script := fleet.folder / "night.py").write_text(
+        "import slackwater; print(slackwater.Client().link._timeout)"
+    )
+    printed = fleet.command("submit", f"--address={fleet.address}", "--follow", str(script)).stdout
+    assert float(printed.split()[-1]) >= SchedulerSettings().longest_outage
+
+
+FULL_DISK = """
+import errno, os, pathlib
+
+def mkdir(self, *args, plain=pathlib.Path.mkdir, **named):
+    from slackwater.protocol.scripts import folder_of
+    if self.name == folder_of(os.getpid()):
+        pathlib.Path({refused!r}).touch()
+        raise OSError(errno.ENOSPC, "No space left on device")
+    return plain(self, *args, **named)
+
+pathlib.Path.mkdir = mkdir
+"""
+
+
+@open_bug("script-fails-on-a-full-spill-disk")
+def test_a_script_that_a_full_disk_keeps_from_starting_goes_to_another_worker(fleet):
+    refused = fleet.folder / "refused"
+    (preload := fleet.folder / "full.py").write_text(FULL_DISK.format(refused=str(refused)))
+    (script := fleet.folder / "night.py").write_text("pass")
+    fleet.start(1, cap="512MiB", flags=[f"--preload={preload}"])
+    job = fleet.command("submit", f"--address={fleet.address}", str(script)).stdout.strip()
+    eventually(refused.exists)
+    fleet.worker("w1", cap="512MiB", machine=1)
+    assert fleet.command("wait", job).returncode == 0
+
+
+@open_bug("moved-scheduler-hangs-scripts")
+def test_a_tasks_client_follows_the_scheduler_file(fleet):
+    file = f"--scheduler-file={fleet.folder / 'scheduler.json'}"
+    fleet.scheduler(file)
+    fleet.spawn("w0", "worker", file, "--memory-limit=512MiB", "--slots=1", "--spill-dir=spill")
+    with Client(scheduler_file=fleet.folder / "scheduler.json", set_as_default=False) as client:
+
+        def ask():
+            return get_client().list_datasets()
+
+        client.submit(ask, pure=False).result(120)
+        fleet.stop("scheduler")
+        fleet.port = free_port()
+        fleet.scheduler(file)
+        client.submit(abs, -1).result(120)
+        eventually(client.submit(ask, pure=False).done, 15)
