@@ -207,3 +207,26 @@ def test_a_gang_keeps_to_a_quota():
     ranks = [rig.submit(gang=(1, 2)) for _ in range(2)]
     rig.pass_time(rig.cluster.settings.full_timeout + 2)
     assert [each.error and each.error.cause for each in ranks] == [Cause.NO_ROOM] * 2
+
+
+def test_small_results_of_many_jobs_keep_to_a_quota():
+    rig = Rig("a")
+    rig.engine.validate = lambda: None  # it would visit every task for each
+    rig.session.principal.kept_quota = 2 * MIB
+    sessions = [rig.client("ann") for _ in range(5)]
+    for number in range(2_200):
+        rig.cluster.now += 0.01
+        if state(row := rig.submit(group="row", session=sessions[number % 5])) != "running":
+            break
+        rig.finish(row, size=1_000)
+    assert state(row) == "held back" and rig.cluster.stored > 1.99 * MIB
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/wide-gang-passes-the-quota.md")
+def test_a_gang_passes_a_quota_by_one_result_at_most():
+    rig = Rig("a", "b", "c")
+    rig.session.principal.kept_quota = 20 * MIB
+    rig.finish(rig.submit(), size=10 * MIB)
+    ranks = [rig.submit(gang=(1, 3)) for _ in range(3)]
+    rig.pass_time(1)
+    assert "running" not in [state(each) for each in ranks]

@@ -329,3 +329,18 @@ def test_a_team_that_has_undone_an_upgrade_is_waited_for():
     key = connect(desk, 1, OLD).submit()
     desk.worker("old", versions=OLD)
     assert sent(desk, "old") == [key]
+
+
+def test_an_exchange_of_saved_blocks_does_not_wait_for_its_team_for_ever():
+    desk = Desk(environment_timeout=5.0, holder_timeout=1.0)
+    desk.worker("new", versions=NEW)
+    desk.worker("old", versions=OLD)
+    block = (client := connect(desk, 1, OLD)).submit()
+    desk.handle(events.WorkerSpoke("old", [workers.Done(block, 1, 1 << 16, 7, 0, 0.1)]))
+    desk.machine.engine.lifecycle.save(desk.cluster.result(block), 1 << 16)
+    lose(desk, "old")
+    section = desk.cluster.result(client.submit([block], sections=[0]))
+    desk.wait(3)
+    assert section.error is None
+    desk.wait(12)
+    assert section.error.cause is Cause.UNLIKE

@@ -4,7 +4,7 @@ import pytest
 from core.graph_rig import Rig, sent, state
 
 from slackwater.protocol.exchanges import MeasureSections
-from slackwater.protocol.workers import Acquire, Fetched
+from slackwater.protocol.workers import Acquire, Fetched, Health
 
 
 @pytest.mark.parametrize("when", ["before the exchange", "while it is measured"])
@@ -24,3 +24,16 @@ def test_a_worker_fetches_the_block_first(when):
     rig.say(other, Fetched(block.key, 9, block.checksum, block.size))
     rig.pass_time(1)
     assert [each.blocks for each in sent(other, MeasureSections)] == [[(block.key, block.checksum)]]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/saved-blocks-wait-for-full-workers.md")
+def test_it_fails_if_no_worker_has_room_for_the_block():
+    rig = Rig("a")
+    block = rig.made()
+    rig.engine.lifecycle.save(block, block.size)
+    rig.kill("a")
+    rig.health = Health(paused="its disk is full", out_of_room=True)
+    rig.join("b")
+    section = rig.submit(block, sections=[0, 1])
+    rig.pass_time(4 * rig.cluster.settings.full_timeout)
+    assert state(section) == "failed"

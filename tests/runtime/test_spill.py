@@ -257,3 +257,13 @@ def test_all_is_listed_unless_the_cap_has_shrunk(arena, tmp_path):
         os.close(spill.descriptor)
         spill, listed = start(cap)
         assert listed == expected
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/upgrade-leaves-spilled-results-unlisted.md")
+def test_all_is_listed_from_a_folder_that_notes_no_cap(tmp_path):
+    catalogue = Catalogue(path := tmp_path / "catalogue")
+    catalogue.load()
+    for key in range(10):
+        catalogue.add(Copy(key, PAGE, 7), key * PAGE, scheduler=1)
+    catalogue.close(keep=True)
+    assert len(Catalogue(path).load_within(256 * MIB, most=9)) == 10

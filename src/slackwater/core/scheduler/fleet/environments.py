@@ -180,6 +180,7 @@ class Environments:
         sessions = dict.fromkeys(each.session for each in jobs)
         self._settle(*sessions)
         ready = dict.fromkeys(each.session for each in jobs if each.runnable)
+        ready |= dict.fromkeys(each.group.session for each in self._lifecycle.fetching())
         return [each for each in ready if not self._workers_in(each.environment)]
 
     def _settle(self, *sessions: Session) -> None:
@@ -241,6 +242,9 @@ class Environments:
                 for task in filter(is_due, [e for e in tasks if e.group.session is session]):
                     self._failures.fail(task, Failure(Cause.UNLIKE, why))
                 yield
+        for task in self._lifecycle.fetching():
+            if task.group.session is session:
+                self._failures.fail(task, Failure(Cause.UNLIKE, why))
 
     def _remake_lost(self) -> Chore:
         """Results that failed only because their workers were away."""

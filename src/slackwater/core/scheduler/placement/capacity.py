@@ -14,7 +14,7 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.transitions import Transitions
-from slackwater.core.scheduler.serving.kept_quota import KeptQuota, kept_growth
+from slackwater.core.scheduler.serving.kept_quota import KeptQuota
 from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import HELD_BACK, QUEUED, RESERVING, Group, Job, Task, Worker
@@ -190,7 +190,7 @@ class Capacity:
 
     def _is_limited(self, task: Task) -> bool:
         small = self.quota.is_small(task.group.session.principal)
-        return kept_growth(task) > 0 and not (small or task.in_gang)
+        return self.quota.growth(task) > 0 and not (small or task.in_gang)
 
     def _let_through(self) -> None:
         """Users who keep least go first, and within a job the earliest tasks."""
@@ -210,9 +210,9 @@ class Capacity:
                 if self._scarce and self._is_limited(task):
                     able = filter(free.__contains__, candidates(cluster, task))
                     worker = max(able, key=free.__getitem__, default=None)
-                    if worker is None or free[worker] < kept_growth(task):
+                    if worker is None or free[worker] < quota.growth(task):
                         break
-                    free[worker] -= kept_growth(task)
+                    free[worker] -= quota.growth(task)
                     cluster.steered[task.key] = [worker.name]
                 quota.count(task)
                 self._states.wait_again(task)

@@ -70,6 +70,7 @@ class Lifecycle:
         self._forgetting = forgetting
         self._ancestors_left = chores.INPUTS_AT_ONCE  # to activate before the next advance
         self._running_on: dict[Task, None] = {}  # started, and no longer needed
+        self._fetching: dict[Task, None] = {}  # exchanges that have asked workers for blocks
         self._cancelled: set[Job] = set()  # graphs that were, after they had failed
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
@@ -124,6 +125,7 @@ class Lifecycle:
 
     def tick(self) -> None:
         """Stops the unneeded tasks whose clients have gone since, and readies freed originals."""
+        self._fetching = {task: None for task in self._fetching if task.state == WAITING}
         self._states.waits.tick()
         for task in self._states.reruns.freed():
             self._states.finish(task)
@@ -322,8 +324,14 @@ class Lifecycle:
         elif all(dep.holders for dep in task.deps):
             self._states.run_exchange(task)
         else:
+            self._fetching[task] = None
             self._states.exchanges.fetch_blocks(task)
             self._states.waits.rest(task)
+
+    def fetching(self) -> list[Task]:
+        """The exchanges that wait only for workers to fetch their blocks."""
+        waiting = (task for task in self._fetching if task.state == WAITING)
+        return [task for task in waiting if all(dep.ready for dep in task.deps)]
 
     def _refuse(self, task: Task) -> None:
         text = (

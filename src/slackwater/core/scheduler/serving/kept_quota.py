@@ -26,13 +26,6 @@ from slackwater.core.state.unclaimed import with_unclaimed
 from slackwater.core.state.users import User
 
 
-def kept_growth(task: Task) -> int:
-    """What running a task is expected to add to the bytes that are kept."""
-    group = task.group
-    is_many = group.session.principal.kept_quota and group.in_memory + group.spilled_bytes > MIB
-    return _beyond_inputs(task, group.size) if group.size > INLINE_BYTES or is_many else 0
-
-
 def _beyond_inputs(task: Task, size: int) -> int:
     return max(size - sum(dep.size for dep in task.deps if dep.refs == 1), 0)
 
@@ -70,6 +63,7 @@ class KeptQuota:
         self._guessed: Counter[User] = Counter()  # the same, from those of unknown size
         self._guessed_since: dict[Task, float] = {}
         self._largest: Counter[User] = Counter()
+        self._small: Counter[tuple[User, str]] = Counter()  # bytes, by the name of their group
         self._free = 0
         self._spare: dict[Worker, int] = {}
         self._present: set[User] = set()
@@ -90,6 +84,12 @@ class KeptQuota:
     def is_small(self, user: User) -> bool:
         return self.kept[user] <= SMALL_USER * self._cluster.capacity
 
+    def growth(self, task: Task) -> int:
+        """What running a task is expected to add to the bytes that are kept."""
+        group = task.group
+        is_many = self._small[group.session.principal, group.report.name] > MIB
+        return _beyond_inputs(task, group.size) if group.size > INLINE_BYTES or is_many else 0
+
     def survey(self) -> None:
         """Counts again, unless the last count is still fresh."""
         cluster = self._cluster
@@ -98,7 +98,7 @@ class KeptQuota:
         self._spare = {}
         records = len(cluster.jobs) + SURVEYED_A_SLOT * cluster.slots
         self.kept, self._coming = kept_by_user(cluster), Counter()
-        self._guessed, self._largest = Counter(), Counter()
+        self._guessed, self._largest, self._small = Counter(), Counter(), Counter()
         lately = cluster.now - IDLE_SHARE * cluster.settings.full_timeout
         self._working = set()
         for job in cluster.jobs.values():
@@ -107,6 +107,9 @@ class KeptQuota:
                 sizes = (group.size for group in job.groups.values())
                 self._largest[user] = max(self._largest[user], 0, *sizes)
                 records += len(job.groups)
+                for name, group in job.groups.items() if user.kept_quota else ():
+                    if group.size <= INLINE_BYTES:
+                        self._small[user, name] += group.in_memory + group.spilled_bytes
             if job.active or job.ended > lately:
                 self._working.add(user)
         records += len(cluster.requested_copies) + len(cluster.guest_copies)
@@ -116,7 +119,7 @@ class KeptQuota:
         for worker in cluster.workers.values():
             for task in worker.assigned.values():
                 if task.state == RUNNING and not _is_unknown(task):
-                    self._coming[task.group.session.principal] += kept_growth(task)
+                    self._coming[task.group.session.principal] += self.growth(task)
                 elif task.state == RUNNING:
                     # A guess lapses, since its task may be waiting for one that it holds back.
                     since = self._guessed_since[task] = earlier.get(task, cluster.now)
@@ -158,7 +161,7 @@ class KeptQuota:
         if worker not in self._spare:
             hot = (result for key, result in self._cluster.hot.items() if key in worker.held)
             self._spare[worker] = sum(r.size - r.size // max(len(r.holders or ()), 1) for r in hot)
-        coming = sum(map(kept_growth, worker.assigned.values()))
+        coming = sum(map(self.growth, worker.assigned.values()))
         return worker.capacity - worker.stored + self._spare[worker] - coming
 
     def forget_counted(self) -> None:
@@ -169,7 +172,7 @@ class KeptQuota:
             return True
         guessed = self._guessed[task.group.session.principal]
         if not _is_unknown(task):
-            return not (size := kept_growth(task)) or self._fits(task, size, guessed)
+            return not (size := self.growth(task)) or self._fits(task, size, guessed)
         if not (size := self._guess(task)) or self._fits(task, size, guessed):
             return True
         # One at a time finds out its size. Its inputs are excused, since it may reduce them.
@@ -203,7 +206,7 @@ class KeptQuota:
         if _is_unknown(task):
             self._guessed[task.group.session.principal] += self._guess(task)
         else:
-            self._coming[task.group.session.principal] += (size := kept_growth(task))
+            self._coming[task.group.session.principal] += (size := self.growth(task))
             self._free -= size
 
     def explain(self, task: Task) -> str:
