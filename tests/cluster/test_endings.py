@@ -2,8 +2,10 @@
 
 import atexit
 import ctypes
+import decimal
 import gzip
 import os
+import shutil
 import signal
 import sys
 import tempfile
@@ -11,7 +13,7 @@ import threading
 
 import pytest
 
-from slackwater import get_worker
+from slackwater import Client, get_worker
 from tests.cluster import chores
 from tests.cluster.rig import MIB, Rig, eventually
 
@@ -51,6 +53,30 @@ def test_a_process_that_ends_leaves_what_set_up_made(tmp_path):
         rig.client.run(int)
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
         assert len(os.listdir(tmp_path)) == 1
+
+
+@pytest.mark.parametrize(
+    "remover",
+    [
+        "tempfile",
+        "rmtree",
+        pytest.param("own", marks=pytest.mark.xfail(strict=True, reason="it may also save rows")),
+    ],
+)
+def test_a_scratch_folder_outlasts_the_process_that_made_it(tmp_path, remover):
+    def make():
+        if remover == "tempfile":
+            sys.folder = tempfile.TemporaryDirectory(dir=tmp_path)
+            return sys.folder.name
+        remove = shutil.rmtree if remover == "rmtree" else lambda path: shutil.rmtree(path)
+        atexit.register(remove, folder := tempfile.mkdtemp(dir=tmp_path))
+        return folder
+
+    with Rig(1) as rig:
+        folder, pid = rig.client.submit(lambda: (make(), os.getpid())).result()
+        rig.client.run(int)
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+        assert os.path.isdir(folder)
 
 
 @pytest.mark.parametrize("puts_back", [False, True])
@@ -113,3 +139,10 @@ def test_tasks_draw_different_names_from_a_module_that_set_up_imported(tmp_path)
         sys.names = map(f"{os.urandom(8).hex()}-{{}}".format, range(9))
 
     assert len(set(in_two_slots(set_up, lambda: next(sys.names), tmp_path))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a process keeps the settings that its tasks change")
+def test_a_tasks_decimal_precision_does_not_reach_another_client():
+    with Rig(1) as rig, Client(rig.client.scheduler.address, set_as_default=False) as other:
+        rig.client.submit(lambda: setattr(decimal.getcontext(), "prec", 2)).result()
+        assert other.submit(lambda: decimal.Decimal(1234) + 1).result() == 1235

@@ -7,7 +7,7 @@ import zipfile
 
 import pytest
 
-from slackwater import get_worker
+from slackwater import Client, get_worker
 from tests.cluster.rig import MIB, Rig
 
 
@@ -123,3 +123,64 @@ def test_a_plugin_that_is_registered_again_is_set_up_again(client, write, tmp_pa
         write("price", price)
         client.register_plugin(plugin, name="prices")
         assert client.submit(lambda: get_worker().price, pure=False).result(60) == price
+
+
+def test_set_up_reaches_a_module_that_was_uploaded_after_a_folder(client, write):
+    client.upload_file(write("library/__init__.py", "").parent)
+    client.upload_file(write("rates.py", "RATE = 1"))
+    client.register_worker_callbacks(lambda: setattr(__import__("rates"), "RATE", 100))
+    assert rate(client) == 100
+
+
+@pytest.mark.parametrize(
+    "holds",
+    [
+        pytest.param(lambda model: model.rates() == [5], id="globals"),
+        pytest.param(
+            lambda model: isinstance(model, __import__("rates").Model),
+            id="class",
+            marks=pytest.mark.xfail(strict=True, reason="tasks import its module again"),
+        ),
+    ],
+)
+def test_an_unpicklable_result_is_unchanged_by_an_edit_of_another_upload(client, write, holds):
+    def load():
+        rates = __import__("rates")
+        rates.RATES.append(5)
+        model = rates.Model()
+        model.lock = threading.Lock()
+        return model
+
+    client.upload_file(write("rates.py", "RATES = []\nclass Model: rates = lambda _: RATES"))
+    client.upload_file(write("notes.txt", "1"))
+    assert client.submit(holds, model := client.submit(load), pure=False).result(60)
+    client.upload_file(write("notes.txt", "2"))
+    assert client.submit(holds, model, pure=False).result(60)
+
+
+@pytest.mark.xfail(strict=True, reason="only a package's top level is reloaded in place")
+def test_an_uploaded_zip_leaves_one_copy_of_a_part_that_set_up_imported(
+    write, tmp_path, monkeypatch
+):
+    def settings():
+        return __import__("store.settings").settings
+
+    with zipfile.ZipFile(tmp_path / "store.zip", "w") as archive:
+        for name in "store/__init__.py", "store/settings.py":
+            archive.write(write(name, ""), name)
+    monkeypatch.syspath_prepend(tmp_path)
+    with Rig(1) as rig:
+        rig.client.run(lambda dask_worker: setattr(dask_worker, "kept", settings()))
+        rig.client.upload_file(tmp_path / "store.zip")
+        assert rig.client.submit(lambda: get_worker().kept is settings()).result(60)
+
+
+@pytest.mark.xfail(strict=True, reason="it is run where everyone's tasks are forked from")
+def test_an_operators_upload_registers_nothing_for_another_user(write, monkeypatch):
+    text = "import sys; sys.registered = {}"
+    monkeypatch.syspath_prepend(write("site/rates.py", text.format(1)).parent)
+    with Rig(1) as rig, Client(rig.client.scheduler.address, name="bob") as bob:
+        rig.client.run(lambda: __import__("rates").__name__)
+        rig.client.upload_file(write("rates.py", text.format(2)))
+        rig.client.run(int)
+        assert bob.submit(lambda: sys.registered).result(60) == 1

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import filecmp
 import importlib.util
 import os
 import shutil
@@ -60,19 +61,22 @@ class Code:
         that. Of what set-up has imported, only a module whose own file changes does."""
         if files == self._files:
             return
-        afresh |= not set(_own(self._files)) - set(files) <= set(filter(_is_kit, self._files))
-        stale = self._imported() - self._of_set_up if for_task and afresh else set()
+        gone = [each for each in _own(self._files) if not (each in files or _is_kit(each))]
+        stale = self._imported() - self._of_set_up if for_task and (afresh or gone) else set()
         sys.path[:] = [entry for entry in sys.path if entry not in self._path]
         old, self._files = self._sources, files
         self._choose_sources()
         self._link_files()
         new, own = self._sources, _own(files)
-        changed = stale.union(name for name, _ in old.items() ^ new.items())
+        moved = {name for name, _ in old.items() ^ new.items()}
+        edited = {each for each in moved if not self._are_copies(old.get(each), new.get(each))}
+        changed = stale | edited
         # A module is put last as its import ends, so it comes after those that it needs.
         for name in dict.fromkeys([*filter(changed.__contains__, list(sys.modules)), *changed]):
             file = new.get(name, "")
             # Not a folder, which may well have another version of what a shared library needs.
             in_place = file in own and file.endswith(MODULES + ARCHIVES) and name not in _VITAL
+            in_place &= afresh or name in edited  # or a result that stays would lose its globals
             self._reloads.leave(name, old.get(name, ""))
             self._reloads.enter(name, file, in_place, afresh=name in stale and bool(file))
         self._reloads.forget(lambda file: not os.path.exists(os.path.join(self._folder, file)))
@@ -93,6 +97,13 @@ class Code:
             return Kit(), ""
         with open(path := os.path.join(self._folder, files[0]), "rb") as file:
             return read_kit(file.read()), path
+
+    def _are_copies(self, one: str | None, other: str | None) -> bool:
+        """A small upload may also be in its client's kit, which tasks have and set-up does not."""
+        with contextlib.suppress(OSError):  # a replaced file is removed
+            if one and other:
+                return filecmp.cmp(f"{self._folder}/{one}", f"{self._folder}/{other}", False)
+        return False
 
     def _imported(self) -> set[str]:
         return self._sources.keys() & sys.modules.keys()

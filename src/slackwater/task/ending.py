@@ -11,6 +11,8 @@ import ctypes
 import gc
 import io
 import logging
+import os
+import shutil
 import sys
 import threading
 import weakref
@@ -49,10 +51,20 @@ class Ending:
                 _threading._shutdown()
         except Exception as error:
             print(error, file=sys.__stderr__, flush=True)
+        _keep_scratch_files()
         with time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s"):
             atexit._run_exitfuncs()
         if own := {descriptor for descriptor, _ in _open_files() - self._inherited}:
             _close_streams(own)
+
+
+def _keep_scratch_files() -> None:
+    """The user's program goes on, and its results may name them."""
+    for remove in shutil.rmtree, os.remove, os.unlink:
+        atexit.unregister(remove)
+    for each, call in list(_finalize._registry.items()):
+        if getattr(call.func, "__module__", "") == "tempfile":
+            each.atexit = False
 
 
 def _close_log_handlers(inherited: list[Any]) -> None:

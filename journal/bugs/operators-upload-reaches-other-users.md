@@ -1,0 +1,10 @@
+# An operator's upload changes other users' answers
+
+Status: open
+
+- **Found by:** an independent test of the operator's tools
+- **Showed as:** An operator uploaded a trial version of a preloaded module, and later called `client.run`. Another user's task used the rule that the trial registered, and gave 200 for 100.
+- **Cause:** Before any set-up, its caller's uploads replace imported modules in the process that everyone's tasks are forked from. Only the module's own globals are put back.
+- **Fix:** None yet. Upload trial versions with a user's token.
+- **Cost:** none
+- **Test:** `tests/cluster/test_import_path.py::test_an_operators_upload_registers_nothing_for_another_user`
