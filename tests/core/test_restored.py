@@ -6,6 +6,7 @@ import pytest
 
 from slackwater.core.scheduler.events import StoreAnswered, WorkerSpoke
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Cause, Failure, Rejected
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.store import Errand, Stamp
 from tests.core.desk import Desk
@@ -98,3 +99,63 @@ def test_a_revocation_that_a_worker_remembers_ends_the_users_fired_work():
         remembered.merge(each)
     desk = served(desk.restarted(backup), stamps=remembered)
     assert not (sent(desk) or desk.cluster.tasks)
+
+
+@pytest.mark.parametrize("cause", [Cause.LOST, Cause.RAISED])
+def test_one_retry_lifts_the_fence_from_the_whole_graph_but_only_if_the_fence_stopped_it(cause):
+    desk = Desk()
+    ann = desk.client(1)
+    last = ann.submit([first := ann.submit()])
+    other = ann.submit(options=clients.Options(workers=["b"]))
+    desk = served(desk.restored())
+    again = desk.client(1)
+    desk.wait(3)
+    (run,) = desk.heard("a", workers.Run)
+    desk.handle(WorkerSpoke("a", [workers.Erred(first, Failure(cause, "stopped"), run.number)]))
+    desk.wait(1)
+    again.change(clients.Retry, [last])
+    desk.wait(1)
+    run = desk.heard("a", workers.Run)[-1]
+    desk.handle(WorkerSpoke("a", [workers.Done(first, 1, 4, 1, 0, 0.1, b"None", run=run.number)]))
+    desk.worker("b")
+    desk.wait(1)
+    stays = cause is Cause.RAISED
+    assert sent(desk) == [(first, True), (first, stays), (last, stays)]
+    assert [(run.key, run.fenced) for run in desk.heard("b", workers.Run)] == [(other, True)]
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_late_witness_of_a_known_restore_casts_no_doubt_on_later_work(has_restarted):
+    desk = served(Desk(), 1)
+    backup = deepcopy(desk.journal)
+    desk.client(1).change(clients.UploadFile, "model.py", b"")
+    desk.wait(5)
+    remembered = Stamps()
+    for each in desk.heard("a", Stamps):
+        remembered.merge(each)
+    heard = {desk.instance: remembered.newest}
+
+    desk = Desk(backup, desk.now + 1, is_restored=True)
+    bob = desk.client(2)
+    keys = [bob.submit(), bob.submit(options=clients.Options(once=True))]
+    bob.change(clients.Detach, keys)
+    bob.say(clients.Goodbye())
+    desk.wait(1)
+    memory = {"heard": heard} if has_restarted else {"stamps": remembered}
+    desk = served(desk.restarted(), slots=2, **memory)
+    assert sorted(sent(desk)) == [(key, False) for key in keys]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/restore-without-workers-revives-tokens.md",
+)
+def test_a_revocation_outlasts_a_restore_with_no_worker_left():
+    desk = Desk()
+    operator = desk.client(1, "operator")
+    operator.ask("set_user", name="ann", ticket=5)
+    backup = deepcopy(served(desk, 1).journal)
+    operator.ask("set_user", name="ann", ticket=0)
+    desk = served(Desk(backup, desk.now + 1, is_restored=True))
+    assert desk.client(2, ticket=5).heard(Rejected)

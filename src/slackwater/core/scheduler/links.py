@@ -59,6 +59,7 @@ class Links:
         self._engine = engine
         self._durable = durable
         self._names = names
+        engine.second_runs.restored.note = names.note_restore
         self._clients = clients
         self._coordination = coordination
         self._link_of: dict[Worker | Session, Link] = {}
@@ -168,12 +169,14 @@ class Links:
         self._engine.lifecycle.chores.start(self._let_in(link, newcomer, hello))
 
     def _let_in(self, link: Link, newcomer: _Newcomer, hello: workers.Register) -> Chore:
-        times_old = self._names.times_old
         if hello.stamps is not None:
             self._names.compare(hello.stamps, hello.plugins)
         self._names.compare_newest(hello.heard)
-        if self._names.times_old > times_old:
+        is_old, is_news = self._names.take_findings()
+        if is_news:
             self._engine.folder_is_old(self._durable.holds.named())
+        elif is_old:
+            self._engine.storing.folder_is_old()
         identity, strangers = self.identity, self._names.strangers(hello.met)
         worker, joining = self._engine.worker_joins(hello)
         self._joining = newcomer.worker = worker

@@ -227,6 +227,7 @@ class StoredJury(Struct, array_like=True):
 class StoredFolder(Struct, array_like=True):
     instances: list[int] = field(default_factory=list)  # the latest whose work is all here
     stamps: Stamps = field(default_factory=Stamps)
+    doubted: list[int] = field(default_factory=list)  # instances from before a known restore
 
 
 class StoredAccount(Struct, array_like=True):

@@ -2,14 +2,23 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
+from slackwater.core.scheduler.chores import Chore, Chores
+from slackwater.core.scheduler.running.failures import may_retry
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun, Fact, Facts
+from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Wait
+from slackwater.protocol.base import Cause
 
 STAY_SECONDS = 1.0  # a client that finds its later work missing leaves sooner
+
+
+def _was_fenced_off(task: Task) -> bool:
+    is_lost = task.failure is not None and task.failure.cause is Cause.LOST
+    return is_lost and not any(dep.error for dep in task.deps)
 
 
 class Restored:
@@ -19,6 +28,8 @@ class Restored:
     job is resumed. The journal has all that, as a later scheduler can't tell that the copy was old.
     `Once` has the tasks that may not be repeated at all.
     """
+
+    note: Callable[[], None]  # see Names.note_restore
 
     def __init__(self, cluster: Cluster, waits: Waits) -> None:
         self._cluster = cluster
@@ -39,6 +50,24 @@ class Restored:
             if may_repeat and has_code and is_inherited and not self.is_barred(task):
                 self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
         self._go_on([result.task for result in named])
+        self.note()
+
+    def unfencing(self, results: list[Result], asker: Session, chores: Chores) -> Chore:
+        """For a `retry` of these: if the fence has stopped any task that they lack, it is lifted
+        from all. A retry of some other error is no consent to destroy output."""
+        begun, stack, seen = self._cluster.begun, results.copy(), KeyMap[Task]()
+        fenced: list[Task] = []
+        while stack and begun:
+            if not (result := stack.pop()).ready and (task := result.task).key not in seen:
+                seen[task.key] = task
+                stack += task.deps
+                if begun.get(task.key) == Begun.RESUMED and may_retry(asker, task):
+                    fenced.append(task)
+                yield from chores.spend(1)
+        for task in fenced if any(map(_was_fenced_off, fenced)) else ():
+            if begun.get(task.key) == Begun.RESUMED:
+                self._facts.record(task.result, Fact.BEGUN, Begun.NOT)
+            yield from chores.spend(1)
 
     def is_barred(self, task: Task) -> bool:
         """Whether it is for `Once` to judge."""

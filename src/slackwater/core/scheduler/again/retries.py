@@ -14,6 +14,7 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.tuning import RETRY_INPUTS_SHARE
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Begun
 from slackwater.core.state.records import FAILED, Job, Result, Session, Task, Worker
 from slackwater.protocol.base import Cause, Failure
 
@@ -109,7 +110,8 @@ class Retries:
 
         def cleared(tasks: list[Task]) -> None:
             for task in tasks:
-                self._states.once.clear(task)
+                if self._cluster.begun.get(task.key) not in (Begun.AWAITS_USER, Begun.RESUMED):
+                    self._states.once.clear(task)  # those are for `Restored.unfencing`
                 self.steer(task)
                 if task.in_gang:
                     self.enlist(task)

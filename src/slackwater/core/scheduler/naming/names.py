@@ -10,6 +10,7 @@ from collections.abc import Collection
 from functools import partial
 from itertools import islice
 from math import inf
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -17,7 +18,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.naming.plugins import ending_set_up
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Worker
-from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredFolder, StoredUser
+from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredUser
 from slackwater.core.state.users import User, number_of
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import FORMAT_1_FILES, Publish
@@ -39,7 +40,6 @@ _NO_VALUE = "one of its futures was refused or released, so the name stays as it
 
 class Names:
     def __init__(self, cluster: Cluster, durable: Durable) -> None:
-        self.times_old = 0  # that workers have shown the folder to lack something
         self.last_write = 0  # the number of the write that has the latest change
         self._cluster = cluster
         self._durable = durable
@@ -52,6 +52,7 @@ class Names:
         self._work: Stamps | None = None  # the latest work on disk, until all are told of it
         self._told_of_work: set[Worker] = set()
         self._mailed_early: dict[Worker, None] = {}
+        self._cut_short: set[int] = set()  # instances whose last changes a worker shows to be gone
         self._found = 0  # the newest stamp in the folder at this start
         self._is_restart = self._has_witness = self._lacks_leases = False
 
@@ -97,7 +98,20 @@ class Names:
         self._current = self._versions()
         self._last_inherited = max(self._durable.shared.items, default=0)
         instances = [*folder.instances[-REMEMBERED_INSTANCES:], instance]
-        self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, self._on_disk))
+        self._change_folder(instances=instances, stamps=self._on_disk)
+
+    def note_restore(self) -> None:
+        """All the earlier schedulers' unfinished work has been put in doubt."""
+        starts = self._durable.folder.stamps.starts
+        self._change_folder(doubted=[each for each, _ in starts if each != self._instance])
+
+    def take_findings(self) -> tuple[bool, bool]:
+        """Whether the latest comparisons show an old folder, and whether by an unknown restore."""
+        found, self._cut_short = self._cut_short, set()
+        return bool(found), not found.issubset(self._durable.folder.doubted)
+
+    def _change_folder(self, **changes: Any) -> None:
+        self._durable.commit(Shelf.FOLDER, 0, replace(self._durable.folder, **changes))
 
     def objection(self, session: Session, keys: list[int]) -> str:
         """Why these can't take the place of what a name has: they will never have values.
@@ -214,6 +228,8 @@ class Names:
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
+                ends = ours.ends()
+                self._cut_short.add([each for each in stamps.ends() if each in ends][-1])
                 self._withdraw(news, stamps.current, plugins)
 
     def compare_newest(self, heard: dict[int, int]) -> None:
@@ -226,9 +242,8 @@ class Names:
             if heard.get(each, 0) > ends.get(each, inf)
         ]
         if cut_short:
-            self.times_old += 1
-            whole = folder.instances[cut_short[-1] :]
-            self._durable.commit(Shelf.FOLDER, 0, StoredFolder(whole, folder.stamps))
+            self._cut_short.add(folder.instances[cut_short[-1] - 1])
+            self._change_folder(instances=folder.instances[cut_short[-1] :])
 
     def _withdraw(
         self, news: Stamps, current: dict[int, int], plugins: list[tuple[str, str]]
@@ -244,7 +259,6 @@ class Names:
             is_same = digest in versions and current.get(digest) == versions[digest]
             return digest in news.latest or (too_old_to_tell and not is_same)
 
-        self.times_old += 1
         self._note(news, [self._instance])
         self.last_write = self._cluster.history.taken + 1
         self._lacks_leases |= has_changed(Shelf.RECEIPT, "")
@@ -306,7 +320,7 @@ class Names:
     def _note(self, news: Stamps, instances: list[int], witnesses: int | None = None) -> None:
         stamps = self._durable.folder.stamps.copy()
         stamps.merge(news)
-        self._durable.commit(Shelf.FOLDER, 0, StoredFolder(instances, stamps))
+        self._change_folder(instances=instances, stamps=stamps)
         self._cluster.history.after_disk(partial(self._announce, news, stamps, witnesses))
 
     def _announce(self, news: Stamps, stamps: Stamps, witnesses: int | None) -> None:

@@ -51,6 +51,7 @@ class Intake:
         self._failures = engine.failures
         self._retries = engine.retries
         self._withheld = engine.generations.withheld
+        self._restored = engine.second_runs.restored
         self._saving = engine.saving
         self._durable = durable
         self._holds = durable.holds
@@ -180,6 +181,7 @@ class Intake:
 
     def _retry(self, session: Session, results: list[Result], commit: Callable[[], None]) -> Chore:
         yield from self._withheld.lifting(results, session)
+        yield from self._restored.unfencing(results, session, self._lifecycle.chores)
         yield from self._retries.retrying(results, commit, session)
         # The client has forgotten how these ended, so it is told again even if that stands.
         self._failures.revived += results
