@@ -74,3 +74,8 @@ def test_a_bad_range_is_refused_by_name(text, capsys):
 def test_a_broadcast_ends_when_its_result_is_released_without_being_ready():
     chaos.run(world := chaos.build(7_000_473))
     assert world.work.finishes > 0
+
+
+def test_the_board_is_cleared_before_a_task_is_ended_for_a_lost_input():
+    chaos.run(world := chaos.build(7_500_066))
+    assert world.work.finishes > 0

@@ -55,3 +55,12 @@ def test_a_driver_that_connects_before_its_script_is_adopted_is_ended_with_its_r
             assert {driver.session for driver in script.runs} <= ended
             restarted += len(script.runs) > 1
     assert restarted
+
+
+def test_a_small_task_does_not_fail_for_a_large_one_that_waits_beside_a_script():
+    assert run(500_023).work.finishes > 0
+
+
+def test_a_once_task_that_is_found_running_after_a_retry_is_known_to_have_begun():
+    scripts = run(500_035).scripts
+    assert any(each.told["exit_status"] == len(each.runs) == 2 for each in scripts)

@@ -315,6 +315,7 @@ class Grants:
         inputs = slot.next_inputs
         short = task.stage(self._store, [each for each in inputs if each.data is None])
         if short is None:
+            self._board.clear()
             self._tasks.end(task)  # an input is out of date
         elif not short and task.has_inputs(self._store):
             task.losses_when_staged, task.is_crowded = -1, True

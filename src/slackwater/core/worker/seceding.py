@@ -88,7 +88,9 @@ class Seceding:
         for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
             if not (task.run.sets_up or task.run.once):
                 self._tasks.end(task)
-        held_up = hungry or [task for task in queue if depths and task.run.depth > min(depths)]
+        deeper = [task for task in queue if depths and task.run.depth > min(depths)]
+        # Those that are only behind one that waits for memory may well fit.
+        held_up = hungry or [task for task in deeper if task.waiting_since] or deeper
         rivals = [each for each in slots.seceded if depths[_depth(each)] > 1]
         rivals += [each for each in slots.all if each.is_blocked and not each.has_seceded]
         if len(slots.seceded) > 1 or any(task.run.key == self._refused for task in held_up):

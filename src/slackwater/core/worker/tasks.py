@@ -244,6 +244,7 @@ class Tasks:
                 self.end(task)
         for task in [slot.task for slot in self._slots.all if slot.task and slot.next_inputs]:
             if any(each.key == key for each in task.awaited):
+                self.board.clear()
                 self.end(task)
 
     def finish(self, slot: Process, result: process.Result, goes_on: bool) -> None:

@@ -163,6 +163,8 @@ class Transitions:
         (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
         task.group.job.runnable += task.state == WAITING
         self.run(task, number, SENT)
+        if (task.is_once or task.in_gang) and not self._cluster.begun.get(task.key):
+            self.once.sending(task, worker)  # a `retry` has cleared the record of this run
 
     def secede(self, task: Task, worker: Worker) -> None:
         """A running task gives up its slot, and keeps its resources."""
