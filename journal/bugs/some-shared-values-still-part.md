@@ -8,8 +8,9 @@ Status: open
   - a persisted transpose, multiplied by its matrix;
   - an object in two arguments, if one holds a future, or if one is a keyword of `map_blocks`;
   - a view beside a view of bytes that starts at an odd address, which is loaded unaligned;
-  - a class's attribute and the script's other name for it, once a fetched partial, error or bound
-    method has held it.
+  - a class's attribute and the script's other name for it, once a fetched partial, error, bound
+    method, function, masked array or record array has held it, or once a member of a set in it has
+    been fetched. The script's own members are then no longer in that set.
 
   A class's constant in a raised error is a copy. A rechunk of masked blocks under a `meta` that is
   not masked keeps other empty masks than Dask's.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import subprocess
 import sys
 
 import pytest
@@ -54,3 +55,27 @@ def test_an_interrupt_leaves_no_reply_locked():
             break
         assert not reply._condition._is_owned(), number
     assert number
+
+
+SIGNALLED = """
+import signal
+from slackwater.client.replies import new_reply
+
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+(reply := new_reply()).set_result(1)
+for _ in range(200):
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.0001)
+        while True:
+            reply.result()
+    except KeyboardInterrupt:
+        pass
+print(reply._condition._is_owned())
+"""
+
+
+@pytest.mark.xfail(
+    sys.version_info >= (3, 14), raises=AssertionError, reason="ctrl-c-stops-a-client-on-3-14"
+)
+def test_a_real_signal_leaves_no_reply_locked():
+    assert subprocess.check_output([sys.executable, "-c", SIGNALLED], timeout=120) == b"False\n"

@@ -898,6 +898,12 @@ assert client.submit(lambda model: model.look(), earlier).result() == helper() !
 
 
 OPEN = {
+    "some-shared-values-still-part, in a set": """
+class Unit: pass
+Unit.known = {first := Unit(), second := Unit()}
+client.submit(lambda: first).result()
+assert second in Unit.known
+""",
     "some-shared-values-still-part, in a raised error": """
 class State: pass
 State.ON = State()
