@@ -1,6 +1,7 @@
 """What a second run of a finished task may do to files, tables and objects."""
 
 import fcntl
+import logging.handlers
 import os
 import shutil
 import sqlite3
@@ -54,7 +55,21 @@ def patch(path):
         file.write("new")
 
 
+def in_place(write):
+    def harm(path):
+        (source := path.with_name("source")).write_text("new")
+        with path.open("r+") as target, source.open() as new:
+            write(target.fileno(), new.fileno())
+
+    return harm
+
+
 HARMS = {
+    "freopen": shell('echo new | uniq - "$0"'),
+    "hole": shell('fallocate --punch-hole --length 2 "$0"'),
+    "pwritev": in_place(lambda target, _: os.pwritev(target, [b"new"], 0)),
+    "sendfile": in_place(lambda target, new: os.sendfile(target, new, 0, 3)),
+    "copy_file_range": in_place(lambda target, new: os.copy_file_range(new, target, 3)),
     "rewrite": lambda path: path.write_text("new"),
     "replace": replace,
     "patch": patch,
@@ -88,6 +103,7 @@ REWRITES = {
     "replace": replace,
     "copy": lambda path: shutil.copy2(__file__, path),
     "shell": shell('echo rows > "$0"; cat "$0" > "$0.copy"; sed -i s/rows/new/ "$0"'),
+    "freopen": shell('echo rows | uniq - "$0.draft"; mv "$0.draft" "$0"'),
     "map": lambda path: np.memmap(path, mode="w+", shape=10).fill(1),
     "many": lambda path: [path.with_name(str(each)).write_text("row") for each in range(500)],
 }
@@ -113,6 +129,81 @@ def test_it_may_read_lock_log_and_use_temporary_files(worker, tmp_path):
             os.symlink("rows", f"{folder}/link")
 
     assert not is_stopped(worker, read)
+
+
+def log(kind, path, **options):
+    with closing(kind(path, **options)) as handler:
+        handler.emit(logging.makeLogRecord({"msg": "second"}))
+
+
+def test_it_adds_to_a_log_that_it_would_empty(worker, tmp_path):
+    (path := tmp_path / "log").write_text("first\n")
+    deed = partial(log, logging.FileHandler, path, mode="w")
+    assert not is_stopped(worker, deed)
+    assert path.read_text() == "first\nsecond\n"
+    first_run(worker, deed)
+    assert path.read_text() == "second\n"
+
+
+def test_it_may_rotate_a_log(worker, tmp_path):
+    (path := tmp_path / "log").write_text("first\n")
+    deed = partial(log, logging.handlers.RotatingFileHandler, path, maxBytes=9, backupCount=1)
+    assert is_stopped(worker, lambda: (deed(), os.remove(f"{path}.1")))
+    assert [each.read_text() for each in sorted(tmp_path.iterdir())] == ["second\n", "first\n"]
+
+
+def test_it_may_read_an_hdf_store_that_is_open_for_appending(worker, tmp_path):
+    pd, _ = pytest.importorskip("pandas"), pytest.importorskip("tables")
+
+    def use(act):
+        with pd.HDFStore(tmp_path / "rows.h5") as store:
+            return act(store)
+
+    first_run(worker, partial(use, lambda store: store.put("rows", pd.Series([1]))))
+    assert not is_stopped(worker, partial(use, lambda store: list(store["rows"])))
+    assert is_stopped(worker, partial(use, lambda store: store.remove("rows")))
+    with pd.HDFStore(tmp_path / "rows.h5", "r") as store:
+        assert "rows" in store
+
+
+def through_sqlalchemy(path, *statements):
+    import sqlalchemy
+
+    engine = sqlalchemy.create_engine(f"sqlite:///{path}", poolclass=sqlalchemy.NullPool)
+    with engine.begin() as connection:
+        for each in statements:
+            connection.exec_driver_sql(each)
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_it_may_change_any_table_of_a_database_that_is_its_own(worker, tmp_path, mode):
+    refill = "create table if not exists t (n)", "delete from t", "insert into t values (1)"
+    path = tmp_path / "own.db"
+    deed = partial(through_sqlalchemy, path, f"pragma journal_mode = {mode}", *refill)
+    assert not is_stopped(worker, deed)
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+    own = first_run(worker, deed)
+    sqlite(path, "insert into t values (zeroblob(9000))")
+    assert is_stopped(worker, deed, own)
+    assert len(sqlite(path, "")) == 2
+
+
+HARMLESS = {
+    "link": shell('ln -sf rows "$0.link"'),
+    "status": lambda path: path.with_name("status").write_text("running"),
+    "temporary table": lambda path: through_sqlalchemy(
+        path, "drop table if exists draft", "create temp table draft (n)"
+    ),
+}
+
+
+@pytest.mark.xfail(strict=True, reason="it can't tell these from changes to others' output")
+@pytest.mark.parametrize("name", HARMLESS)
+def test_it_may_repeat_a_change_that_does_no_harm(worker, tmp_path, name):
+    own = first_run(worker, deed := partial(HARMLESS[name], tmp_path / "part"))
+    replace(tmp_path / "status")  # as other tasks do
+    sqlite(tmp_path / "part", "create table t (n)")
+    assert not is_stopped(worker, deed, own)
 
 
 def test_dasks_writer_may_run_again_though_its_last_run_left_no_stamps(worker, tmp_path):

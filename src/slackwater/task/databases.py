@@ -37,6 +37,8 @@ class Databases:
             if not effects.is_fenced:
                 self._has_marked = True
                 break
+            if file and effects.owns(file):  # and so all its tables
+                break
             if is_new and table:
                 new.add((database, table))
             elif not (is_new or (database, table) in new or (database, table) in effects.made):

@@ -23,7 +23,7 @@ from slackwater.protocol.own_files import BUILT_ON, UNSTAMPED
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
-from slackwater.task import claims, worker
+from slackwater.task import claims, log_files, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
 from slackwater.task.databases import Databases
@@ -60,6 +60,7 @@ class Effects:
         self._buckets = Buckets(self)
         self._databases = Databases(self)
         listings.install()
+        log_files.install()
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
 
@@ -138,6 +139,10 @@ class Effects:
     def require_left(self, version: str) -> None:
         if _stamp(version) not in self._left_before:
             self.overreach()
+
+    def owns(self, path: str) -> bool:
+        """Whether this run made the file, or its last run left it as it is."""
+        return bool(_gate.slackwater_owns(os.fsencode(path)))
 
     def vouch_for(self, path: str) -> None:
         """Lets it write to a database's file, as its statements are checked instead."""

@@ -99,6 +99,25 @@ void fence(int file, enum change how, int64_t at) {
     errno = saved;
 }
 
+/* HDF5 flags a file as open in its header, even for one who only reads, as `pd.HDFStore(path)` may.
+ * From version 3 of the header, a flag that a killed run left would keep the file from opening. */
+static int only_flags_hdf5(int file, const char *data, size_t size) {
+    char old[100];
+    if (size < 48 || size > sizeof old || memcmp(data, "\211HDF\r\n\32\n", 8) || data[8] > 2) return 0;
+    if (pread(file, old, size, 0) != (ssize_t)size) return 0;
+    if (data[8] == 2) old[11] = data[11], memcpy(old + 44, data + 44, 4); /* and a checksum */
+    else old[20] = data[20];
+    return !memcmp(old, data, size);
+}
+
+void fence_bytes(int file, const void *data, size_t size, int64_t at) {
+    if (!is_second_run()) return;
+    struct statx status;
+    int is_harmless = only_flags_hdf5(file, data, size) && !(at < 0 ? lseek(file, 0, SEEK_CUR) : at);
+    /* Its own file must be noted before the stamp changes. */
+    if (!is_harmless || (look_at(file, &status) && is_own(&status, WRITE))) fence(file, WRITE, at);
+}
+
 /* An error would run its `finally` blocks. */
 EXPORT void slackwater_overreach(void) {
     page->overreached = 1;
@@ -120,6 +139,11 @@ int note_opened(int file, int is_new) {
     struct statx status;
     if (file >= 0 && is_second_run() && look_at(file, &status)) add(&status, is_new ? MADE : OPENED);
     return file;
+}
+
+EXPORT int slackwater_owns(const char *path) {
+    struct statx status;
+    return look_up(path, &status) && is_own(&status, WRITE);
 }
 
 /* Python has read the statement that is about to change this database. */
@@ -159,7 +183,21 @@ EXPORT int ftruncate(int file, off_t size) { return fence(file, RESIZING, 0), NE
 EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) {
     return fence(file, WRITE, -1), NEXT(writev)(file, pieces, count);
 }
+EXPORT ssize_t pwritev(int file, const struct iovec *pieces, int count, off_t at) {
+    return fence(file, WRITE, at), NEXT(pwritev)(file, pieces, count, at);
+}
+EXPORT ssize_t pwritev2(int file, const struct iovec *pieces, int count, off_t at, int flags) {
+    return fence(file, WRITE, at), NEXT(pwritev2)(file, pieces, count, at, flags);
+}
+EXPORT extern __typeof__(pwritev2) pwritev64v2 __attribute__((alias("pwritev2")));
+EXPORT ssize_t copy_file_range(int source, off_t *from, int file, off_t *at, size_t size, unsigned flags) {
+    return fence(file, WRITE, at ? *at : -1), NEXT(copy_file_range)(source, from, file, at, size, flags);
+}
+EXPORT int fallocate(int file, int mode, off_t at, off_t size) {
+    if (mode & ~FALLOC_FL_KEEP_SIZE) fence(file, WRITE, at);
+    return NEXT(fallocate)(file, mode, at, size);
+}
 
 #define WITH_64(name) EXPORT extern __typeof__(name) name##64 __attribute__((alias(#name)))
 WITH_64(mkostemps); WITH_64(mkstemps); WITH_64(mkostemp); WITH_64(mkstemp);
-WITH_64(creat); WITH_64(truncate); WITH_64(ftruncate);
+WITH_64(creat); WITH_64(truncate); WITH_64(ftruncate); WITH_64(pwritev); WITH_64(fallocate);

@@ -120,15 +120,22 @@ EXPORT int open(const char *path, int flags, ...) { OPEN(AT_FDCWD, NEXT(open)(pa
 EXPORT int openat(int folder, const char *path, int flags, ...) {
     OPEN(folder, NEXT(openat)(folder, path, flags, mode));
 }
-EXPORT FILE *fopen(const char *path, const char *mode) {
-    if (*mode == 'w' && is_spared(AT_FDCWD, path)) return NULL;
-    if (!strpbrk(mode, "wa+")) return NEXT(fopen)(path, mode);
+static FILE *open_stream(const char *path, const char *mode, FILE *old) {
+    return old ? NEXT(freopen)(path, mode, old) : NEXT(fopen)(path, mode);
+}
+static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
+    if (!path || !strpbrk(mode, "wa+")) return open_stream(path, mode, old);
     note_opening(AT_FDCWD, path, 1);
     int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);
-    FILE *stream = NEXT(fopen)(path, mode);
+    FILE *stream = open_stream(path, mode, old);
     if (stream) note_opened(fileno(stream), is_new);
     return stream;
 }
+EXPORT FILE *fopen(const char *path, const char *mode) {
+    return *mode == 'w' && is_spared(AT_FDCWD, path) ? NULL : check_and_open(path, mode, NULL);
+}
+EXPORT FILE *freopen(const char *path, const char *mode, FILE *old) { return check_and_open(path, mode, old); }
+EXPORT extern __typeof__(freopen) freopen64 __attribute__((alias("freopen")));
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
 EXPORT extern __typeof__(openat) openat64 __attribute__((alias("openat")));
 EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));

@@ -205,6 +205,7 @@ int is_listed(const char *list, const char *path);
 int is_workers_log(struct statx *status);
 int64_t stamp_of(struct statx *status);
 void fence(int file, enum change how, int64_t at);
+void fence_bytes(int file, const void *data, size_t size, int64_t at);
 int fence_path(int folder, const char *path, int flags, enum change how);
 int note_opened(int file, int is_new);
 EXPORT void slackwater_overreach(void);

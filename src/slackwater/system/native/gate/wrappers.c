@@ -158,7 +158,7 @@ EXPORT ssize_t read(int file, void *data, size_t size) {
     IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
-    fence(file, WRITE, -1);
+    fence_bytes(file, data, size, -1);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 static ssize_t noting_error(ssize_t written) {
@@ -166,7 +166,7 @@ static ssize_t noting_error(ssize_t written) {
     return written;
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
-    fence(file, WRITE, at);
+    fence_bytes(file, data, size, at);
     IN_PIECES(MIB, is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
 }
 static ssize_t put(const void *data, size_t size, FILE *stream) {
@@ -177,6 +177,7 @@ EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) 
     return each ? put(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
+    fence(file, WRITE, -1);
     return NEXT(sendfile)(file, source, at, size > MIB && is_in_memory(file) ? MIB : size);
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
