@@ -71,7 +71,8 @@ def test_a_writers_second_run_is_journalled_before_it_is_sent():
     assert [each.key for each in desk.heard("b", workers.Run)] == [key]
 
 
-def test_a_held_result_stands_with_a_warning_beside_files_that_were_written_again_otherwise():
+def _summary_of_rewritten_files():
+    """A writer's second run differs from its first, whose summary a client then collects."""
     desk = Desk()
     desk.worker("a")
     client = desk.client(1)
@@ -86,9 +87,24 @@ def test_a_held_result_stands_with_a_warning_beside_files_that_were_written_agai
     client.say(clients.Collect(99, [summary]))
     desk.wait(1)
     (reply,) = client.heard(clients.Collected)
+    return reply, client, desk.cluster.result(write)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/summary-stands-beside-rewritten-files.md",
+)
+def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwise():
+    reply, _, _ = _summary_of_rewritten_files()
+    assert reply.failure is not None and reply.failure.cause is Cause.DIVERGED
+
+
+def test_a_held_result_stands_with_a_warning_beside_files_that_were_written_again_otherwise():
+    reply, client, written = _summary_of_rewritten_files()
     assert [(each.checksum, each.source) for each in reply.values] == [(78, "a:1")]
     assert [each.stream for each in client.heard(Output)] == ["warning"]
-    assert desk.cluster.result(write).error.cause is Cause.DIVERGED
+    assert written.error.cause is Cause.DIVERGED
 
 
 def _cleared_twice(through_large=False):
