@@ -13,5 +13,6 @@ Status: open
 - **Fix:** None yet. The link's thread could take no lock that a user's thread takes, and hand
   replies over through `queue.SimpleQueue`.
 - **Cost:** none
-- **Test:** `tests/client/test_interrupted_locks.py::test_a_real_signal_leaves_no_reply_locked`,
-  which is expected to fail on Python 3.14
+- **Test:** In `tests/client/test_interrupted_locks.py`, the two tests that no reply is left locked
+  are expected to fail on Python 3.14. `test_an_interrupt_strands_no_lease[release]` hangs there
+  of this bug, so it runs only on the other versions.

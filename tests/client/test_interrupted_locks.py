@@ -11,6 +11,10 @@ from slackwater import Client, Lock
 from slackwater.client.replies import new_reply
 from slackwater.system.collector import collector_paused
 
+open_on_3_14 = pytest.mark.xfail(
+    sys.version_info >= (3, 14), reason="ctrl-c-stops-a-client-on-3-14"
+)
+
 
 @contextlib.contextmanager
 def interrupt_at(number, modules="slackwater.client"):
@@ -30,7 +34,10 @@ def interrupt_at(number, modules="slackwater.client"):
         sys.setprofile(None)
 
 
-@pytest.mark.parametrize("method", ["acquire", "release"])
+@pytest.mark.parametrize(
+    "method",
+    ["acquire", pytest.param("release", marks=open_on_3_14(run=False))],  # it would hang
+)
 def test_an_interrupt_strands_no_lease(cluster, method):
     with Client(cluster) as client:
         for number in itertools.count():
@@ -46,6 +53,7 @@ def test_an_interrupt_strands_no_lease(cluster, method):
     assert number > 10
 
 
+@open_on_3_14(raises=AssertionError)
 def test_an_interrupt_leaves_no_reply_locked():
     for number in itertools.count():
         (reply := new_reply()).set_result(1)
@@ -74,8 +82,6 @@ print(reply._condition._is_owned())
 """
 
 
-@pytest.mark.xfail(
-    sys.version_info >= (3, 14), raises=AssertionError, reason="ctrl-c-stops-a-client-on-3-14"
-)
+@open_on_3_14(raises=AssertionError)
 def test_a_real_signal_leaves_no_reply_locked():
     assert subprocess.check_output([sys.executable, "-c", SIGNALLED], timeout=120) == b"False\n"
