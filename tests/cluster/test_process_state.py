@@ -1,0 +1,120 @@
+"""Open bugs in what task processes and their programs keep, lose or outlive."""
+
+import os
+import signal
+import subprocess
+import zipfile
+
+import dask
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+
+from slackwater import WorkerPlugin, get_worker
+from tests.cluster import chores
+from tests.deploy.processes import descendants, eventually, is_running, signal_all
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@open_bug("teardowns-replace-rows-unseen")
+def test_teardowns_that_save_through_a_program_keep_every_row(fleet):
+    client, saved = fleet.start(1, cap="512MiB", slots=2), fleet.folder / "rows"
+    (meeting := fleet.folder / "meeting").mkdir()
+
+    class Rows(WorkerPlugin):
+        scope = "process"
+
+        def setup(self, worker):
+            worker.rows = []
+
+        def teardown(self, worker):
+            subprocess.run(["tee", saved], input="".join(worker.rows), text=True, check=True)
+
+    def add(row):
+        get_worker().rows.append(row)
+        chores.meet(meeting, 2, b"")
+
+    client.register_plugin(Rows(), name="rows")
+    client.gather(client.map(add, "ab"))
+    client.unregister_worker_plugin("rows")
+    assert sorted(saved.read_text()) == ["a", "b"]
+
+
+@open_bug("own-handler-lets-a-signal-cut-output")
+def test_a_task_with_a_handler_takes_no_part_of_a_programs_output_for_the_whole(fleet):
+    client, began = fleet.start(1), fleet.folder / "began"
+
+    def dump():
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        script = f"echo a; [ -e {began} ] || {{ touch {began}; exec sleep 100; }}; echo b"
+        return subprocess.run(["sh", "-c", script], capture_output=True).stdout
+
+    dumped = client.submit(dump)
+    eventually(began.exists)
+    fleet.worker("w1", machine=1)
+    client.wait_for_workers(2, timeout=120)
+    fleet.signal("w0", signal.SIGTERM)
+    assert dumped.result(120) == b"a\nb\n"
+
+
+@open_bug("some-caches-outlive-their-data")
+def test_a_frame_that_is_still_alive_lends_no_divisions_to_another_job(client):
+    def load(part):
+        return pd.DataFrame({"id": [int(os.environ["LOWEST"]) + part]})
+
+    frames = []
+    for first in 1000, 0:
+        with client.job_environment({"LOWEST": str(first)}), dask.config.set(scheduler=client.get):
+            frames.append(dd.from_map(load, range(2), meta={"id": int}).set_index("id"))
+            assert frames[-1].divisions[0] == first
+
+
+@open_bug("some-caches-outlive-their-data")
+def test_a_module_of_set_up_reads_its_data_file_again(fleet):
+    client, data, module = fleet.start(1), fleet.folder / "rate.txt", fleet.folder / "rates.py"
+    module.write_text(
+        "import pathlib; RATE = pathlib.Path(__file__).with_name('rate.txt').read_text()"
+    )
+
+    def rate():
+        return __import__("rates").RATE
+
+    data.write_text("1")
+    client.upload_file(data), client.upload_file(module)
+    client.run(rate)
+    data.write_text("2")
+    client.upload_file(data), client.upload_file(module)
+    assert client.submit(rate).result(120) == "2"
+
+
+@open_bug("open-archive-is-left-unreadable")
+def test_an_archive_that_a_task_left_open_is_closed_with_its_process(fleet):
+    client, path = fleet.start(1), fleet.folder / "rows.zip"
+
+    def add():
+        os.archive = zipfile.ZipFile(path, "w")
+        os.archive.writestr("row", "1")
+
+    client.submit(add).result(120)
+    fleet.stop("w0")
+    assert zipfile.is_zipfile(path)
+
+
+@open_bug("scripts-children-outlive-the-guard")
+def test_a_scripts_child_dies_with_the_worker_and_its_guard(fleet):
+    fleet.start(1, cap="512MiB")
+    pids, script = fleet.folder / "pids", fleet.folder / "night.py"
+    child = f"echo $$ $PPID > {pids}.new; mv {pids}.new {pids}; exec sleep 100"
+    script.write_text(f"import subprocess; subprocess.run(['sh', '-c', {child!r}])")
+    fleet.command("submit", f"--address={fleet.address}", str(script))
+    eventually(pids.exists)
+    spared, worker = list(map(int, pids.read_text().split())), fleet.processes["w0"].pid
+    ours = [pid for pid in (worker, *descendants(worker)) if pid not in spared]
+    signal_all(ours, signal.SIGSTOP), signal_all(ours, signal.SIGKILL)
+    try:
+        eventually(lambda: not is_running(spared[0]), 5)
+    finally:
+        signal_all(spared[:1], signal.SIGKILL)
