@@ -10,6 +10,7 @@ import signal
 import sys
 import tempfile
 import threading
+import weakref
 
 import pytest
 
@@ -77,6 +78,26 @@ def test_a_scratch_folder_outlasts_the_process_that_made_it(tmp_path, remover):
         rig.client.run(int)
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
         assert os.path.isdir(folder)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/exit-handlers-remove-files-in-use.md"
+)
+@pytest.mark.parametrize("remover", ["cleanup", "finalize"])
+def test_a_scratch_folder_outlasts_other_forms_of_the_standard_removers(tmp_path, remover):
+    def make():
+        sys.folder = folder = tempfile.TemporaryDirectory(dir=tmp_path)
+        if remover == "cleanup":
+            atexit.register(folder.cleanup)
+        else:
+            weakref.finalize(folder, shutil.rmtree, folder.name)
+        return folder.name, os.getpid()
+
+    with Rig(1) as rig:
+        path, maker = rig.client.submit(make).result()
+        rig.client.run(int)
+        eventually(lambda: not os.path.exists(f"/proc/{maker}"))
+        assert os.path.isdir(path)
 
 
 @pytest.mark.parametrize("puts_back", [False, True])

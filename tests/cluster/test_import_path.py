@@ -158,6 +158,23 @@ def test_an_unpicklable_result_is_unchanged_by_an_edit_of_another_upload(client,
     assert client.submit(holds, model, pure=False).result(60)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its method imports a new copy")
+def test_an_unpicklable_result_imports_the_module_that_it_has_filled(client, write):
+    class Model:
+        def __init__(self):
+            self.lock = threading.Lock()
+            __import__("rates").RATE = 5
+
+        def rate(self):
+            return __import__("rates").RATE
+
+    client.upload_file(write("rates.py", "RATE = 0"))
+    client.upload_file(write("notes.txt", "1"))
+    before = client.submit(Model.rate, model := client.submit(Model), pure=False).result(60)
+    client.upload_file(write("notes.txt", "2"))
+    assert (before, client.submit(Model.rate, model, pure=False).result(60)) == (5, 5)
+
+
 @pytest.mark.xfail(strict=True, reason="only a package's top level is reloaded in place")
 def test_an_uploaded_zip_leaves_one_copy_of_a_part_that_set_up_imported(
     write, tmp_path, monkeypatch
