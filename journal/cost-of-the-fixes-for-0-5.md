@@ -22,6 +22,11 @@ No time is worse beyond the noise. The host was busy in the second round. A node
 blocks takes about 200 MiB more, probably because used processes are no longer replaced in order to
 share libraries.
 
+Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
+since arguments that share objects are now pickled together. Each process loads its own copy of a
+value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted
+partitions are then not kept loaded.
+
 The later commit also has the speed work that followed the preview, so a small cost could be hidden.
 Jobs that relied on [forks of used processes](bugs/forks-of-used-processes-repeat-rows.md) were not
 timed again, nor were writers, or reads with a user's token. Each bug's entry has its own cost.

@@ -7,7 +7,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [Teardowns can still replace each other's rows](teardowns-replace-rows-unseen.md)
+- [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
+- [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
+- [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
+- [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
 - [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
+- [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
+- [An uploaded zip splits the parts of a package that set-up imported](uploaded-zip-splits-a-package.md)
+- [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
+- [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
+- [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
+- [An edit of one upload changes an unpicklable result of another](other-upload-changes-an-unpicklable-result.md)
 - [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
@@ -15,13 +26,25 @@ Worst first.
 - [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
 - [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
 - [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
+- [Some values that share memory or objects still part](some-shared-values-still-part.md)
+- [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
+- [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
+- [A task that has written a line can fail for memory, though it fits its worker alone](task-that-has-written-fails-though-it-fits.md)
+- [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
+- [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
+- [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
+- [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
+- [A script that opens its client during an outage fails after 30 s](script-cannot-connect-during-an-outage.md)
 - [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
+- [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
+- [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
+- [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training opens ports on every address](training-opens-ports-with-no-token.md)
 - [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
@@ -29,6 +52,9 @@ Worst first.
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
+- [One frozen member of etcd deposes the leader](frozen-etcd-member-deposes-leader.md)
+- [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
+- [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
@@ -61,6 +87,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An adaptive cluster never grew for ranks](adapt-never-starts-ranks.md)
 - [`adapt` stopped growing while it retired a worker whose task had seceded](adapt-stops-growing.md)
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
+- [A `once` task that was found running after a `retry` could start again unasked](adopted-once-task-runs-again.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
 - [On Python 3.14, a script's annotated class came back with copies of its globals](annotated-classes-lose-their-globals-on-3-14.md)
 - [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
@@ -141,6 +168,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Cancelling one future cancelled an output that did not take it](cut-tile-fails-with-others-input.md)
 - [A restart failed a cut tile for an input that it no longer took](cut-tile-orphaned-by-restart.md)
 - [A damaged row of the history stopped a crashed scheduler's start](damaged-history-stops-a-start.md)
+- [A damaged scattered value fails at once, though its holders are only away](damaged-literal-ignores-absent-holders.md)
 - [A damaged literal waits minutes for its repair](damaged-literal-waits-for-its-repair.md)
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
@@ -193,6 +221,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
+- [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
 - [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
 - [A fenced run still removed or overwrote finished output](fenced-run-still-harms-output.md)
 - [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
@@ -202,6 +232,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A table that each task fills on first use can't be read](filled-table-is-taken-for-a-tally.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
+- [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
@@ -285,17 +316,21 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
 - [A teardown that fails as its worker exits is only logged](last-teardown-fails-unheard.md)
+- [With a store, the last worker drops the only good copy of a scattered value](last-worker-drops-only-good-literal.md)
+- [With a store, the last worker drops small results that the journal lacks](last-worker-drops-unjournalled-results.md)
 - [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
+- [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
 - [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
+- [A scattered value stays lost beside a standby's whole copy](literal-stays-lost-beside-standby.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
 - [`LocalCluster` ignored a `state_dir` from the settings file or the environment](local-cluster-ignores-state-dir.md)
 - [A `LocalCluster` takes a running cluster's scheduler file](local-cluster-takes-the-scheduler-file.md)
@@ -306,6 +341,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
 - [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
+- [A process was ended for a lost input while cards were on offer to it](lost-input-ends-a-process-with-cards.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
 - [A worker's death fails a training](lost-rank-fails-training.md)
 - [A gang does not end if a rank's input is lost with it](lost-rank-waits-for-its-input.md)
@@ -465,6 +501,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After a `retry` during a restart, `result` raises the old error](retry-in-a-restart-raises-old-error.md)
 - [Retried futures keep their first error for good if the client's connection is reset](retry-is-lost-on-a-reset-link.md)
 - [With no fault, `retry` gives `ResultDiverged`](retry-lacks-its-unseeded-input.md)
+- [After a restore, `retry` lifts too few fences, and the wrong ones](retry-lifts-the-wrong-fences.md)
 - [A task's second run overwrites what other tasks wrote to a returned file](retry-overwrites-later-rows.md)
 - [A retry overwrites what was written to its file through another future](retry-overwrites-through-another-future.md)
 - [A retry reads the same part of a shared binary file as another task](retry-reads-a-record-twice.md)
@@ -497,6 +534,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A read from S3 missed what the script had just written](s3-listing-is-stale.md)
 - [`submit --id` returned the old job although its package had changed](same-id-hides-a-changed-package.md)
 - [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
+- [A shuffle of saved blocks waits for its team's workers for ever](saved-blocks-outwait-their-team.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
 - [Results that finish while etcd elects a leader are never saved](saves-are-given-up-during-an-election.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
@@ -567,7 +605,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
 - [Small results ignore the quota](small-results-ignore-the-quota.md)
+- [Small results ignore the quota if they come from many jobs](small-results-of-many-jobs-ignore-the-quota.md)
 - [Past the quota of saved results, finished tasks repeat their effects](small-results-past-the-quota-run-again.md)
+- [A small task failed for want of room, as a large one ahead of it did not fit](small-task-fails-for-a-large-one.md)
 - [A small user with its own table waited behind large ones](small-user-with-a-table-waits.md)
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
@@ -663,6 +703,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
 - [A team that upgraded took a plugin from the team that stayed](upgraded-team-takes-a-plugin.md)
+- [Tasks missed what a plugin had set in a module that was uploaded after a folder](upload-after-a-folder-undoes-set-up.md)
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
 - [An uploaded file does not reach a library that has imported the module](upload-misses-a-library.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
