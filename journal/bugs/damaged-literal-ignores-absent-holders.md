@@ -9,7 +9,7 @@ Status: fixed
 - **Fix:** They are remembered like other results. `Failures.fail_damaged` fails none while a holder
   may return, and readers try again meanwhile. The same goes for a shelved result's row.
 - **Cost:** `DataLost` comes up to `holder_timeout` later. That wait stands still while there is no
-  worker, and a client's own read then ends with `ClusterError`. A stopping last worker now also
-  waits for a lost peer that held only literals.
+  worker, so a client's read [has no end](damaged-literal-waits-with-no-worker.md) then.
+  A stopping last worker now also waits for a lost peer that held only literals.
 - **Test:**
   `tests/core/test_folders_copies.py::test_a_damaged_literal_waits_for_an_absent_holder_until_that_is_overdue`

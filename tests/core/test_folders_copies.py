@@ -6,6 +6,7 @@ from core.desk import Desk
 from slackwater.core.scheduler import events
 from slackwater.protocol import workers
 from slackwater.protocol.base import Cause, basis_of
+from slackwater.protocol.coordination import Process
 
 
 def _with_a_literal(**settings):
@@ -79,3 +80,20 @@ def test_a_lost_literal_is_back_for_good_once_it_is_mended(restarts):
     desk = desk.restarted()
     desk.client(1), desk.worker("a"), desk.wait(1)
     assert desk.cluster.result(key).ready and not desk.cluster.result(taker).error
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/damaged-literal-waits-with-no-worker.md",
+)
+def test_a_damaged_literal_fails_once_the_only_worker_has_ended():
+    desk, process = Desk(holder_timeout=30.0), Process("machine", 1, 0)
+    key = desk.client(1).literal(bytes(5_000))
+    desk.worker("a", identity=process, inventory=[workers.Held(key, 1, 5_000, 7, -1, False)])
+    desk.handle(events.Closed("a"))
+    desk.handle(events.ProcessEnded(process))
+    desk.wait(40)
+    desk.handle(events.LiteralDamaged(key))
+    error = desk.cluster.result(key).error
+    assert error and error.cause is Cause.LOST
