@@ -159,3 +159,19 @@ def test_a_revocation_outlasts_a_restore_with_no_worker_left():
     operator.ask("set_user", name="ann", ticket=0)
     desk = served(Desk(backup, desk.now + 1, is_restored=True))
     assert desk.client(2, ticket=5).heard(Rejected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-store-stops-new-jobs.md"
+)
+def test_a_store_that_shows_a_known_restore_late_casts_no_doubt_on_later_work():
+    desk = Desk(store="s3://bucket")
+    desk = Desk(desk.journal, desk.now + 1, store="s3://bucket", is_restored=True)
+    ann = desk.client(1)
+    ann.change(clients.Detach, [key := ann.submit()])
+    ann.say(clients.Goodbye())
+    desk.wait(1)
+    desk = served(Desk(desk.journal, desk.now + 1, store="s3://bucket"), 5)
+    desk.handle(StoreAnswered(Errand("compare", stamp=Stamp(1, 1)), "it is later", True))
+    desk.wait(30)
+    assert sent(desk) == [(key, False)]
