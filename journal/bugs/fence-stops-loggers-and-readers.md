@@ -8,7 +8,7 @@ Status: fixed
 - **Cause:** A log that is shared or stays open has no valid stamp. HDF5 sets a flag in a file that
   is opened for appending. A table counted as the run's own only if that run had created it.
 - **Fix:** In a second run, `logging` appends instead of emptying, and may rotate. A write that
-  changes only HDF5's flag is allowed. All tables in a run's own file are its own.
+  changes only HDF5's flag is allowed. A run may empty and refill tables in its own file.
 - **Cost:** Such a log has the lines of both runs.
 - **Test:** `tests/task/test_fence.py`, from `test_it_adds_to_a_log_that_it_would_empty` to
   `test_it_may_change_any_table_of_a_database_that_is_its_own`

@@ -89,3 +89,25 @@ def test_a_writer_that_is_said_to_have_finished_does_not_run_again(fleet, victim
             end(name)
     client.gather(futures)
     assert sorted(map(int, rows.read_text().split())) == list(range(300))
+
+
+@pytest.mark.xfail(strict=True, reason="an input lends every file that it has written to")
+def test_a_second_run_spares_later_rows_in_a_file_that_its_input_adds_to(fleet):
+    client, path = fleet.start(1), fleet.folder / "rows"
+
+    def add(row):
+        with path.open("a") as file:
+            file.write(row)
+        return bytes(500_000)
+
+    def clear(data):
+        path.write_text("")
+        return data
+
+    with dask.annotate(repeatable=True):
+        added = client.submit(add, "begun")
+    wait(cleared := client.submit(clear, added), timeout=60)
+    add("later work")
+    fleet.restart("w0")
+    wait(client.submit(len, cleared), timeout=60)
+    assert "later work" in path.read_text()

@@ -188,6 +188,28 @@ def test_it_may_change_any_table_of_a_database_that_is_its_own(worker, tmp_path,
     assert len(sqlite(path, "")) == 2
 
 
+@pytest.mark.parametrize("change", ["insert into t values (1)", "update t set n = n + 1"])
+def test_it_does_not_change_older_rows_again_though_it_wrote_last(worker, tmp_path, change):
+    sqlite(path := tmp_path / "shared.db", "create table t as select 0 n")
+    own = first_run(worker, deed := partial(through_sqlalchemy, path, change))
+    rows = sqlite(path, "")
+    assert is_stopped(worker, deed, own)
+    assert sqlite(path, "") == rows
+
+
+def test_it_may_fill_a_database_that_it_found_empty(worker, tmp_path):
+    fill = "create table if not exists t (n)", "insert into t values (1)"
+    assert not is_stopped(worker, partial(through_sqlalchemy, tmp_path / "new.db", *fill))
+
+
+@pytest.mark.xfail(strict=True, reason="the last writer of a file owns all of it")
+def test_it_does_not_add_rows_again_through_sqlite3_though_it_wrote_last(worker, tmp_path):
+    sqlite(path := tmp_path / "shared.db", "create table t as select 0 n")
+    deed = partial(sqlite, path, "insert into t values (1)")
+    is_stopped(worker, deed, first_run(worker, deed))
+    assert len(sqlite(path, "")) == 2
+
+
 HARMLESS = {
     "link": shell('ln -sf rows "$0.link"'),
     "status": lambda path: path.with_name("status").write_text("running"),

@@ -5,6 +5,8 @@ SQLite and DuckDB need no watching when they are used directly, since the gate s
 
 from __future__ import annotations
 
+import os
+import re
 from collections.abc import Callable
 from functools import wraps
 from typing import TYPE_CHECKING, Any
@@ -15,6 +17,8 @@ from slackwater.task.statements import changes_of
 
 if TYPE_CHECKING:
     from slackwater.task.effects import Effects
+
+_EMPTIES = re.compile(r"\s*(drop\s|create\s+or\s+replace\s|delete\s+from\s+\S+[\s;]*$)", re.I)
 
 
 class Databases:
@@ -37,8 +41,10 @@ class Databases:
             if not effects.is_fenced:
                 self._has_marked = True
                 break
-            if file and effects.owns(file):  # and so all its tables
-                break
+            if file and effects.owns(file):  # which may still hold its last run's rows
+                if not os.path.getsize(file):
+                    effects.made.add(database)
+                is_new = is_new or database in effects.made or bool(_EMPTIES.match(text))
             if is_new and table:
                 new.add((database, table))
             elif not (is_new or (database, table) in new or (database, table) in effects.made):
