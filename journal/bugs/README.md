@@ -6,6 +6,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
+- [The last writer of a shared file owns all of it](last-writer-owns-a-shared-file.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
 - [Teardowns can still replace each other's rows](teardowns-replace-rows-unseen.md)
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
@@ -34,6 +35,7 @@ Worst first.
 - [A task that has written a line can fail for memory, though it fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
 - [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
+- [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
 - [A script that opens its client during an outage fails after 30 s](script-cannot-connect-during-an-outage.md)
@@ -45,6 +47,7 @@ Worst first.
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
 - [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
+- [A read of a damaged scattered value gets no error while there is no worker](damaged-literal-waits-with-no-worker.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training opens ports on every address](training-opens-ports-with-no-token.md)
 - [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
@@ -319,6 +322,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [With a store, the last worker drops the only good copy of a scattered value](last-worker-drops-only-good-literal.md)
 - [With a store, the last worker drops small results that the journal lacks](last-worker-drops-unjournalled-results.md)
 - [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
+- [The last writer of an SQLite file added its rows again](last-writer-adds-its-rows-again.md)
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
