@@ -22,6 +22,10 @@ No time is worse beyond the noise. The host was busy in the second round. A node
 blocks takes about 200 MiB more, probably because used processes are no longer replaced in order to
 share libraries.
 
+`33487076` then ran in turn with the preview on a busier host. The nightly graph on 64 nodes took 21.5,
+20.3 and 20.9 s against 24.6, 22.2 and 21.3, and on 4 workers 12.4, 12.2 and 11.1 against 12.5, 13.2
+and 11.4.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

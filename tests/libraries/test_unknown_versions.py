@@ -34,7 +34,7 @@ def test_only_the_calls_that_rely_on_a_change_are_refused(client, library):
 def test_every_change_of_ours_bears_a_library_that_has_none_of_its_names(monkeypatch):
     assert Client and {"dask", "dask.array.core", "distributed", "xarray"} <= set(imports._changes)
     ours = {name: each for name, each in imports._changes.items() if "slackwater" not in name}
-    only_awaited = {"pandas", "pyarrow.dataset", "pyarrow.parquet"}  # none of their names is used
+    only_awaited = {"pandas", "pyarrow.dataset", "pyarrow.parquet"}  # by the bridge
     for name, changes in ours.items():
         monkeypatch.setattr(imports, "_changes", {})
         monkeypatch.setattr(imports, "_misfits", {})
@@ -42,7 +42,8 @@ def test_every_change_of_ours_bears_a_library_that_has_none_of_its_names(monkeyp
         for change, needed_by in changes.items():
             imports.after_import(name, change, needed_by)
         named = [name.partition(".")[0] in each for each in imports._misfits.values()]
-        assert named == ([] if name in only_awaited else [True])
+        is_bridges = {getattr(each, "__module__", "") for each in changes} == {"slackwater.bridge"}
+        assert named == ([] if name in only_awaited and is_bridges else [True]), name
         monkeypatch.undo()
 
 
