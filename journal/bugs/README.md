@@ -33,6 +33,7 @@ Worst first.
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
 - [A task that has written a line can fail for memory, though it fits its worker alone](task-that-has-written-fails-though-it-fits.md)
+- [An original that is handed over during its second run can raise `ResultDiverged`](handed-over-original-diverges.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
 - [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)

@@ -16,3 +16,4 @@ Status: open
 - **Fix:** None yet. That change stays, since it fails aloud and a repeated effect can't be undone. A group whose tasks have had effects could start only beside its known need, and in a clean process. That would not save its first tasks.
 - **Way round:** `retries` or `repeatable` if the effect may be repeated, and `resources` if not. Keep temporary files in `local_directory`.
 - **Test:** `tests/cluster/test_effects_and_memory.py`, for the first row
+- **Also shown by:** `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker[leak_a_process]`, now and then

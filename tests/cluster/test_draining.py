@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from slackwater import Client, LocalCluster, wait
+from slackwater import Client, LocalCluster, ResultDiverged, wait
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.operating import make_counted, runs
 from tests.deploy.processes import eventually
@@ -52,6 +52,7 @@ def test_a_result_is_handed_over_from_behind_unpicklable_ones(fleet, count):
     eventually(lambda: "w1" in holders(client, model), seconds=15)
 
 
+@pytest.mark.xfail(raises=ResultDiverged, reason="journal/bugs/handed-over-original-diverges.md")
 def test_an_original_that_waits_for_a_second_run_outlives_a_sigterm(fleet):
     """A worker that is stopped hands over an original, although its task is being run again."""
     client = fleet.start(3, flags=["--drain-timeout=10"])
