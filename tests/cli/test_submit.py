@@ -396,15 +396,8 @@ sys.exit(int(sys.argv[2]))
 """
 
 
-TOO_MUCH = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/wordy-script-is-lost-in-a-long-outage.md",
-)
-
-
 @pytest.mark.filterwarnings("ignore:a task was stopped")
-@pytest.mark.parametrize("size", [100_000, pytest.param(600_000, marks=TOO_MUCH)])
+@pytest.mark.parametrize("size", [100_000, 3_000_000])
 def test_scripts_that_exit_in_a_long_outage_keep_status_and_output(fleet, owner, tmp_path, size):
     def outlast_the_lease(note):
         note.write_text(str(os.getpid()))

@@ -103,7 +103,6 @@ def test_an_archive_that_a_task_left_open_is_closed_with_its_process(fleet):
     assert zipfile.is_zipfile(path)
 
 
-@open_bug("scripts-children-outlive-the-guard")
 def test_a_scripts_child_dies_with_the_worker_and_its_guard(fleet):
     fleet.start(1, cap="512MiB")
     pids, script = fleet.folder / "pids", fleet.folder / "night.py"

@@ -1,17 +1,10 @@
 """Scripts, and clients in tasks, while the scheduler is away or a spill disk refuses writes."""
 
-import pytest
-
 from slackwater import Client, get_client
 from slackwater.config.settings import SchedulerSettings
 from tests.deploy.processes import eventually, free_port
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@open_bug("script-cannot-connect-during-an-outage")
 def test_a_scripts_new_client_waits_out_the_longest_outage(fleet):
     fleet.start(1, cap="512MiB")
     (script := fleet.folder / "night.py").write_text(
@@ -35,11 +28,11 @@ pathlib.Path.mkdir = mkdir
 """
 
 
-@open_bug("script-fails-on-a-full-spill-disk")
 def test_a_script_that_a_full_disk_keeps_from_starting_goes_to_another_worker(fleet):
     refused = fleet.folder / "refused"
     (preload := fleet.folder / "full.py").write_text(FULL_DISK.format(refused=str(refused)))
-    (script := fleet.folder / "night.py").write_text("pass")
+    (old := fleet.folder / "old").write_text("yesterday's")  # which a second run must spare
+    (script := fleet.folder / "night.py").write_text(f"import os; os.remove({str(old)!r})")
     fleet.start(1, cap="512MiB", flags=[f"--preload={preload}"])
     job = fleet.command("submit", f"--address={fleet.address}", str(script)).stdout.strip()
     eventually(refused.exists)
@@ -47,7 +40,6 @@ def test_a_script_that_a_full_disk_keeps_from_starting_goes_to_another_worker(fl
     assert fleet.command("wait", job).returncode == 0
 
 
-@open_bug("moved-scheduler-hangs-scripts")
 def test_a_tasks_client_follows_the_scheduler_file(fleet):
     file = f"--scheduler-file={fleet.folder / 'scheduler.json'}"
     fleet.scheduler(file)
@@ -62,4 +54,4 @@ def test_a_tasks_client_follows_the_scheduler_file(fleet):
         fleet.port = free_port()
         fleet.scheduler(file)
         client.submit(abs, -1).result(120)
-        eventually(client.submit(ask, pure=False).done, 15)
+        assert not client.submit(ask, pure=False).result(120)

@@ -134,6 +134,16 @@ def test_false_starts_are_bounded(desk):
     assert state_of(desk.ann) == "failed"
 
 
+def test_a_script_that_no_disk_takes_fails_with_the_cause(desk):
+    key, _ = submitted(desk)
+    failure = Failure(Cause.RAISED, "ScriptNotStored: no space")
+    for _ in range(drivers.MOST_FALSE_STARTS):
+        assert state_of(desk.ann) == "queued"
+        desk.handle(events.WorkerSpoke("w", [workers.Erred(key, failure)]))
+        desk.wait(1)
+    assert "no space" in do(desk.ann, steps.Wait("10-0"))["reason"]
+
+
 def test_a_restart_waits_for_the_last_runs_tasks_and_shuts_that_run_out(desk):
     key, _ = submitted(desk, restarts=1)
     script = begun(desk, key)

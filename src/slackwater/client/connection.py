@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Callable, Collection, Generator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
+from math import inf
 from typing import Any, Self
 
 import dask
@@ -32,6 +33,7 @@ from slackwater.net.addresses import (
     normal_addresses,
     parse_address,
 )
+from slackwater.net.own_schedulers import signpost_for
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.observe.access import link_with_key
 from slackwater.protocol.base import Cause, Failure
@@ -82,13 +84,17 @@ class Connection(MaybeAsynchronous):
         refuse_unknown_versions()
         refuse("Client", kwargs, _CLIENT_ARGUMENTS)
         limit = seconds(timeout)
-        self.timeout = float("inf") if limit is None else limit
+        self.timeout = inf if limit is None else limit
         self._file = ""
         if address is None and scheduler_file is not None:
             self._file = os.path.abspath(os.path.expanduser(scheduler_file))
             address, _ = files.read(self._file, self.timeout)
         if address is None:
             address = address_from_environment() or dask.config.get("scheduler-address", "") or None
+        signpost = signpost_for(address) if isinstance(address, str) else ""
+        self._file = self._file or signpost
+        # An outage must not raise in a task, whose lease says how long one may last.
+        self._patience = inf if signpost and timeout is CONNECT_SECONDS else self.timeout
         if address is not None and kwargs:
             raise TypeError(
                 f"Client does not support the argument {next(iter(kwargs))!r} "
@@ -125,7 +131,7 @@ class Connection(MaybeAsynchronous):
                 token = token or getattr(self.cluster, "token", None)
             cleanup.callback(self._callbacks.shutdown, wait=False)
             token = token.strip() if token else _of_task(address)
-            link = Link(address, token, self.name, self.timeout, self._file, self._environment)
+            link = Link(address, token, self.name, self._patience, self._file, self._environment)
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name
             differences = version_differences(link.welcome.versions[1:], self._ignored)

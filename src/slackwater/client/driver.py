@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import itertools
 import os
 import secrets
@@ -30,6 +31,7 @@ from slackwater.protocol.base import ScriptEnded
 from slackwater.protocol.scripts import HEAD_BYTES, PIECE_BYTES, TAIL_BYTES
 from slackwater.protocol.slots import Access
 from slackwater.runtime.measures import command_line, process_tree
+from slackwater.runtime.ties import tied
 from slackwater.system.kinship import die_with_parent
 from slackwater.system.linux import pidfd_open
 from slackwater.task import worker
@@ -70,8 +72,18 @@ def running_scripts(client: Connection, timeout: float | None = None) -> list[st
 
 def run_script(*fields: Any) -> None:
     program = Program(*fields)
-    assert worker.task is not None
     worker.secede()
+    # The worker deletes it if this process is killed.
+    home = Path(worker.get_worker().local_directory).with_name(steps.folder_of(os.getpid()))
+    try:
+        _store(program, home)
+        _drive(program, home)
+    finally:
+        shutil.rmtree(home, ignore_errors=True)
+
+
+def _drive(program: Program, home: Path) -> None:
+    assert worker.task is not None
     access, runner = worker.task.ask_for_access(), secrets.randbits(62) + 1
     with Connection(
         access.scheduler, token=access.token, timeout=None, set_as_default=False
@@ -92,13 +104,14 @@ def run_script(*fields: Any) -> None:
         forwarding.start()
         rest = None
         try:
-            with _own_folder() as home, _working_copy(program, home, backlog) as folder:
+            with _working_copy(program, home, backlog) as folder:
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
                 code = _run(command, folder, _environment(access, permit), backlog)
-            # To wait for the scheduler is to risk being killed at the end of the lease.
             if (rest := backlog.take_rest()) is not None:
                 worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest))
+            else:
+                ctypes.PyDLL(None).slackwater_leave_lease()  # so that it outlasts any outage
         finally:
             backlog.end()
             if rest is None:
@@ -194,34 +207,33 @@ def _added_paths() -> list[str]:
     return [each for each in paths if each not in left_out]
 
 
-@contextlib.contextmanager
-def _own_folder() -> Iterator[Path]:
-    """The worker deletes it if this process is killed."""
-    folder = Path(worker.get_worker().local_directory).with_name(steps.folder_of(os.getpid()))
-    shutil.rmtree(folder, ignore_errors=True)
-    folder.mkdir(parents=True)
+def _store(program: Program, home: Path) -> None:
+    """Writes the script. A shipped folder is read-only and shared, so it runs in a copy."""
+    copy, script = home / WORKING_FOLDER, home / os.fsdecode(program.path)
+    here = worker.get_worker()
+    shutil.rmtree(home, ignore_errors=True)
     try:
-        yield folder
-    finally:
-        shutil.rmtree(folder, ignore_errors=True)
+        home.mkdir(parents=True)
+        if program.package:
+            shipped = Path(here.local_directory, os.fsdecode(program.package))
+            shutil.copytree(shipped.resolve(), copy)
+            for each in (copy, *copy.rglob("*")):
+                each.chmod(each.stat().st_mode | stat.S_IWUSR)
+        script.parent.mkdir(parents=True, exist_ok=True)
+        script.write_bytes(program.source)
+    except OSError as error:
+        raise steps.ScriptNotStored(f"the spill disk of {here.name} refused it: {error}") from None
 
 
 @contextlib.contextmanager
 def _working_copy(program: Program, home: Path, backlog: Backlog) -> Iterator[Path | None]:
-    """Writes the script. A shipped folder is read-only and shared, so it runs in a copy."""
-    copy, script = home / WORKING_FOLDER, home / os.fsdecode(program.path)
-    if program.package:
-        shipped = Path(worker.get_worker().local_directory, os.fsdecode(program.package))
-        shutil.copytree(shipped.resolve(), copy)
-        for each in (copy, *copy.rglob("*")):
-            each.chmod(each.stat().st_mode | stat.S_IWUSR)
-    script.parent.mkdir(parents=True, exist_ok=True)
-    script.write_bytes(program.source)
+    copy = home / WORKING_FOLDER
     before = _files_in(copy)
     yield copy if program.package else None
     if written := _files_in(copy) - before:
         what = f"{count_text(len(written), 'file')} that it wrote, such as {min(written)[0]!r}"
         backlog.add(f"slackwater: its working folder is deleted, with {what}\n".encode())
+    shutil.rmtree(home, ignore_errors=True)  # before anyone hears of its end
 
 
 def _files_in(folder: Path) -> set[tuple[str, int]]:
@@ -234,16 +246,19 @@ def _run(
 ) -> int:
     """The script's children may keep its pipe open, so its end is watched apart from that."""
     earlier = set(process_tree(os.getpid()))
-    with subprocess.Popen(
-        command,
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        cwd=folder,
-        env=environment,
-        process_group=0,  # so that it can signal its own group
-        preexec_fn=die_with_parent,  # the worker's guard may be killed with the worker
-    ) as script:
+    with (
+        subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            cwd=folder,
+            env=environment,
+            process_group=0,  # so that it can signal its own group
+            preexec_fn=die_with_parent,  # until it is tied
+        ) as script,
+        tied(-script.pid),
+    ):
         assert script.stdout is not None
         pipe, exited, events = script.stdout.fileno(), pidfd_open(script.pid), select.poll()
         try:

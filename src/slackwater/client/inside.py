@@ -10,8 +10,7 @@ from threading import Lock
 from slackwater.client import coordination, defaults
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
-from slackwater.client.connection import CONNECT_SECONDS, Connection
-from slackwater.client.link import RECONNECT_SECONDS
+from slackwater.client.connection import Connection
 from slackwater.task import worker
 
 _lock = Lock()
@@ -30,13 +29,7 @@ def lend_client(task: worker.Task) -> Client:
                 Connection.close(_client)  # which blocks, even in a coroutine
             _client = None
         if _client is None:
-            _client = Client(  # its scheduler may be away, which must not raise in the task
-                access.scheduler,
-                token=access.token,
-                set_as_default=False,
-                timeout=RECONNECT_SECONDS,
-            )
-            _client.timeout = CONNECT_SECONDS
+            _client = Client(access.scheduler, token=access.token, set_as_default=False)
             _client.depth = access.depth + 1
         _client.parent = access.key
         defaults.add(_client)

@@ -115,6 +115,10 @@ class ScriptView(Struct):
     output_bytes: int
 
 
+class ScriptNotStored(Exception):
+    """A driver's disk would not take its script, which has not begun."""
+
+
 def exit_words(code: int) -> str:
     return f"was killed by signal {-code}" if code < 0 else f"exited with status {code}"
 

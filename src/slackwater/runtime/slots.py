@@ -20,6 +20,7 @@ from slackwater.core.worker import effects, events
 from slackwater.core.worker.machine import WorkerMachine
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.rereading import UNREADABLE_SECONDS
+from slackwater.net.own_schedulers import Signpost
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import task_token
 from slackwater.protocol.base import Output, session_of
@@ -57,6 +58,7 @@ from slackwater.runtime.recorder import Recorder
 from slackwater.runtime.serving import Errands
 from slackwater.runtime.sightings import Running, Sightings
 from slackwater.runtime.spill import SpillFile
+from slackwater.runtime.ties import Ties
 from slackwater.runtime.watchdog import Watchdog
 from slackwater.task.environment import task_environment
 
@@ -65,6 +67,7 @@ log = logging.getLogger(__name__)
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
+TIE_SECONDS = 1.0  # between looks for the programs that tasks have started
 _AT_REST = Result, Raised, Idle, NeedInputs, NeedOutput, Loaded
 
 
@@ -114,6 +117,8 @@ class SlotDriver:
         self.recorder = Recorder(settings.memory_limit, self._running)
         self._closed = self._has_forked = self._has_worked = False
         self._errands = Errands()
+        self._signpost = Signpost()
+        self._ties, self._tied_at = Ties(), 0.0
         self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
         self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
         self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
@@ -181,7 +186,11 @@ class SlotDriver:
         self._watchdog.compare_with_cgroup(held)
         held += overhead - self._watchdog.slack - self._for_arena + machine.ledger.heap
         machine.health.peak = max(machine.health.peak, held)
-        self._sightings.look(self._running())
+        self._sightings.look(running := self._running())
+        self._signpost.show(self._schedulers.addresses)
+        if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
+            self._tied_at = now
+            self._ties.follow(each.pid for each in running)
 
     def find_stuck(self, seconds: float) -> list[int]:
         """The processes that have long been in one call to the disk. Time is counted in ticks."""
@@ -379,6 +388,7 @@ class SlotDriver:
                 return
             token = task_token(self._token, session_of(slot.task.run.key))
             addresses, asker = ",".join(self._schedulers.addresses), slot.task.run
+            self._signpost.show(self._schedulers.addresses)
             process.tell(Access(addresses, token, asker.depth, asker.key))
             return
         run = slot.task.run if slot.task else None
@@ -459,10 +469,11 @@ class SlotDriver:
         arena, pid = self._arena, os.getpid()
         spill_path = f"/proc/{pid}/fd/{self._spill.descriptor}"
         arguments = arena.descriptor, arena.span, spill_path, self._files, self._board.path, pid
+        variables = os.environ | self._signpost.variables
         return Command(
             list(map(str, arguments)),
             arena.descriptor,
-            task_environment(os.environ, self._settings.memory_limit // self._settings.slots),
+            task_environment(variables, self._settings.memory_limit // self._settings.slots),
         )
 
     def _end(self, index: int) -> None:

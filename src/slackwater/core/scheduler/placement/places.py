@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict
-from math import ceil
+from math import ceil, inf
 
 from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.placement.constraints import resources_of
@@ -12,6 +12,7 @@ from slackwater.core.state.records import Task, Worker
 from slackwater.core.state.users import User
 
 KEPT_ONE_IN = 5
+CLOSED_SECONDS = 30.0  # for which a worker whose disk has refused a script gets no other
 
 
 def places_of(task: Task) -> float:
@@ -27,6 +28,15 @@ class Places:
         self._cluster = cluster
         self._booked: dict[Task, Worker] = {}
         self._counts: dict[str, tuple[float, dict[User, float]]] = {}  # by environment
+        self._closed: dict[int, float] = {}  # until when, by the worker's process
+
+    def close(self, process: int) -> None:
+        now = self._cluster.now
+        self._closed = {each: until for each, until in self._closed.items() if until > now}
+        self._closed[process] = now + CLOSED_SECONDS
+
+    def is_closed(self, worker: Worker) -> bool:
+        return self._closed.get(worker.process, -inf) > self._cluster.now
 
     def book(self, task: Task, worker: Worker) -> None:
         if places_of(task):

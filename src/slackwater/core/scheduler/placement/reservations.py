@@ -10,6 +10,7 @@ from heapq import heappop, heapreplace
 from itertools import islice
 from typing import NamedTuple
 
+from slackwater.config.limits import SCRIPT_PLACES
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.constraints import (
     avoids,
@@ -308,6 +309,8 @@ class Reservations:
 
     def _takes(self, task: Task, worker: Worker) -> bool:
         cluster = self._cluster
+        if self.script_places.is_closed(worker) and SCRIPT_PLACES in resources_of(task):
+            return False
         if avoids(cluster, task, worker):
             others = (each for each in candidates(cluster, task) if each.worth_waiting_for)
             if not all(avoids(cluster, task, each) for each in others):

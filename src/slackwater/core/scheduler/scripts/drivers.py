@@ -10,12 +10,13 @@ from msgspec.structs import replace
 
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.placement.constraints import candidates
 from slackwater.core.scheduler.scripts.output import Output
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.state.records import RESERVING, RUNNING, Session, Task
 from slackwater.core.state.stored import Shelf, StoredScript
 from slackwater.protocol.base import Cause, Failure, session_of
-from slackwater.protocol.scripts import exit_words
+from slackwater.protocol.scripts import ScriptNotStored, exit_words
 
 MOST_ENDED = 10_000  # records
 LEAST_AGE = 86_400.0  # for which one is kept, however short the history is
@@ -83,6 +84,8 @@ class Drivers:
             self._stop_work(script)
             self.change(key, runner=0, reason=self._why_lost(script, failure))
             self._review(key, self._rows.all[key], task)
+        elif _was_not_stored(failure) and self._turn_elsewhere(task):
+            self._engine.retries.retry([task.result])
         elif not self._may_restart(key, script, failure):
             reason = script.reason or f"its driver failed: {_gist(failure)}"
             if script.runs and script.tries:
@@ -106,12 +109,20 @@ class Drivers:
         elif script.runner and worker and worker.health.draining and not script.had_notice:
             self.change(task.key, had_notice=True)
 
+    def _turn_elsewhere(self, task: Task) -> bool:
+        """Whether another worker could take it. Only if none could is it a false start."""
+        places = self._engine.reservations.script_places
+        if task.sent_to is not None:  # which a restart forgets
+            places.close(task.sent_to)
+        return not all(map(places.is_closed, candidates(self._cluster, task)))
+
     def _may_be_going(self, key: int) -> bool:
         return key in self._cluster.waits or key in self._cluster.inherited
 
     def _may_restart(self, key: int, script: StoredScript, failure: Failure) -> bool:
         """A `once` task fails if it may have begun, but the record knows whether the script has."""
-        if failure.cause is not Cause.CRASHED or self._cluster.begun.get(key) == Begun.SINCE_BACKUP:
+        is_mishap = failure.cause is Cause.CRASHED or _was_not_stored(failure)
+        if not is_mishap or self._cluster.begun.get(key) == Begun.SINCE_BACKUP:
             return False
         return script.runs <= script.restarts and script.tries < MOST_FALSE_STARTS
 
@@ -164,6 +175,11 @@ class Drivers:
     def _forget(self, key: int) -> None:
         self._output.forget(key)
         self._durable.commit(Shelf.SCRIPT, key, None)
+
+
+def _was_not_stored(failure: Failure) -> bool:
+    is_script = failure.cause is Cause.RAISED and failure.text.startswith(ScriptNotStored.__name__)
+    return is_script or failure.cause is Cause.NO_ROOM
 
 
 def _gist(failure: Failure) -> str:

@@ -407,4 +407,5 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
 __attribute__((constructor)) static void on_load(void) {
     const char *path = getenv("SLACKWATER_GATE");
     if (path) slackwater_attach(path, 0), watch_program();
+    if (page) shelter_tracker();
 }

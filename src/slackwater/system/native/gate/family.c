@@ -94,6 +94,11 @@ void mark_family(struct page *tree) {
     setrlimit(RLIMIT_LOCKS, &limit);
 }
 
+/* Any other group may be killed as a whole: see runtime/ties.py. */
+void shelter_tracker(void) {
+    if (getpgrp() != page->root && holds_text(getpid(), "cmdline", TRACKER)) setpgid(0, page->root);
+}
+
 /* Kills all that have the tree's mark. Returns how many of them had not yet ended. */
 EXPORT int slackwater_end_family(struct page *tree) {
     int left = 0;

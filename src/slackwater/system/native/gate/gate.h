@@ -190,6 +190,7 @@ void add_relative(struct relatives *list, struct relative relative);
 void list_family(int root, struct family *family);
 void forget_family(struct family *family);
 void mark_family(struct page *tree);
+void shelter_tracker(void);
 EXPORT int slackwater_end_family(struct page *tree);
 int64_t paid_for(struct page *tree, struct file file);
 int64_t closed_files(struct page *tree, int64_t in_use);

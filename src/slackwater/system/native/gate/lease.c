@@ -116,3 +116,6 @@ EXPORT void slackwater_begin_task(void) {
     }
     obey_lease(0);
 }
+
+/* For a task that will do nothing more but talk to the scheduler. */
+EXPORT void slackwater_leave_lease(void) { page->fenced = 0; }
