@@ -1,14 +1,15 @@
 """The ports that a library opens while it trains."""
 
+import lightgbm
 import psutil
-import pytest
 import xgboost
 from xgboost import dask as dxgb
 
-from tests.libraries.test_boosting import spread
+from slackwater.bridge.listeners import listening_at
+from tests.deploy.processes import eventually, free_port
+from tests.libraries.test_boosting import X, Y, spread
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="XGBoost's ranks bind every address")
 def test_ranks_of_a_loopback_cluster_listen_only_on_loopback(default):
     class NoteHosts(xgboost.callback.TrainingCallback):
         def after_training(self, model):
@@ -18,4 +19,21 @@ def test_ranks_of_a_loopback_cluster_listen_only_on_loopback(default):
 
     matrix = dxgb.DaskDMatrix(default, *spread(default))
     trained = dxgb.train(default, {}, matrix, 1, callbacks=[NoteHosts()])
-    assert set(trained["booster"].attr("hosts").split()) <= {"127.0.0.1", "::1"}
+    assert set(trained["booster"].attr("hosts").split()) == {"127.0.0.1"}
+
+
+def test_a_lightgbm_rank_waits_for_its_peers_only_on_loopback(default):
+    own, absent = free_port(), free_port()
+    options = {"tree_learner": "data", "num_machines": 2, "local_listen_port": own, "verbose": -1}
+    options["machines"] = f"127.0.0.1:{absent},127.0.0.1:{own}"
+
+    def hosts():
+        listening = (each.laddr for each in psutil.net_connections() if each.status == "LISTEN")
+        return {each.ip for each in listening if each.port == own}
+
+    rank = default.submit(
+        listening_at, "127.0.0.1", lambda: lightgbm.train(options, lightgbm.Dataset(X, Y))
+    )
+    eventually(hosts)
+    assert hosts() == {"127.0.0.1"}
+    rank.cancel()

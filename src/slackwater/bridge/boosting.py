@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from functools import partial
+from functools import partial, update_wrapper
 from importlib import import_module
 from operator import itemgetter
 from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
@@ -19,6 +19,7 @@ from slackwater.bridge.retraining import Attempts
 IMPORT_SECONDS = 10.0  # past the tracker's start, for which a busy worker's import is awaited
 
 _imports: ContextVar[Sequence[Any]] = ContextVar("imports", default=())
+_tracker: ContextVar[str] = ContextVar("tracker", default="")  # its host
 
 
 def change_xgboost(module: Any) -> None:
@@ -26,15 +27,17 @@ def change_xgboost(module: Any) -> None:
     map_parts, meet = module.DaskDMatrix._map_local_data, module._get_rabit_args
     train, predict = module._train_async, module._predict_async
 
-    async def counting_ranks(*args: Any, workers: Sequence[str]) -> Any:
+    async def counting_ranks(client: Any, rank: Any, *args: Any, workers: Sequence[str]) -> Any:
         from slackwater.client.gangs import xgboost_ranks as ranks
 
         if imports := _imports.get():
             with suppress(TimeoutError):  # a rank that came sooner would import in another process
                 await slackwater.wait(imports, IMPORT_SECONDS)
+        if tracker := _tracker.get():
+            rank = partial(_xgboost_rank, tracker, rank)
         token = ranks.set((object(), len(workers)))
         try:
-            return await submit_ranks(*args, workers=workers)
+            return await submit_ranks(client, rank, *args, workers=workers)
         finally:
             ranks.reset(token)
 
@@ -46,7 +49,9 @@ def change_xgboost(module: Any) -> None:
 
     async def meeting(client: Any, *args: Any, **options: Any) -> Any:
         is_ours = isinstance(client, slackwater.Client)
-        return await meet(_TrackingClient(client) if is_ours else client, *args, **options)
+        found = await meet(_TrackingClient(client) if is_ours else client, *args, **options)
+        _tracker.set(found["dmlc_tracker_uri"] if is_ours else "")
+        return found
 
     async def mapping_evenly(matrix: Any, *, client: Any, **options: Any) -> Any:
         if not isinstance(client, slackwater.Client):
@@ -101,6 +106,13 @@ def _move_from_lost(matrices: list[Any], present: list[str]) -> set[str]:
 
 def _share_out(matrix: Any, held: Mapping[str, list[Any]], homes: list[str]) -> None:
     matrix.worker_map = _evenly(held, homes, lambda part: matrix.partition_order[part.key])
+
+
+def _xgboost_rank(tracker: str, rank: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
+    """The tracker gives out the address that it was called from."""
+    from slackwater.bridge.listeners import listening_at
+
+    return listening_at(_own_address_towards([tracker]), rank, *args, **named)
 
 
 def _import_xgboost() -> None:
@@ -204,14 +216,19 @@ class _BalancingClient:
         chosen = {place: worker for worker, share in even.items() for place in share}
         return {key: [chosen[place]] for place, key in enumerate(holders)}
 
-    def submit(self, *args: Any, **options: Any) -> Any:
+    def submit(self, function: Any, /, *args: Any, **options: Any) -> Any:
         """A rank finds itself among `machines` by its IP address, and a worker may go by name."""
+        from slackwater.bridge.listeners import listening_at
+        from slackwater.net.addresses import parse_address
+
         if machines := options.get("machines"):
             pairs = (each.rpartition(":") for each in machines.split(","))
             options["machines"] = ",".join(
                 f"{gethostbyname(host)}:{port}" for host, _, port in pairs
             )
-        return self._client.submit(*args, **options)
+            own = gethostbyname(parse_address(options["workers"][0])[0])
+            function = update_wrapper(partial(listening_at, own, function), function)
+        return self._client.submit(function, *args, **options)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._client, name)

@@ -14,6 +14,7 @@
  *   programs.c  keeps the gate in such a run's programs
  *   traces.c    notes that it may have left something to tidy
  *   lease.c     holds a task still while its worker's lease has lapsed
+ *   listeners.c lets Python choose where a library listens
  *   waits.c     keeps the signals of those from cutting a task's waits short
  *
  * All that can miss memory, or be switched off by the task. Four parts run outside the task, and
