@@ -5,14 +5,15 @@ from types import SimpleNamespace
 
 from slackwater.client import link
 from slackwater.client.transfers import Transfers
+from slackwater.protocol.clients import Release
 
 
 def test_an_upload_that_fails_as_it_is_cancelled_is_not_tried_again(monkeypatch):
     monkeypatch.setattr(link, "LONGEST_RETRY_SECONDS", 0)
     item = SimpleNamespace(uploaded=False, uploads=[(1, SimpleNamespace(size=1))])
-    tries = []
+    item.message, tries = Release(1, []), []
 
-    async def put(run):
+    async def put(run, seq):
         tries.append(run)
         if len(tries) > 1:
             return ""

@@ -42,7 +42,7 @@ def test_repeated_arguments(fleet, monkeypatch):
         assert client.submit(is_shared, make([inner]), make([inner])).result()
 
     with monkeypatch.context() as patch:
-        patch.setattr(Transfers, "put", lambda it, these: sent.extend(these) or put(it, these))
+        patch.setattr(Transfers, "put", lambda *given: sent.extend(given[1]) or put(*given))
         patch.setattr(client.session.jobs, "for_calls", lambda name: 1_000)
         patch.setattr(client.session.repeats, "forget", lambda older_than=0: None)
         futures = [client.submit(spoil, {"step": n}, np.full(20_000, 0.5), 0) for n in range(20)]
@@ -63,7 +63,7 @@ def linked():
 
 def test_an_upload_that_may_be_sent_again_is_as_it_was_at_its_call(linked, monkeypatch):
     (scheduler, client), sent, put = linked, [], Transfers.put
-    monkeypatch.setattr(Transfers, "put", lambda it, these: sent.extend(these) or put(it, these))
+    monkeypatch.setattr(Transfers, "put", lambda *given: sent.extend(given[1]) or put(*given))
     client.submit(neg, array := np.zeros(20_000))
     array += 1
     scheduler.expect(Submit)

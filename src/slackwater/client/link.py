@@ -34,7 +34,7 @@ from slackwater.net.links import (
 from slackwater.net.schedulers import Schedulers
 from slackwater.net.tokens import find_token
 from slackwater.protocol.base import Cause, Failure, Output, Ping, Rejected, superseded
-from slackwater.protocol.clients import ClientWelcome, Goodbye, ToClient
+from slackwater.protocol.clients import Change, ClientWelcome, Goodbye, ToClient
 from slackwater.protocol.parts import Joiner, Part
 from slackwater.protocol.sidecars import SidecarCall
 from slackwater.protocol.transfers import PutDone
@@ -406,10 +406,11 @@ class Link:
 
     async def _upload(self, item: Outgoing) -> None:
         """Retries while the control link lasts. A new one starts the upload again."""
-        deadline = None
+        assert isinstance(item.message, Change)
+        deadline, seq = None, item.message.seq
         while not item.uploaded:
             try:
-                done = await self.transfers.put(item.uploads)
+                done = await self.transfers.put(item.uploads, seq)
             except OSError as error:
                 if self._uploading.get(id(item)) is not asyncio.current_task():
                     return  # it was cancelled, and `gather` gave a put's error in place of that
@@ -427,6 +428,8 @@ class Link:
             elif done.error:
                 error_text = f"the scheduler refused the data: {done.error}"
                 self.session.refuse(item, ClusterError(error_text))
+            else:
+                self._full_until = 0.0  # room is coming free
             item.uploaded = True
         del self._uploading[id(item)]
         self._flush()

@@ -57,20 +57,20 @@ class Transfers:
     def close(self) -> None:
         self._pool.close()
 
-    async def put(self, uploads: Uploads) -> PutDone:
+    async def put(self, uploads: Uploads, seq: int) -> PutDone:
         """Returns the scheduler's refusal if it refuses one."""
-        puts = [asyncio.ensure_future(self._put(run)) for run in _runs(uploads)]
+        puts = [asyncio.ensure_future(self._put(run, seq)) for run in _runs(uploads)]
         try:
             return max(await asyncio.gather(*puts), key=_ERROR)
         finally:
             for put in puts:
                 put.cancel()
 
-    async def _put(self, run: Uploads) -> PutDone:
+    async def _put(self, run: Uploads, seq: int) -> PutDone:
         async with self._putting, self._pool.channel(self._scheduler) as channel:
             parts: list[memoryview] = []
             for key, value in run:
-                parts += [framed(Put(key, value.size, value.checksum())), *value.parts]
+                parts += [framed(Put(key, value.size, value.checksum(), seq)), *value.parts]
             await channel.send_bytes(*parts)
             return max([await channel.receive(_PUT_DONE) for _ in run], key=_ERROR)
 

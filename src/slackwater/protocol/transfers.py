@@ -49,6 +49,7 @@ class Put(Message):
     key: Natural
     size: Natural
     checksum: Natural
+    seq: Natural = 0  # of the client's Submit that waits for it
 
 
 class PutDone(Message):

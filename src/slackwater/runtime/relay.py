@@ -16,10 +16,11 @@ from slackwater.config.limits import MIB, PUT_RUN_BYTES
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.events import Event, Source
 from slackwater.core.scheduler.machine import SchedulerMachine
+from slackwater.core.scheduler.serving.arrivals import Arrivals
 from slackwater.net.blobs import REQUEST_BYTES, announced_size, is_coming, send_slowly
 from slackwater.net.channel import Channel, framed
 from slackwater.net.links import Pool
-from slackwater.protocol.base import as_checksum, session_of
+from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone, Vouch
 from slackwater.runtime.journal import Journal
@@ -53,6 +54,7 @@ class Relay:
         self._handle = handle
         self._journal = journal
         self._uploads = Uploads(journal)
+        self._arrivals = Arrivals(machine.cluster, machine.engine.quota)
         self._shelved = Shelved(journal, leading.spare if leading else None)
         self._pool = Pool(token, 0)
         self._leading = leading
@@ -89,29 +91,21 @@ class Relay:
                 await self._send_sections(channel, request)
             elif isinstance(request, Vouch):
                 channel.send(not channel.ticket and self._machine.accepts(request.ticket))
+            elif objection := self._arrivals.admit(request):
+                async for _ in _pieces(channel, request.size):
+                    pass  # the client reads its answer only once it has sent them all
+                unanswered.append(asyncio.get_running_loop().create_future())
+                unanswered[-1].set_result(objection)
+                answer()
             elif request.size <= PUT_RUN_BYTES:
                 run_bytes = request.size + (run_bytes if unanswered else 0)
                 await channel.receive_into(memoryview(data := bytearray(request.size)))
                 unanswered.append(self._uploads.add(request, data))
                 unanswered[-1].add_done_callback(answer)
-            elif objection := self._past_quota(request):
-                async for _ in _pieces(channel, request.size):
-                    pass  # the client reads its answer only once it has sent them all
-                channel.send(_done(objection))
             else:
                 key, size, checksum = request.key, request.size, request.checksum
                 error = await self._journal.literals.receive(key, size, checksum, channel)
                 channel.send(_done(error))
-
-    def _past_quota(self, put: Put) -> str:
-        """Why a new literal that alone passes its user's quota is not written, or else ""."""
-        cluster = self._machine.cluster
-        if (session := cluster.sessions.get(session_of(put.key))) is None:
-            return ""  # it ended while earlier ones were written, so a sweep deletes them all
-        user = session.principal
-        if 0 < user.state_quota < put.size and cluster.result(put.key) is None:
-            return self._machine.engine.quota.objection(user, 0, put.size)
-        return ""
 
     async def keep_literals_whole(self) -> None:
         due = self._leading.standby_joined if self._leading else asyncio.Event()
@@ -166,6 +160,7 @@ class Relay:
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""
+        self._arrivals.settle()
         with contextlib.suppress(OSError):  # the next sweep will do
             if orphans := self._machine.orphans(self._journal.literals.stored()):
                 self._journal.delete_literals(orphans)
