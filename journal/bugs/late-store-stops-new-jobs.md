@@ -1,6 +1,6 @@
 # A store that first answers long after a restore stops new jobs
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to restores
 - **Showed as:** The store was away from a restore until a later plain restart. Jobs that were
@@ -10,6 +10,7 @@ Status: open
   `StoredStore.is_behind` is set, and only the store's own answer sets that. It does not ask whether
   an earlier scheduler dealt with the restore, as is done for a
   [late worker](late-witness-stops-new-jobs.md).
-- **Fix:** None tried. The store's stamp could name its scheduler, to be looked up in
-  `StoredFolder.doubted`.
+- **Fix:** A restore that is acted on before the store has answered sets `is_behind` too. An answer
+  that shows no later stamp clears it.
+- **Cost:** None.
 - **Test:** `tests/core/test_restored.py::test_a_store_that_shows_a_known_restore_late_casts_no_doubt_on_later_work`

@@ -82,11 +82,6 @@ def test_a_lost_literal_is_back_for_good_once_it_is_mended(restarts):
     assert desk.cluster.result(key).ready and not desk.cluster.result(taker).error
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/damaged-literal-waits-with-no-worker.md",
-)
 def test_a_damaged_literal_fails_once_the_only_worker_has_ended():
     desk, process = Desk(holder_timeout=30.0), Process("machine", 1, 0)
     key = desk.client(1).literal(bytes(5_000))
@@ -97,3 +92,16 @@ def test_a_damaged_literal_fails_once_the_only_worker_has_ended():
     desk.handle(events.LiteralDamaged(key))
     error = desk.cluster.result(key).error
     assert error and error.cause is Cause.LOST
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_with_no_worker_a_damaged_literal_waits_only_for_the_holder_timeout(restarts):
+    desk, result = _with_a_literal(holder_timeout=30.0)
+    desk.handle(events.Closed("a"))
+    desk.wait(1)
+    if restarts:
+        desk = Desk(desk.journal, desk.now + 1, holder_timeout=30.0)
+    for has_failed in False, True:
+        desk.wait(20)
+        desk.handle(events.LiteralDamaged(result.key))
+        assert bool(desk.cluster.result(result.key).error) == has_failed

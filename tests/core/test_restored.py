@@ -161,9 +161,6 @@ def test_a_revocation_outlasts_a_restore_with_no_worker_left():
     assert desk.client(2, ticket=5).heard(Rejected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-store-stops-new-jobs.md"
-)
 def test_a_store_that_shows_a_known_restore_late_casts_no_doubt_on_later_work():
     desk = Desk(store="s3://bucket")
     desk = Desk(desk.journal, desk.now + 1, store="s3://bucket", is_restored=True)
@@ -175,3 +172,14 @@ def test_a_store_that_shows_a_known_restore_late_casts_no_doubt_on_later_work():
     desk.handle(StoreAnswered(Errand("compare", stamp=Stamp(1, 1)), "it is later", True))
     desk.wait(30)
     assert sent(desk) == [(key, False)]
+
+
+def test_a_store_that_knew_nothing_of_one_restore_still_shows_the_next():
+    desk = Desk(store="s3://bucket")
+    desk = Desk(desk.journal, desk.now + 1, store="s3://bucket", is_restored=True)
+    desk.handle(StoreAnswered(compare := Errand("compare", stamp=Stamp(1, 1)), "", False))
+    ann = desk.client(1)
+    ann.change(clients.Detach, [ann.submit()])
+    desk = Desk(desk.journal, desk.now + 1, store="s3://bucket")
+    desk.handle(StoreAnswered(compare, "it is later", True))
+    assert not sent(served(desk))

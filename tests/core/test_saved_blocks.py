@@ -26,7 +26,6 @@ def test_a_worker_fetches_the_block_first(when):
     assert [each.blocks for each in sent(other, MeasureSections)] == [[(block.key, block.checksum)]]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/saved-blocks-wait-for-full-workers.md")
 def test_it_fails_if_no_worker_has_room_for_the_block():
     rig = Rig("a")
     block = rig.made()

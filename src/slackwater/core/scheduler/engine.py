@@ -109,7 +109,7 @@ class Engine:
         self.delivery = Delivery(cluster, facts, lifecycle, failures, saving)
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
-        gangs.has_room = capacity.admits_ranks
+        gangs.has_room, capacity.fetching = capacity.admits_ranks, lifecycle.fetching
         self.probes = Probes(cluster)
         self.printing, self.recording = Printing(cluster), Recording(cluster)
         self.claims = claims = Claims(
@@ -228,7 +228,7 @@ class Engine:
         inner = [each for result in named for each in self._contents.get(result, ())]
         self.states.once.folder_is_old()
         self.second_runs.restored.folder_is_old(named + inner)
-        self.storing.folder_is_old()
+        self.storing.note_restore()
 
     def worker_joins(self, hello: workers.Register) -> tuple[Worker, Chore]:
         """It has joined once that chore is over. No other may begin to until then."""

@@ -202,7 +202,7 @@ class StoredStore(Struct, array_like=True):
     url: str = ""
     folder: int = 0  # names this folder and its copies there
     stamp: int = 0  # rises with each dataset, and with time
-    is_behind: bool = False  # the store has a later stamp, and that has been acted on
+    is_behind: bool = False  # the store may have a later stamp, and that has been acted on
 
 
 class StoredObject(Struct, array_like=True, gc=False):

@@ -17,7 +17,16 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.scheduler.serving.kept_quota import KeptQuota
 from slackwater.core.scheduler.tuning import MOST_REFUSERS, NEARLY_FULL, RELIEF_SECONDS, SMALL_USER
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import HELD_BACK, QUEUED, RESERVING, Group, Job, Task, Worker
+from slackwater.core.state.records import (
+    HELD_BACK,
+    QUEUED,
+    RESERVING,
+    WAITING,
+    Group,
+    Job,
+    Task,
+    Worker,
+)
 from slackwater.protocol.base import Cause, Failure
 
 
@@ -39,6 +48,8 @@ class Capacity:
     So workers don't all pause, and small jobs go on. One clock decides when to give up: a group
     has lacked room for `full_timeout`, and no task has ended or is running that would make some.
     """
+
+    fetching: Callable[[], list[Task]]  # see Lifecycle
 
     def __init__(
         self,
@@ -164,7 +175,8 @@ class Capacity:
         """The groups that wait for room, each with whether some is on its way."""
         cluster, quota, short = self._cluster, self.quota, dict[Group, bool]()
         if stuck:  # by failing disks, unforeseen sizes, or tasks that wait for others
-            ready = (g for g in cluster.groups.values() if g.active and g.job.runnable)
+            ready = [g for g in cluster.groups.values() if g.active and g.job.runnable]
+            ready += [task.group for task in self.fetching()]
             short = {group: False for group in ready if group.session.environment in stuck}
         for task in self._placement.parked() + self._reservations.parked():
             for worker in candidates(cluster, task):
@@ -248,13 +260,15 @@ class Capacity:
             if full
             else ""
         )
+        fetching = set(self.fetching())
         for tasks in self._cluster.tasks.pages():
             for task in [task for task in tasks if task.group.job in jobs]:
+                lacks_blocks = task.state == WAITING and task in fetching
                 if task.state == HELD_BACK and task.group.job in reasons:
                     self._failures.fail(task, Failure(Cause.NO_ROOM, reasons[task.group.job]))
                 elif (
                     full
-                    and task.state in (RESERVING, QUEUED)
+                    and (task.state in (RESERVING, QUEUED) or lacks_blocks)
                     and (task.group.session.environment in all_full or self._is_stranded(task))
                 ):
                     self._failures.fail(task, Failure(Cause.NO_ROOM, stranded))

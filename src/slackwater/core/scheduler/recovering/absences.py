@@ -29,6 +29,7 @@ class Absence:
     awaited_until: float = 0.0  # even with no copies, as a place for others' results
     unstruck: ByKey[Result] | None = None  # further copies, which are still on record
     is_overdue: bool = False  # so no task waits for it any more
+    left_at: float = 0.0  # on the cluster's clock, if this scheduler saw it leave
 
     @property
     def is_peer(self) -> bool:
@@ -73,6 +74,7 @@ class Absences:
         self._absent[worker.name] = absence = Absence(
             _stored(worker), copies, now, has_ended, worker.retiring, now + patience, worker.held
         )
+        absence.left_at = self._cluster.now
         self._note_if_empty(absence)
 
     def had(self, worker: Worker, results: list[Result]) -> None:

@@ -112,10 +112,20 @@ class Failures:
         """The state folder's copy is damaged, and no worker here has one. While one that had may
         return, the result stays ready, and its readers try again, each time with this call."""
         wait = _Wait(failure, True)
-        if task.result.ready and (self._cluster.recovering or self._may_return(task, wait)):
+        may_return = self._may_return(task, wait) and not self._is_deserted(wait.holder)
+        if task.result.ready and (self._cluster.recovering or may_return):
             self._damaged[task] = wait
         else:
             self.fail(task, failure)
+
+    def _is_deserted(self, holder: Absence | None) -> bool:
+        """With no worker, waits stand still. But a reader shows that the scheduler is reached."""
+        cluster, patience = self._cluster, RETURN_SECONDS
+        if holder is not None:
+            settings = cluster.settings
+            patience = settings.worker_timeout if holder.has_ended else settings.holder_timeout
+        since = max(holder.left_at if holder else 0.0, cluster.started)
+        return not cluster.workers and cluster.now > since + patience
 
     def await_original(self, task: Task) -> None:
         """It has not been tried again, and is only once its original is waited for no longer."""

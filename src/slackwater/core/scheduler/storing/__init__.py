@@ -69,6 +69,8 @@ class Storing:
         self.upkeep.answered(errand, error, differs)
         if errand.stamp:
             self._witness.answered(errand, error, differs)
+        if errand.verb == "compare" and not error:
+            self.rows.note_behind(False)
 
     def publish(self, row: int, keys: Sequence[int]) -> None:
         self._published.pop(row, None)
@@ -104,6 +106,12 @@ class Storing:
         """That stamp stays, but must cast no doubt on new work at the next restart."""
         (self.folder_is_old if self._objects.store.is_behind else self.found_old)()
         self.rows.note_behind()
+
+    def note_restore(self) -> None:
+        """It has been acted on, so a store that has yet to answer can show nothing new."""
+        self.folder_is_old()
+        if self.is_on and not self._witness.has_answered:
+            self.rows.note_behind()
 
     def folder_is_old(self) -> None:
         """A later folder may need what this one would delete."""

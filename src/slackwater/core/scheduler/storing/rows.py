@@ -32,8 +32,9 @@ class Rows:
     def stamp(self) -> None:
         self._change_store(stamp=max(self._objects.store.stamp + 1, self.first), is_behind=False)
 
-    def note_behind(self) -> None:
-        self._change_store(is_behind=True)
+    def note_behind(self, is_behind: bool = True) -> None:
+        if is_behind != self._objects.store.is_behind:
+            self._change_store(is_behind=is_behind)
 
     def _change_store(self, **changes: Any) -> None:
         self._objects.store = replace(self._objects.store, **changes)
