@@ -71,14 +71,15 @@ def test_a_writers_second_run_is_journalled_before_it_is_sent():
     assert [each.key for each in desk.heard("b", workers.Run)] == [key]
 
 
-def _summary_of_rewritten_files():
+def _summary_of_a_run_that_differs(own_files):
     """A writer's second run differs from its first, whose summary a client then collects."""
     desk = Desk()
     desk.worker("a")
     client = desk.client(1)
     write = client.submit()
     summary = client.submit([write])
-    desk.handle(WorkerSpoke("a", [workers.Done(write, 1, 32 * MIB, 77, 0, 0.1, had_effect=True)]))
+    first = workers.Done(write, 1, 32 * MIB, 77, 0, 0.1, had_effect=True, own_files=own_files)
+    desk.handle(WorkerSpoke("a", [first]))
     desk.handle(WorkerSpoke("a", [workers.Done(summary, 2, 32 * MIB, 78, 77, 0.1)]))
     desk.handle(WorkerSpoke("a", [workers.Damaged(write, 1)]))
     desk.wait(1)
@@ -87,21 +88,17 @@ def _summary_of_rewritten_files():
     client.say(clients.Collect(99, [summary]))
     desk.wait(1)
     (reply,) = client.heard(clients.Collected)
+    assert desk.cluster.result(summary).holders
     return reply, client, desk.cluster.result(write)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/summary-stands-beside-rewritten-files.md",
-)
 def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwise():
-    reply, _, _ = _summary_of_rewritten_files()
+    reply, _, _ = _summary_of_a_run_that_differs(own_files=b"a stamp.")
     assert reply.failure is not None and reply.failure.cause is Cause.DIVERGED
 
 
-def test_a_held_result_stands_with_a_warning_beside_files_that_were_written_again_otherwise():
-    reply, client, written = _summary_of_rewritten_files()
+def test_a_held_result_stands_with_a_warning_if_the_run_that_differs_has_left_no_file():
+    reply, client, written = _summary_of_a_run_that_differs(own_files=b"")
     assert [(each.checksum, each.source) for each in reply.values] == [(78, "a:1")]
     assert [each.stream for each in client.heard(Output)] == ["warning"]
     assert written.error.cause is Cause.DIVERGED

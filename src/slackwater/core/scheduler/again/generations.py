@@ -88,11 +88,14 @@ class Generations:
 
     def refuse(self, task: Task, wrote: bool) -> None:
         """Its second run differed, and does not count. If that run `wrote`, the original would
-        disagree with what is written, as would all that was lost with it and that no user has read.
+        disagree with what is written, as would all that came from it and that no user has read.
+
+        A task that left no file or object may only have sent a query, so its held results stand.
         """
         if wrote:
             derived = [each for each in derived_from([task.result], undisputed=True) if each.made]
-            standing = dict.fromkeys(e for e in derived if e.result.ready and _is_held(e))
+            spared = [] if task.own_files or task.is_writer else derived
+            standing = dict.fromkeys(e for e in spared if e.result.ready and _is_held(e))
             self._dispute(
                 [task, *(e for e in derived if not (e in standing or e.result.delivered))]
             )
