@@ -1,12 +1,17 @@
 # The fence stops some harmless second runs
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to second runs
 - **Showed as:** `DataLost` after one lost worker, for a task that rewrites a status file or a
   download that other tasks rewrite too, replaces its own symbolic link, or sends
   `DROP TABLE IF EXISTS` before it makes a temporary table. `repeatable` avoids it.
-- **Cause:** A shared status file looks like another task's output. Links get no stamps. Statements
-  are judged by their text, without asking whether the table exists.
-- **Tried:** Nothing yet. Links could be stamped, and the database asked for the table.
-- **Test:** `tests/task/test_fence.py::test_it_may_repeat_a_change_that_does_no_harm`
+- **Cause:** Links got no stamps. Statements were judged by their text alone, and files by their
+  writer alone.
+- **Fix:** Links are stamped. SQLite, PostgreSQL and MySQL are asked whether a table exists. A file
+  may be renamed over one with the same bytes.
+- **Still an error:** Emptying a file that another task has written since. One machine ends with the
+  later task's status, so that is no harmless change. It takes the same calls as writing a header
+  over a finished export, and the new bytes are not known until the old ones are gone.
+- **Cost:** Making a link now counts as a side effect. The question was not tested on MySQL.
+- **Test:** `tests/task/test_fence.py::test_it_may_repeat_a_change_that_does_no_harm`, and the three after it

@@ -1,13 +1,19 @@
 # The last writer of a shared file owns all of it
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the fence
 - **Showed as:** After a lost worker, a second run silently cleared later rows from an SQLite file
   in which its `repeatable` input rebuilds another table. A task that was the last to insert rows
   through `sqlite3` also inserts them again.
-- **Cause:** A run stamps each file that it writes to, even in part. A `repeatable` input that runs
-  again takes fresh stamps, which cover others' later work, and lends them to its takers.
-- **Tried:** Nothing yet. A run could stamp only files that it created or replaced whole.
+- **Cause:** A run stamped each file that it wrote to, even in part. A `repeatable` input that ran
+  again took fresh stamps, which covered others' later work, and lent them to its takers.
+- **Fix:** A run owns, and lends, only a file that it created, emptied or found empty. A second run's
+  statements to SQLite are read in `sqlite3` itself, and no longer in SQLAlchemy.
+- **Cost:** One `statx` for each file that is opened for writing. A task that changes an older file
+  in place, as with `to_hdf` or DuckDB, needs `repeatable`, and so does an upsert through `sqlite3`.
+- **Options that lost:** Forbidding every change in place would fail `to_hdf` on a task's own file.
+  The rules for databases' logs and HDF5's flag stay, since they are for readers, which own nothing.
+  They stay in C since programs need them too.
 - **Test:** `tests/cluster/test_unseen_effects.py::test_a_second_run_spares_later_rows_in_a_file_that_its_input_adds_to`
   and `tests/task/test_fence.py::test_it_does_not_add_rows_again_through_sqlite3_though_it_wrote_last`

@@ -6,6 +6,9 @@ Status: open
 - **Showed as:** If a second run's worker is lost too, after that run began to rewrite its own file,
   the third fails with `DataLost`. The file may be cut short, and the job must be run again.
 - **Cause:** Only a finished run reports stamps, so the changed file looks like another's work.
-- **Tried:** The run notes such files in its worker's folder, which covers restarts on that worker.
-  For another worker, the scheduler would have to hear of each file before it is first changed.
-- **Test:** `tests/task/test_fence.py::test_it_may_write_again_what_a_stopped_run_left`
+- **Fixed in part:** The run marks each file with an extended attribute, which any worker can read.
+  It also lists them in its worker's folder.
+- **Left:** A third run on another worker, on a file system without such attributes, such as NFS
+  before 4.2. The scheduler would have to hear of each file before it is first changed.
+- **Test:** `tests/task/test_fence.py::test_it_may_write_again_what_a_stopped_run_left`, and the
+  expected failure after it

@@ -91,7 +91,6 @@ def test_a_writer_that_is_said_to_have_finished_does_not_run_again(fleet, victim
     assert sorted(map(int, rows.read_text().split())) == list(range(300))
 
 
-@pytest.mark.xfail(strict=True, reason="an input lends every file that it has written to")
 def test_a_second_run_spares_later_rows_in_a_file_that_its_input_adds_to(fleet):
     client, path = fleet.start(1), fleet.folder / "rows"
 
@@ -111,3 +110,15 @@ def test_a_second_run_spares_later_rows_in_a_file_that_its_input_adds_to(fleet):
     fleet.restart("w0")
     wait(client.submit(len, cleared), timeout=60)
     assert "later work" in path.read_text()
+
+
+def test_a_second_run_removes_its_download_though_a_writer_has_followed_it(fleet):
+    client, path = fleet.start(1), fleet.folder / "download"
+    with dask.annotate(repeatable=True):
+        downloaded = client.submit(path.write_bytes, bytes(500_000))
+    loaded = client.submit(lambda _: (path.read_bytes(), path.unlink())[0], downloaded)
+    wait(client.submit((fleet.folder / "output").write_bytes, loaded), timeout=60)
+    del downloaded
+    client.has_what()  # so that the release has arrived
+    fleet.restart("w0")
+    assert client.submit(len, loaded).result(60) == 500_000

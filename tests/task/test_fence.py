@@ -18,6 +18,8 @@ from task.fake_worker import Died, FakeWorker
 
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.writing.drafts import save_array
+from slackwater.protocol.own_files import lent_by
+from slackwater.system import writes
 from tests.libraries.s3 import S3
 
 
@@ -25,6 +27,14 @@ from tests.libraries.s3 import S3
 def worker(tmp_path_factory):
     with closing(FakeWorker(tmp_path_factory.mktemp("worker"), most=2_000 * MIB)) as worker:
         yield worker
+
+
+@pytest.fixture
+def attributes(tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.test", b"")
+    except OSError:
+        pytest.skip("this file system keeps no extended attributes")
 
 
 def is_stopped(worker, deed, own_files=b""):
@@ -202,36 +212,118 @@ def test_it_may_fill_a_database_that_it_found_empty(worker, tmp_path):
     assert not is_stopped(worker, partial(through_sqlalchemy, tmp_path / "new.db", *fill))
 
 
-@pytest.mark.xfail(strict=True, reason="the last writer of a file owns all of it")
-def test_it_does_not_add_rows_again_through_sqlite3_though_it_wrote_last(worker, tmp_path):
-    sqlite(path := tmp_path / "shared.db", "create table t as select 0 n")
-    deed = partial(sqlite, path, "insert into t values (1)")
-    is_stopped(worker, deed, first_run(worker, deed))
+@pytest.mark.parametrize("is_its_own", [False, True])
+def test_it_does_not_add_rows_again_through_sqlite3_though_it_wrote_last(
+    worker, tmp_path, is_its_own
+):
+    path, create = tmp_path / "rows.db", "create table if not exists t as select 0 n"
+    if not is_its_own:
+        sqlite(path, create)
+    deed = partial(sqlite, path, f"{create}; insert into t values (1)")
+    assert is_stopped(worker, deed, first_run(worker, deed))
     assert len(sqlite(path, "")) == 2
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_it_refills_its_table_in_an_older_database_until_another_adds_rows(worker, tmp_path, mode):
+    sqlite(path := tmp_path / "rows.db", f"pragma journal_mode = {mode}; create table t (n)")
+    deed = partial(through_sqlalchemy, path, "delete from t", "insert into t values (1)")
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+    own = first_run(worker, deed)
+    with closing(sqlite3.connect(path)) as other:  # whose rows stay in the log
+        other.executescript("insert into t values (zeroblob(9000))")
+        assert is_stopped(worker, deed, own)
+    assert len(sqlite(path, "")) == 2
+
+
+@pytest.mark.parametrize("copier", ["itself", "its input"])
+def test_it_may_add_rows_to_a_fresh_copy_of_a_database(worker, tmp_path, copier):
+    sqlite(template := tmp_path / "template.db", "create table t as select 0 n")
+    copy = partial(shutil.copy, template, path := tmp_path / "rows.db")
+    add = partial(through_sqlalchemy, path, "insert into t values (1)")
+
+    def both():
+        copy(), add()
+
+    if copier == "itself":
+        assert not is_stopped(worker, both, first_run(worker, both))
+    else:
+        assert not is_stopped(worker, add, lent_by([first_run(worker, copy)]))
+    assert len(sqlite(path, "")) == 2
+
+
+@pytest.mark.parametrize("change", [patch, shell('echo more >> "$0"')])
+def test_a_file_is_not_its_own_for_a_part_that_it_wrote(worker, tmp_path, change):
+    (path := tmp_path / "part").write_text("the rows of others")
+    assert is_stopped(worker, path.unlink, first_run(worker, partial(change, path)))
 
 
 HARMLESS = {
     "link": shell('ln -sf rows "$0.link"'),
-    "status": lambda path: path.with_name("status").write_text("running"),
+    "link in Python": lambda path: (
+        (link := path.with_name("link")).unlink(missing_ok=True),
+        link.symlink_to("rows"),
+    ),
+    "download": lambda path: replace(path.with_name("download")),
     "temporary table": lambda path: through_sqlalchemy(
         path, "drop table if exists draft", "create temp table draft (n)"
     ),
 }
 
 
-@pytest.mark.xfail(strict=True, reason="it can't tell these from changes to others' output")
 @pytest.mark.parametrize("name", HARMLESS)
 def test_it_may_repeat_a_change_that_does_no_harm(worker, tmp_path, name):
     own = first_run(worker, deed := partial(HARMLESS[name], tmp_path / "part"))
-    replace(tmp_path / "status")  # as other tasks do
+    replace(tmp_path / "download")  # as other tasks do
     sqlite(tmp_path / "part", "create table t (n)")
     assert not is_stopped(worker, deed, own)
+
+
+def test_it_does_not_gain_a_file_by_replacing_it_with_its_equal(worker, tmp_path):
+    replace(path := tmp_path / "part")
+    assert is_stopped(worker, lambda: (replace(path), path.unlink()))
+    assert path.read_text() == "new"
+
+
+def test_it_does_not_put_an_old_status_in_place_of_a_later_one(worker, tmp_path):
+    own = first_run(worker, deed := partial((tmp_path / "status").write_text, "running"))
+    (tmp_path / "status").write_text("done")
+    assert is_stopped(worker, deed, own)
+    assert (tmp_path / "status").read_text() == "done"
+
+
+def test_it_does_not_turn_back_a_link_that_another_has_moved(worker, tmp_path):
+    own = first_run(worker, deed := partial(HARMLESS["link"], tmp_path / "part"))
+    shell('ln -sf later "$0.link"')(tmp_path / "part")
+    assert is_stopped(worker, deed, own)
+    assert os.readlink(tmp_path / "part.link") == "later"
 
 
 def test_dasks_writer_may_run_again_though_its_last_run_left_no_stamps(worker, tmp_path):
     save_array(path := str(tmp_path / "0.npy"), np.ones(3))
     assert not is_stopped(worker, partial(save_array, path, np.ones(3)))
     assert is_stopped(worker, lambda: (save_array(path + "2", np.ones(3)), os.remove(path)))
+
+
+def test_dasks_writer_may_change_its_part_of_a_file_again(worker, tmp_path):
+    (path := tmp_path / "part").write_text("rows")
+
+    def write():
+        with writes.unfenced():
+            patch(path)
+
+    assert not is_stopped(worker, write, first_run(worker, write))
+
+
+def test_statements_are_still_read_after_those_of_dasks_writer(worker, tmp_path):
+    sqlite(path := tmp_path / "rows.db", "create table t (n)")
+
+    def write_and_clear():
+        with writes.unfenced():
+            through_sqlalchemy(path, "insert into t values (1)")
+        through_sqlalchemy(path, "create table draft (n)", "delete from t")
+
+    assert is_stopped(worker, write_and_clear)
 
 
 @pytest.mark.xfail(strict=True, reason="writes to a map, after a first run that wrote no file")
@@ -248,16 +340,53 @@ def test_its_program_is_stopped_before_it_removes_an_object(worker):
         assert is_stopped(worker, partial(subprocess.run, [sys.executable, "-c", line]))
 
 
-ELSEWHERE = pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its notes are lost"))
-
-
-@pytest.mark.parametrize("is_elsewhere", [False, ELSEWHERE])
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+@pytest.mark.usefixtures("attributes")
 def test_it_may_write_again_what_a_stopped_run_left(worker, tmp_path_factory, is_elsewhere):
     path = tmp_path_factory.mktemp("output") / "part"
     own = first_run(worker, deed := partial(path.write_text, "whole"))
     with closing(FakeWorker(tmp_path_factory.mktemp("other"))) as other:
         other.run(lambda: path.write_text("cut") / 0, fenced=True, own_files=own)
         assert not is_stopped(worker if is_elsewhere else other, deed, own)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stopped-second-run-disowns-its-file.md")
+def test_likewise_on_a_file_system_that_keeps_no_attributes(worker, tmp_path_factory):
+    path = tmp_path_factory.mktemp("output") / "part"
+    own = first_run(worker, deed := partial(path.write_text, "whole"))
+    with closing(FakeWorker(tmp_path_factory.mktemp("other"))) as other:
+        other.run(lambda: path.write_text("cut") / 0, fenced=True, own_files=own)
+    for name in os.listxattr(path):
+        os.removexattr(path, name)
+    assert not is_stopped(worker, deed, own)
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+@pytest.mark.usefixtures("attributes")
+def test_a_file_that_a_stopped_run_finished_is_its_own_until_it_changes(
+    worker, tmp_path_factory, is_changed
+):
+    own = first_run(worker, partial(replace, path := tmp_path_factory.mktemp("output") / "part"))
+    with closing(FakeWorker(tmp_path_factory.mktemp("other"))) as other:
+        other.run(lambda: replace(path) / 0, fenced=True, own_files=own)
+    if is_changed:
+        path.write_text("later work")
+    assert is_stopped(worker, partial(path.write_text, "new"), own) == is_changed
+
+
+@pytest.mark.usefixtures("attributes")
+def test_it_may_write_again_a_file_that_a_killed_run_had_open(worker, tmp_path_factory):
+    path = tmp_path_factory.mktemp("output") / "part"
+
+    def write_and_die():
+        with path.open("w") as file:
+            print("cut", file=file, flush=True)
+            os._exit(1)
+
+    own = first_run(worker, deed := partial(path.write_text, "whole"))
+    with closing(FakeWorker(tmp_path_factory.mktemp("other"))) as other, pytest.raises(Died):
+        other.run(write_and_die, fenced=True, own_files=own)
+    assert not is_stopped(worker, deed, own)
 
 
 def sqlite(path, script):
@@ -299,6 +428,7 @@ def test_a_bare_driver_changes_only_tables_that_it_has_made(worker):
         with closing(psycopg2.connect(uri.replace("+psycopg2", ""))) as connection:
             connection.autocommit, cursor = True, connection.cursor()
             try:
+                cursor.execute("drop table if exists absent")
                 cursor.execute(f"create table {table} (n int)")
             finally:
                 cursor.execute(f"truncate {table}")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from slackwater.task.statements import Change, changes_of
+from slackwater.task.statements import changes_of
 
 
 @pytest.mark.parametrize(
@@ -32,9 +32,16 @@ def test_a_read_changes_nothing(text):
     ],
 )
 def test_anything_else_is_a_change(text, tables):
-    assert list(changes_of(text)) == list(map(Change, tables))
+    assert [each[:2] for each in changes_of(text)] == [(table, False) for table in tables]
 
 
 def test_a_table_that_may_have_been_there_is_not_named_as_new():
     text = "create table if not exists t (n int); create table u(n int); select 1 into temp v"
-    assert list(changes_of(text)) == [("", True), ("u", True), ("v", True)]
+    assert [each[:2] for each in changes_of(text)] == [("", True), ("u", True), ("v", True)]
+
+
+@pytest.mark.parametrize("name", ['"My rows"', "s.T", "'t'", "[My rows]", "draft, t", "t" * 64])
+def test_only_a_table_that_is_surely_absent_can_be_dropped_without_a_change(name):
+    tables = ["My rows", "t", "t" * 63].copy
+    assert list(changes_of(f"drop table if exists {name}", tables=tables))
+    assert not list(changes_of("DROP TABLE IF EXISTS s.draft CASCADE;", tables=tables))

@@ -1,4 +1,11 @@
-"""`own_files` is a row of stamps of 8 bytes, each an odd number, for what a run has written."""
+"""`own_files` is a row of stamps of 8 bytes, for what a run has written.
+
+A stamp is odd if all of that file or object came from the task. It is one less if the task only
+added to the file, or changed a part.
+"""
+
+from array import array
+from collections.abc import Iterable
 
 # Ends the row if a task with side effects has followed that run. The next may then rewrite those
 # files, but not remove them: it might be killed half way through a folder, and leave that short.
@@ -7,3 +14,10 @@ BUILT_ON = bytes(8)
 # Stands for the row of a run that ended before stamps were taken, under state format 4 or earlier.
 # As it could then, the next may write over any file or object. It may remove none.
 UNSTAMPED = (2).to_bytes(8, "little")
+
+LENT = 4  # after the row, it begins the stamps of the task's `repeatable` inputs
+
+
+def lent_by(rows: Iterable[bytes]) -> bytes:
+    whole = [stamp for row in rows for stamp in array("q", row) if stamp & 1]
+    return array("q", [LENT, *whole]).tobytes() if whole else b""

@@ -1,67 +1,90 @@
 """Shows `Effects` the statements that go through SQLAlchemy and some drivers.
 
-SQLite and DuckDB need no watching when they are used directly, since the gate sees their files.
+The gate sees the files of SQLite and DuckDB, but can't tell one table from another, nor a repeated
+insert from a refill. So a second run's statements to `sqlite3` are read too.
 """
 
 from __future__ import annotations
 
 import os
-import re
 from collections.abc import Callable
-from functools import wraps
+from contextlib import closing
+from enum import IntEnum
+from functools import partial, wraps
 from typing import TYPE_CHECKING, Any
 
 from slackwater.system.imports import after_import
 from slackwater.task import claims
-from slackwater.task.statements import changes_of
+from slackwater.task.statements import Tables, changes_of
 
 if TYPE_CHECKING:
     from slackwater.task.effects import Effects
 
-_EMPTIES = re.compile(r"\s*(drop\s|create\s+or\s+replace\s|delete\s+from\s+\S+[\s;]*$)", re.I)
+_LISTINGS = {
+    "postgresql": "select relname from pg_class where relpersistence <> 't'",
+    **dict.fromkeys(("mysql", "mariadb"), "select table_name from information_schema.tables"),
+}
+
+
+class Rows(IntEnum):
+    """Whose rows a database's file may hold. The gate gives these numbers."""
+
+    OTHERS = 0
+    AS_LEFT = 1  # by the task's last run, which emptied any table that this one does
+    NEW = 2  # this run's, its `repeatable` input's, or a cache's
 
 
 class Databases:
     def __init__(self, effects: Effects) -> None:
         self._effects = effects
         self._has_marked = False
+        self._files: dict[str, Rows] = {}  # as they were before the run's first change
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
 
-    def begin_task(self) -> None:
+    def begin_task(self, is_fenced: bool) -> None:
         self._has_marked = False
+        if is_fenced:
+            self._files.clear()
+            after_import("sqlite3", self._watch_sqlite, needed_by="sqlite3")
 
-    def _check(self, database: object, text: str, dialect: str = "", file: str = "") -> set[object]:
+    def _check(
+        self, database: object, text: str, dialect: str, tables: Tables | None, file: str = ""
+    ) -> set[object]:
         """Returns the tables that are the run's own, if the statement succeeds."""
         effects, new = self._effects, set[object]()
-        if self._has_marked:  # a bulk load's statements are long
+        if self._has_marked and not effects.is_fenced:  # a bulk load's statements are long
             return new
-        for table, is_new in changes_of(text, dialect):
+        for table, is_new, empties in changes_of(
+            text, dialect, tables if effects.is_fenced else None
+        ):
             effects.note()
             if not effects.is_fenced:
                 self._has_marked = True
                 break
-            if file and effects.owns(file):  # which may still hold its last run's rows
-                if not os.path.getsize(file):
-                    effects.made.add(database)
-                is_new = is_new or database in effects.made or bool(_EMPTIES.match(text))
-            if is_new and table:
+            if file and file not in self._files:
+                self._files[file] = effects.rows_in(file)
+            rows = self._files.get(file, Rows.OTHERS)
+            is_new = is_new or rows == Rows.NEW
+            if table and (is_new or (rows == Rows.AS_LEFT and empties)):
                 new.add((database, table))
-            elif not (is_new or (database, table) in new or (database, table) in effects.made):
+            is_own = (database, table) in new or (database, table) in effects.made
+            if not (is_new or is_own):
                 effects.overreach()
-            if file:
+            if file and (is_own or rows != Rows.OTHERS):
                 effects.vouch_for(file)
         return new
 
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
-            dialect, url = connection.dialect.name, connection.engine.url
+            dialect, url, text = connection.dialect.name, connection.engine.url, str(statement)
             claims.note_statement(statement, has_server=dialect != "sqlite")
-            file = (url.database or ":memory:") if dialect in ("sqlite", "duckdb") else ""
-            if file != ":memory:":
-                connection.info[__name__] = self._check(url, str(statement), dialect, file)
-            elif any(changes_of(str(statement))):
-                self._effects.note()
+            file = (url.database or ":memory:") if dialect == "duckdb" else ""
+            if dialect != "sqlite" and file != ":memory:":
+                tables = _lister(dialect, lambda: connection.connection.cursor())
+                connection.info[__name__] = self._check(url, text, dialect, tables, file)
+            elif not self._effects.is_fenced:
+                self._check(url, text, dialect, None)
 
         def after(connection: Any, *_: Any) -> None:
             self._effects.made.update(connection.info.pop(__name__, ()))
@@ -69,19 +92,60 @@ class Databases:
         sqlalchemy.event.listen(sqlalchemy.engine.Engine, "before_cursor_execute", before)
         sqlalchemy.event.listen(sqlalchemy.engine.Engine, "after_cursor_execute", after)
 
-    def _watch_psycopg2(self, module: Any) -> None:
-        def watched(method: Callable[..., Any], form: str) -> Callable[..., Any]:
-            @wraps(method)
-            def check_and_call(cursor: Any, *args: Any, **kwargs: Any) -> Any:
-                new = self._check(cursor.connection.dsn, _text(form, cursor, args, kwargs))
-                result = method(cursor, *args, **kwargs)
-                self._effects.made.update(new)
-                return result
+    def _watch(self, kind: type, name: str, check: Callable[..., set[object]]) -> None:
+        method = getattr(kind, name)
 
-            return check_and_call
+        @wraps(method)
+        def check_and_call(sender: Any, *args: Any, **kwargs: Any) -> Any:
+            new = check(sender, args, kwargs)
+            result = method(sender, *args, **kwargs)
+            self._effects.made.update(new)
+            return result
+
+        claims.set_method(kind, name, check_and_call)
+
+    def _watch_psycopg2(self, module: Any) -> None:
+        def check(name: str, cursor: Any, args: Any, kwargs: Any) -> set[object]:
+            link, text = cursor.connection, _text(name, cursor, args, kwargs)
+            tables = _lister("postgresql", partial(module.cursor, link))
+            return self._check(link.dsn, text, "postgresql", tables)
 
         for name in ("execute", "executemany", "copy_expert", "copy_from"):
-            claims.set_method(module.cursor, name, watched(getattr(module.cursor, name), name))
+            self._watch(module.cursor, name, partial(check, name))
+
+    def _watch_sqlite(self, module: Any) -> None:
+        execute = module.Cursor.execute
+
+        def check(sender: Any, args: Any, _: Any) -> set[object]:
+            if not (self._effects.is_fenced and args and any(changes_of(text := str(args[0])))):
+                return set()
+            link = sender.connection if isinstance(sender, module.Cursor) else sender
+            with closing(module.Cursor(link)) as cursor:
+                listed = execute(cursor, "pragma database_list").fetchall()
+                files = {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
+                if not (file := files.get("main")):  # the gate guards any that is attached
+                    return set()
+                query = " union ".join(f'select name from "{each}".sqlite_master' for each in files)
+                return self._check(
+                    file, text, "sqlite", lambda: _names(execute(cursor, query)), file
+                )
+
+        for kind in (module.Cursor, module.Connection):
+            for name in ("execute", "executemany", "executescript"):
+                self._watch(kind, name, check)
+
+
+def _lister(dialect: str, new_cursor: Callable[[], Any]) -> Tables | None:
+    def tables() -> list[str]:
+        with closing(new_cursor()) as cursor:
+            cursor.execute(_LISTINGS[dialect])
+            return _names(cursor)
+
+    return tables if dialect in _LISTINGS else None
+
+
+def _names(cursor: Any) -> list[str]:
+    return [os.fsdecode(name) for (name,) in cursor.fetchall()]
 
 
 def _text(method: str, cursor: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str:

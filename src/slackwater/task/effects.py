@@ -4,8 +4,8 @@ The gate sees files and programs, and `buckets`, `databases` and two HTTP librar
 Some effects go unseen, so the mark may only add caution.
 
 A second run of a finished task is fenced. It may read, create, and add to the end of a file. It may
-change or remove what it has made, and what its last run left if that is unchanged. It is killed
-before anything else.
+change or remove what it has made, and what its last run made if that is unchanged. It is killed
+before anything else. A run has made a file only if it created it, emptied it or found it empty.
 """
 
 from __future__ import annotations
@@ -19,14 +19,14 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from slackwater.protocol.own_files import BUILT_ON, UNSTAMPED
+from slackwater.protocol.own_files import BUILT_ON, LENT, UNSTAMPED
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
 from slackwater.task import claims, log_files, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
-from slackwater.task.databases import Databases
+from slackwater.task.databases import Databases, Rows
 
 _gate = ctypes.PyDLL(None)
 _SENDERS = {  # the first argument of each is the request's method
@@ -54,7 +54,7 @@ class Effects:
         home = os.path.realpath(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"))
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
-        self._left_before = set[int]()
+        self._left_before, self._lent = set[int](), set[int]()
         self.made = set[object]()  # the run's own objects and tables
         self.after_fork()
         self._buckets = Buckets(self)
@@ -79,21 +79,29 @@ class Effects:
         page = self._allowance.page
         listings.outdate()
         page.keys_path = b""
+        page.own_count, writes.parts = 0, []
         if is_fenced:
-            page.has_written = own_files not in (b"", BUILT_ON)
-            page.may_overwrite, own = own_files.startswith(UNSTAMPED), array("q", own_files)
-            if page.has_written and not page.may_overwrite:
-                own.frombytes(self._of_stopped_runs(own_files))
-            self._left_before = set(own := own[: MOST_OWN // 2])
-            page.own[: len(own)], page.own_count = own, len(own)
-            page.keeps_own = own_files.endswith(BUILT_ON)
+            self._inherit(array("q", own_files))
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
         self._buckets.unstamped.clear()
-        self._databases.begin_task()
+        self._databases.begin_task(is_fenced)
+
+    def _inherit(self, row: array[int]) -> None:
+        page, end = self._allowance.page, row.index(LENT) if LENT in row else len(row)
+        self._left_before, self._lent, last = set(row), set(row[end + 1 :]), row[:end].tobytes()
+        own = array("q", (stamp for stamp in row[:end] if stamp & 1))
+        writes.parts = [stamp + 1 for stamp in row[:end] if not stamp & 1]
+        page.keeps_own = len(own) if last.endswith(BUILT_ON) else 0
+        page.has_written = last not in (b"", BUILT_ON)
+        page.may_overwrite = last.startswith(UNSTAMPED)
+        if page.has_written and not page.may_overwrite:
+            own.frombytes(self._of_stopped_runs(last))
+        own = (own + row[end + 1 :])[: MOST_OWN // 2]
+        page.own[: len(own)], page.own_count = own, len(own)
 
     def _of_stopped_runs(self, own_files: bytes) -> bytes:
         """What this worker's earlier attempts at this second run made, or began to rewrite."""
@@ -140,9 +148,22 @@ class Effects:
         if _stamp(version) not in self._left_before:
             self.overreach()
 
-    def owns(self, path: str) -> bool:
-        """Whether this run made the file, or its last run left it as it is."""
-        return bool(_gate.slackwater_owns(os.fsencode(path)))
+    def rows_in(self, path: str) -> Rows:
+        """Whose they are, in a database's file."""
+        owners = [Rows.NEW if os.path.exists(path) else Rows.OTHERS]
+        for each in (path, *(path + suffix for suffix in _LOGS)):
+            with suppress(FileNotFoundError):
+                if os.path.getsize(each):
+                    owners.append(self._owner(each))
+        return min(owners)
+
+    def _owner(self, path: str) -> Rows:
+        look, owner = _gate.slackwater_look_at, ctypes.c_int()
+        look.restype = ctypes.c_int64
+        stamp = look(os.fsencode(os.path.realpath(path)), ctypes.byref(owner))
+        if stamp in self._lent:
+            return Rows.NEW
+        return Rows.AS_LEFT if stamp - 1 in self._left_before else Rows(owner.value)
 
     def vouch_for(self, path: str) -> None:
         """Lets it write to a database's file, as its statements are checked instead."""

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
 _TEXT = r"'[^']*'"
@@ -17,7 +17,8 @@ _WORD = re.compile(r"[\w.$#\[\]]+|[(),]")
 _HARMLESS = re.compile(
     r"$|(show|describe|desc|set|reset|use|pragma|begin|start|commit|end|rollback|abort|savepoint"
     r"|release|fetch|move|close|deallocate|discard|lock|unlock|attach|detach|listen|unlisten"
-    r"|analyze|install|alter session)\b|load( \S+)?$|copy (\S+ )?(\( .* \) )?to stdout\b"
+    r"|analyze|vacuum|reindex|install|alter session)\b|load( \S+)?$"
+    r"|copy (\S+ )?(\( .* \) )?to stdout\b"
 )
 _QUERY = re.compile(r"(\( )*(select|with|values|table|from|explain|declare|prepare)\b")
 _INNER = re.compile(
@@ -29,7 +30,7 @@ _INTO = re.compile(r" into (?:temp\w* |unlogged )?(?:table )?(\S+)")
 _CREATE = re.compile(
     r"create (?P<replaces>or replace )?(?:local |global )?(?P<is_temporary>temp\w* )?"
     r"(?:unlogged |unique |materialized |virtual )?"
-    r"(?:table|view|index|schema|sequence|type|extension|function|macro) "
+    r"(?P<kind>table|view|index|schema|sequence|type|extension|function|macro) "
     r"(?P<may_exist>if not exists )?(?P<name>\S+)"
 )
 _CHANGE = re.compile(
@@ -37,32 +38,47 @@ _CHANGE = re.compile(
     r"|truncate(?: table)?|(?:drop|alter) (?:table|view|index)(?: if exists)?)"
     r" (?:only )?(\S+(?: , \S+)*)"
 )
+_EMPTYING = re.compile(r"(drop|truncate) .*|delete from \S+")
+_DROP = re.compile(r"drop (?:table|view) if exists (\S+)(?: cascade)?")
+_NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
+
+Tables = Callable[[], Iterable[str]]
 
 
 class Change(NamedTuple):
     table: str  # empty if that can't be told
     is_new: bool = False  # so the statement harms nothing that was there
+    empties: bool = False  # so it does the same however often it is repeated
 
 
-def changes_of(text: str, dialect: str = "") -> Iterator[Change]:
+def changes_of(text: str, dialect: str = "", tables: Tables | None = None) -> Iterator[Change]:
+    """`tables` lists those that exist, in any schema, for a statement that depends on that."""
     opaque = _MYSQL if dialect in ("mysql", "mariadb") else _STANDARD
     for statement in opaque.sub(_plain, text).lower().split(";"):
-        yield from _changes(" ".join(_WORD.findall(statement)))
+        yield from _changes(" ".join(_WORD.findall(statement)), tables)
 
 
 def _plain(found: re.Match[str]) -> str:
     return re.sub(r"\W", "$", found["name"][1:-1]) if found["name"] else " "
 
 
-def _changes(words: str) -> Iterator[Change]:
+def _is_absent(name: str, tables: Tables | None) -> bool:
+    if tables is None or not (plain := _NAME.fullmatch(name)):
+        return False
+    return all(re.sub(r"\W", "$", each).lower() != plain[1] for each in tables())
+
+
+def _changes(words: str, tables: Tables | None) -> Iterator[Change]:
     if _HARMLESS.match(words) or _QUERY.match(words):
         inner = list(map(Change, _INNER.findall(words)))
         yield from inner or (Change(name, is_new=True) for name in _INTO.findall(words))
     elif made := _CREATE.match(words):
         is_own = made["is_temporary"] or not made["may_exist"]
+        is_own = is_own or (made["kind"] == "table" and _is_absent(made["name"], tables))
         is_new = bool(made["is_temporary"] or not made["replaces"])
-        yield Change(made["name"] if is_own else "", is_new)
+        yield Change(made["name"] if is_own else "", is_new, empties=bool(made["replaces"]))
         yield from map(Change, _INNER.findall(words.partition(" as with ")[2]))
-    else:
+    elif not ((dropped := _DROP.fullmatch(words)) and _is_absent(dropped[1], tables)):
         changed = _CHANGE.match(words)
-        yield from map(Change, changed[1].split(" , ") if changed else [""])
+        for table in changed[1].split(" , ") if changed else [""]:
+            yield Change(table, empties=bool(_EMPTYING.fullmatch(words)))

@@ -9,7 +9,7 @@ from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Group, Task
 from slackwater.protocol.clients import Options
-from slackwater.protocol.own_files import BUILT_ON
+from slackwater.protocol.own_files import BUILT_ON, lent_by
 from slackwater.protocol.tasks import PackedRun
 
 MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
@@ -41,8 +41,8 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
     may_have_finished = task.made or cluster.begun.get(task.key) == Begun.RESUMED
     if may_have_finished and not options.repeatable:
-        lent = b"".join(dep.task.own_files for dep in task.deps if dep.task.is_repeatable)
-        own_files = task.own_files + lent + (BUILT_ON if task.is_built_on else b"")
+        lent = lent_by(dep.task.own_files for dep in task.deps if dep.task.is_repeatable)
+        own_files = task.own_files + (BUILT_ON if task.is_built_on else b"") + lent
         fields += [True, True, cluster.progress.get(task.key, b""), own_files]
     return list(map(encode, fields))
 

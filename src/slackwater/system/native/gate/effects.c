@@ -3,7 +3,7 @@
  * A file that the task has made counts only until the task removes it. Python's side, which has
  * the rest of the story, is task/effects.py.
  */
-#include "gate.h"
+#include "fence.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -65,8 +65,7 @@ int64_t stamp_of(struct statx *status) {
     return ((status->stx_ino * UINT64_C(0x9E3779B97F4A7C15) + time) * 1000003 + status->stx_size) << 1 | 1;
 }
 
-static cell *place_of_stamp(struct statx *status) {
-    int64_t stamp = stamp_of(status);
+static cell *place_of_stamp(int64_t stamp) {
     for (int64_t at = MIN(page->left_count, MOST_LEFT); at--;)
         if (page->left[at] == stamp) return page->left + at;
     return NULL;
@@ -75,12 +74,15 @@ static cell *place_of_stamp(struct statx *status) {
 static void note_change(int file) {
     struct statx status;
     int flags = syscall(SYS_fcntl, file, F_GETFL);
-    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY || !look_at(file, &status)) return;
-    if (!S_ISREG(status.stx_mode) || !status.stx_nlink) return;
-    if (is_before_task(status.stx_mtime) && is_older(&status)) return;
+    if (flags < 0 || !(flags & (O_ACCMODE | O_PATH)) || !look_at(file, &status) || !status.stx_nlink) return;
+    if (flags & O_PATH ? !S_ISLNK(status.stx_mode) || !is_taken(&status) : !S_ISREG(status.stx_mode)) return;
+    int is_whole = is_taken(&status);
+    if (is_before_task(status.stx_mtime) && is_older(&status) && !(is_whole && status.stx_size)) return;
     if (is_workers_log(&status) || is_scratch(file)) return;
-    int64_t at = place_of_stamp(&status) ? MOST_LEFT : page->left_count++;
-    if (at < MOST_LEFT) page->left[at] = stamp_of(&status);
+    int64_t stamp = stamp_of(&status) - !is_whole; /* see protocol/own_files.py */
+    int64_t at = place_of_stamp(stamp) ? MOST_LEFT : page->left_count++;
+    if (at < MOST_LEFT) page->left[at] = stamp;
+    if (is_whole) mark_file(file, &status, 0);
     if (place_of(status.stx_ino)) return;
     page->effects++;
     cell *place = is_older(&status) ? NULL : place_of(0);
@@ -127,7 +129,7 @@ __attribute__((destructor)) static void on_end(void) {
 EXPORT int utimensat(int folder, const char *path, const struct timespec times[2], int flags) {
     struct statx status;
     int is_there = is_watching() && !statx(folder, path, flags, STATX_BASIC_STATS, &status);
-    cell *stamp = is_there ? place_of_stamp(&status) : NULL;
+    cell *stamp = is_there ? place_of_stamp(stamp_of(&status)) : NULL;
     int error = NEXT(utimensat)(folder, path, times, flags);
     if (stamp && !error && !statx(folder, path, flags, STATX_BASIC_STATS, &status)) *stamp = stamp_of(&status);
     return error;

@@ -2,7 +2,7 @@
  *
  * The rule, and the lists that it takes from the page, are in task/effects.py.
  */
-#include "gate.h"
+#include "fence.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -13,9 +13,13 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/xattr.h>
 
 /* A key in `own` says in its lowest bits what it is. Stamps are odd. */
-enum { MADE = 0, OPENED = 2, VOUCHED_FOR = 4 };
+enum { MADE = 0, OPENED = 2, VOUCHED_FOR = 4, TAKEN_OVER = 6 /* from an earlier run */ };
+
+#define MARK "user.slackwater"
+struct mark { char run[24]; int64_t version; };
 
 int is_second_run(void) { return is_watching() && page->spares_files; }
 
@@ -24,34 +28,64 @@ static int64_t key_of(struct statx *status, int kind) {
     return ((status->stx_ino * UINT64_C(0x9E3779B97F4A7C15) + born) * 1000003 + status->stx_dev_minor) << 3 | kind;
 }
 
+/* Returns its place, from 1. */
 static int has(int64_t key) {
     for (int64_t at = MIN(page->own_count, MOST_OWN); at--;)
-        if (page->own[at] == key) return 1;
+        if (page->own[at] == key) return at + 1;
     return 0;
 }
 
-EXPORT void slackwater_note_key(int64_t key) {
-    int flags = O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC;
-    int file = *page->keys_path ? syscall(SYS_openat, AT_FDCWD, page->keys_path, flags, 0600) : -1;
-    if (file >= 0) syscall(SYS_write, file, &key, sizeof key), syscall(SYS_close, file);
+static int add(struct statx *status, int kind) {
+    int64_t key = key_of(status, kind), at = has(key) ? MOST_OWN : page->own_count++;
+    if (at < MOST_OWN) page->own[at] = key;
+    return at < MOST_OWN;
 }
 
-static void add(struct statx *status, int kind) {
-    int64_t key = key_of(status, kind), at = has(key) ? MOST_OWN : page->own_count++;
-    if (at >= MOST_OWN) return;
-    page->own[at] = key;
-    if (kind == MADE) slackwater_note_key(key);
+/* Only a finished run reports stamps. So a second run marks its files as it goes, for a third.
+ * The mark of an open file holds for any contents, and that of a closed one until it changes. */
+static struct mark mark_of(struct statx *status, int is_open) {
+    struct mark mark = {.version = is_open ? (int64_t)status->stx_ino << 1 : stamp_of(status)};
+    strncpy(mark.run, basename(page->keys_path), sizeof mark.run - 1);
+    return mark;
+}
+
+void mark_file(int file, struct statx *status, int is_open) {
+    if (!*page->keys_path) return;
+    char link[32];
+    struct mark mark = mark_of(status, is_open);
+    sprintf(link, "/proc/self/fd/%d", file);
+    setxattr(link, MARK, &mark, sizeof mark, 0);
+}
+
+static int is_marked(const char *path, struct statx *status) {
+    struct mark found, open = mark_of(status, 1), closed = mark_of(status, 0);
+    if (!*page->keys_path || lgetxattr(path, MARK, &found, sizeof found) != sizeof found) return 0;
+    return !memcmp(&found, &open, sizeof found) || !memcmp(&found, &closed, sizeof found);
+}
+
+/* Links and some file systems take no mark, so its worker keeps a list too. */
+static void take(int file, struct statx *status, int kind) {
+    mark_file(file, status, 1);
+    if (!add(status, kind) || !*page->keys_path) return;
+    int64_t key = key_of(status, TAKEN_OVER);
+    int list = syscall(SYS_openat, AT_FDCWD, page->keys_path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    if (list >= 0) syscall(SYS_write, list, &key, sizeof key), syscall(SYS_close, list);
 }
 
 static int look_up(const char *path, struct statx *status) {
     return !statx(AT_FDCWD, path, 0, STATX_BASIC_STATS | STATX_BTIME, status);
 }
 
-static int is_own(struct statx *status, enum change how) {
-    return has(key_of(status, MADE)) || (has(stamp_of(status)) && (how < REMOVAL || !page->keeps_own));
+/* Whether all that is in it has come from this task. */
+int is_taken(struct statx *status) { return has(key_of(status, MADE)) || has(key_of(status, TAKEN_OVER)); }
+
+static int is_own(const char *path, struct statx *status, enum change how) {
+    return is_taken(status) || has(stamp_of(status)) > (how < REMOVAL ? 0 : page->keeps_own) || is_marked(path, status);
 }
 
-static int holds_nothing_else(struct statx *status) { return !status->stx_size || is_own(status, WRITE); }
+static int holds_nothing_else(const char *path, struct statx *status) {
+    return !status->stx_size || is_own(path, status, WRITE);
+}
 
 /* A database with a log is changed by writing to that. Even its readers move rows from the log to
  * the database, and then remove the log. Returns -1 where that decides nothing. */
@@ -63,10 +97,10 @@ static int may_change_database(const char *path, struct statx *status, enum chan
         snprintf(name, sizeof name, "%.*s%s", is_log ? stem : PATH_MAX - 64, path, is_log ? "" : suffix);
         if (!look_up(name, &other)) continue;
         if (is_log && how <= WRITE)
-            return has(key_of(&other, VOUCHED_FOR)) || (is_own(&other, how) && holds_nothing_else(status));
-        if (is_log) return holds_nothing_else(status) || has(key_of(status, OPENED));
+            return has(key_of(&other, VOUCHED_FOR)) || (is_own(name, &other, how) && holds_nothing_else(path, status));
+        if (is_log) return holds_nothing_else(path, status) || has(key_of(status, OPENED));
         if (how <= RESIZING) return 1;
-        if (!holds_nothing_else(&other)) return 0;
+        if (!holds_nothing_else(name, &other)) return 0;
     }
     return -1;
 }
@@ -76,27 +110,32 @@ static int may_change(int file, struct statx *status, enum change how) {
     path_of(file, path);
     if (is_listed(page->free_paths, path)) return 1;
     if (how < REMOVAL && (page->may_overwrite || is_listed(page->cache_paths, path))) return 1;
-    if (S_ISDIR(status->stx_mode)) return how != MOVE || has(key_of(status, MADE)); /* or it is empty */
-    int may = may_change_database(path, status, how), is_plain = may < 0;
-    if (is_plain && (how == ADDITION || (how <= RESIZING && has(key_of(status, VOUCHED_FOR))))) return 1;
-    if (is_plain) may = is_own(status, how) || (!status->stx_size && how < REMOVAL);
-    if (may && how < REMOVAL && (is_plain || !status->stx_size)) add(status, MADE); /* as its stamp will change */
-    return may;
+    if (S_ISDIR(status->stx_mode)) return how != MOVE || is_own(path, status, how); /* or it is empty */
+    int may = may_change_database(path, status, how);
+    if (how >= REMOVAL) return may < 0 ? is_own(path, status, how) : may;
+    if (may && !is_taken(status) && holds_nothing_else(path, status)) take(file, status, TAKEN_OVER);
+    if (may >= 0) return may;
+    return how == ADDITION || is_taken(status) || (how <= RESIZING && has(key_of(status, VOUCHED_FOR)));
 }
 
-/* Comes before the call. `at` is where a WRITE begins, or -1 for the file's position. */
-void fence(int file, enum change how, int64_t at) {
-    if (!is_second_run()) return;
+/* `at` is where a WRITE begins, or -1 for the file's position. */
+int is_allowed(int file, enum change how, int64_t at) {
+    if (!is_second_run()) return 1;
     struct statx status;
-    int saved = errno;
+    int saved = errno, may = 1;
     if (look_at(file, &status) && status.stx_nlink && !is_workers_log(&status) &&
         (S_ISREG(status.stx_mode) || S_ISDIR(status.stx_mode) || S_ISLNK(status.stx_mode))) {
         if (how == WRITE && (syscall(SYS_fcntl, file, F_GETFL) & O_APPEND ||
                              (at < 0 ? lseek(file, 0, SEEK_CUR) : at) >= (int64_t)status.stx_size))
             how = ADDITION;
-        if (!may_change(file, &status, how)) slackwater_overreach();
+        may = may_change(file, &status, how);
     }
-    errno = saved;
+    return errno = saved, may;
+}
+
+/* Comes before the call. */
+void fence(int file, enum change how, int64_t at) {
+    if (!is_allowed(file, how, at)) slackwater_overreach();
 }
 
 /* HDF5 flags a file as open in its header, even for one who only reads, as `pd.HDFStore(path)` may.
@@ -113,9 +152,11 @@ static int only_flags_hdf5(int file, const char *data, size_t size) {
 void fence_bytes(int file, const void *data, size_t size, int64_t at) {
     if (!is_second_run()) return;
     struct statx status;
+    char path[PATH_MAX];
     int is_harmless = only_flags_hdf5(file, data, size) && !(at < 0 ? lseek(file, 0, SEEK_CUR) : at);
     /* Its own file must be noted before the stamp changes. */
-    if (!is_harmless || (look_at(file, &status) && is_own(&status, WRITE))) fence(file, WRITE, at);
+    if (is_harmless) path_of(file, path);
+    if (!is_harmless || (look_at(file, &status) && is_own(path, &status, WRITE))) fence(file, WRITE, at);
 }
 
 /* An error would run its `finally` blocks. */
@@ -134,16 +175,47 @@ int fence_path(int folder, const char *path, int flags, enum change how) {
     return file < 0;
 }
 
-/* Comes after a file is opened for writing, and returns it. */
-int note_opened(int file, int is_new) {
-    struct statx status;
-    if (file >= 0 && is_second_run() && look_at(file, &status)) add(&status, is_new ? MADE : OPENED);
-    return file;
+static int is_same(int one, int other) {
+    char ones[8192], others[sizeof ones];
+    for (ssize_t size;;) {
+        if ((size = read(one, ones, sizeof ones)) < 0 || read(other, others, sizeof others) != size) return 0;
+        if (!size || memcmp(ones, others, size)) return !size;
+    }
 }
 
-EXPORT int slackwater_owns(const char *path) {
+/* A file may take the place of its equal, whoever wrote that. It is then theirs. */
+void fence_replacement(int source, const char *from, int target, const char *to) {
+    if (!is_second_run()) return;
+    int saved = errno, flags = O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, place = openat(target, to, O_PATH | flags);
+    if (!is_allowed(place, REPLACEMENT, 0)) {
+        struct statx status;
+        int new = openat(source, from, flags), old = openat(target, to, flags);
+        if (!is_same(new, old) || !look_at(new, &status)) slackwater_overreach();
+        for (int at; (at = has(key_of(&status, MADE)) ?: has(key_of(&status, TAKEN_OVER)));) page->own[at - 1] = 0;
+        fremovexattr(new, MARK), syscall(SYS_close, new), syscall(SYS_close, old);
+    }
+    syscall(SYS_close, place), errno = saved;
+}
+
+/* Comes after a file is opened for writing, and returns it. A first run is not told what is new. */
+int note_opened(int file, int is_new) {
     struct statx status;
-    return look_up(path, &status) && is_own(&status, WRITE);
+    int saved = errno;
+    if (file < 0 || !is_watching() || !(page->spares_files || page->left_count < MOST_LEFT)) return file;
+    if (!look_at(file, &status)) return errno = saved, file;
+    if (is_new || (!page->spares_files && !status.stx_size)) take(file, &status, MADE);
+    else if (page->spares_files && is_taken(&status)) mark_file(file, &status, 1);
+    else if (page->spares_files) add(&status, OPENED);
+    return errno = saved, file;
+}
+
+/* Returns its stamp, and says whether this run has made it (2), or an earlier one of its task (1). */
+EXPORT int64_t slackwater_look_at(const char *path, int *owner) {
+    struct statx status;
+    if (is_listed(page->free_paths, path) || is_listed(page->cache_paths, path)) return *owner = 2, 0;
+    if (!look_up(path, &status)) return *owner = 0;
+    *owner = has(key_of(&status, MADE)) ? 2 : is_own(path, &status, WRITE);
+    return stamp_of(&status);
 }
 
 /* Python has read the statement that is about to change this database. */
@@ -153,8 +225,8 @@ EXPORT void slackwater_vouch_for(const char *path) {
 }
 
 static int note_made(int folder, const char *path, int error) {
-    int file = error || !is_second_run() ? -1 : syscall(SYS_openat, folder, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
-    if (file >= 0) syscall(SYS_close, note_opened(file, 1));
+    int file = error || !is_watching() ? -1 : syscall(SYS_openat, folder, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+    if (file >= 0) watch_closing(note_opened(file, 1)), syscall(SYS_close, file);
     return error;
 }
 

@@ -4,7 +4,7 @@
  * charged for what its processes have added to the files that they closed there, and not removed
  * or replaced, but for no more than the file system has grown.
  */
-#include "gate.h"
+#include "fence.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -114,7 +114,7 @@ static int is_spared(int folder, const char *path) {
     if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return call; \
     int empties = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC; \
     int is_new = fence_path(folder, path, 0, empties ? REPLACEMENT : NO_CHANGE); \
-    return note_opened(call, is_new)
+    return note_opened(call, is_new || empties)
 
 EXPORT int open(const char *path, int flags, ...) { OPEN(AT_FDCWD, NEXT(open)(path, flags, mode)); }
 EXPORT int openat(int folder, const char *path, int flags, ...) {
@@ -128,7 +128,7 @@ static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
     note_opening(AT_FDCWD, path, 1);
     int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);
     FILE *stream = open_stream(path, mode, old);
-    if (stream) note_opened(fileno(stream), is_new);
+    if (stream) note_opened(fileno(stream), is_new || *mode == 'w');
     return stream;
 }
 EXPORT FILE *fopen(const char *path, const char *mode) {
@@ -251,8 +251,9 @@ EXPORT int unlinkat(int folder, const char *path, int flags) {
 }
 
 static void note_renaming(int source, const char *from, int target, const char *to, unsigned flags) {
-    if (!(flags & RENAME_NOREPLACE)) fence_path(target, to, O_NOFOLLOW, flags & RENAME_EXCHANGE ? MOVE : REPLACEMENT);
     watch_removal(source, from, 1);
+    if (flags & RENAME_EXCHANGE) fence_path(target, to, O_NOFOLLOW, MOVE);
+    else if (!(flags & RENAME_NOREPLACE)) fence_replacement(source, from, target, to);
     if (!flags) note_removal(target, to);
 }
 
