@@ -1,10 +1,10 @@
 # A zip archive that a task leaves open is unreadable afterwards
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to task processes
 - **Showed as:** A `ZipFile` in a module had no directory once its process had ended.
-- **Cause:** Probably its file is closed without the archive's own finaliser.
-- **Fix:** Not tried.
+- **Cause:** Its file was closed without the archive's own finaliser.
+- **Fix:** Whatever has a finaliser and holds one of the process's open files is finalised first, outermost first.
 - **Cost:** None.
 - **Test:** `tests/cluster/test_process_state.py`

@@ -5,6 +5,6 @@ Status: open
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** An operator uploaded a trial version of a preloaded module, and later called `client.run`. Another user's task used the rule that the trial registered, and gave 200 for 100.
 - **Cause:** Before any set-up, its caller's uploads replace imported modules in the process that everyone's tasks are forked from. Only the module's own globals are put back.
-- **Fix:** None yet. Upload trial versions with a user's token.
-- **Cost:** none
+- **Fix:** For other users the installed version now runs again, and so takes back what both register under one name. Still open: what the trial adds beside that, as to a list. Upload trial versions with a user's token.
+- **Cost:** One more import in other users' processes.
 - **Test:** `tests/cluster/test_import_path.py::test_an_operators_upload_registers_nothing_for_another_user`

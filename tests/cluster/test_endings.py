@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 import weakref
+from pathlib import Path
 
 import pytest
 
@@ -56,48 +57,54 @@ def test_a_process_that_ends_leaves_what_set_up_made(tmp_path):
         assert len(os.listdir(tmp_path)) == 1
 
 
-@pytest.mark.parametrize(
-    "remover",
-    [
-        "tempfile",
-        "rmtree",
-        pytest.param("own", marks=pytest.mark.xfail(strict=True, reason="it may also save rows")),
-    ],
-)
-def test_a_scratch_folder_outlasts_the_process_that_made_it(tmp_path, remover):
-    def make():
-        if remover == "tempfile":
-            sys.folder = tempfile.TemporaryDirectory(dir=tmp_path)
-            return sys.folder.name
-        remove = shutil.rmtree if remover == "rmtree" else lambda path: shutil.rmtree(path)
-        atexit.register(remove, folder := tempfile.mkdtemp(dir=tmp_path))
-        return folder
-
+def end_after(task):
     with Rig(1) as rig:
-        folder, pid = rig.client.submit(lambda: (make(), os.getpid())).result()
+        outcome, pid = rig.client.submit(lambda: (task(), os.getpid())).result()
         rig.client.run(int)
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
-        assert os.path.isdir(folder)
+    return outcome
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/exit-handlers-remove-files-in-use.md"
-)
-@pytest.mark.parametrize("remover", ["cleanup", "finalize"])
-def test_a_scratch_folder_outlasts_other_forms_of_the_standard_removers(tmp_path, remover):
+REMOVERS = {
+    "tempfile": lambda folder: None,
+    "cleanup": lambda folder: atexit.register(folder.cleanup),
+    "rmtree": lambda folder: atexit.register(shutil.rmtree, folder.name),
+    "remove": lambda folder: atexit.register(os.remove, f"{folder.name}/part"),
+    "finalize": lambda folder: weakref.finalize(folder, shutil.rmtree, folder.name),
+    "own": lambda folder: atexit.register(lambda: Path(folder.name, "part").unlink()),
+}
+
+
+@pytest.mark.parametrize("remover", REMOVERS.values(), ids=REMOVERS)
+def test_a_scratch_folder_outlasts_the_process_that_made_it(tmp_path, remover):
     def make():
-        sys.folder = folder = tempfile.TemporaryDirectory(dir=tmp_path)
-        if remover == "cleanup":
-            atexit.register(folder.cleanup)
-        else:
-            weakref.finalize(folder, shutil.rmtree, folder.name)
-        return folder.name, os.getpid()
+        sys.folder = tempfile.TemporaryDirectory(dir=tmp_path)
+        Path(sys.folder.name, "part").touch()
+        Path(sys.folder.name, "empty").mkdir()
+        remover(sys.folder)
+        return sys.folder.name
 
-    with Rig(1) as rig:
-        path, maker = rig.client.submit(make).result()
-        rig.client.run(int)
-        eventually(lambda: not os.path.exists(f"/proc/{maker}"))
-        assert os.path.isdir(path)
+    assert sorted(os.listdir(end_after(make))) == ["empty", "part"]
+
+
+def test_an_exit_handler_removes_what_its_saving_replaces(tmp_path):
+    def save():
+        os.chdir(tmp_path)
+        os.remove("scratch")
+        shutil.rmtree("out")
+        os.makedirs("out/day")
+        shutil.copy("spool", "out/day/new")
+        os.remove("spool")
+        os.remove("log")
+        with open("log", "a") as log:
+            log.write("new")
+
+    (tmp_path / "out").mkdir()
+    for name in "scratch", "spool", "log", "out/old":
+        (tmp_path / name).write_text(name)
+    end_after(lambda: bool(atexit.register(save)))
+    left = {each.name: each.read_text() for each in tmp_path.rglob("*") if each.is_file()}
+    assert left == {"scratch": "scratch", "new": "spool", "log": "new"}
 
 
 @pytest.mark.parametrize("puts_back", [False, True])
@@ -162,8 +169,14 @@ def test_tasks_draw_different_names_from_a_module_that_set_up_imported(tmp_path)
     assert len(set(in_two_slots(set_up, lambda: next(sys.names), tmp_path))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="a process keeps the settings that its tasks change")
 def test_a_tasks_decimal_precision_does_not_reach_another_client():
+    def add(_, precision=0):
+        if precision:
+            decimal.getcontext().prec = precision
+        return decimal.Decimal(1234) + 1
+
     with Rig(1) as rig, Client(rig.client.scheduler.address, set_as_default=False) as other:
-        rig.client.submit(lambda: setattr(decimal.getcontext(), "prec", 2)).result()
-        assert other.submit(lambda: decimal.Decimal(1234) + 1).result() == 1235
+        exact = other.map(add, range(200))
+        rounded = rig.client.map(add, range(200), precision=2)
+        assert set(rig.client.gather(rounded)) == {1200}
+        assert set(other.gather([*exact, other.submit(add, -1)])) == {1235}

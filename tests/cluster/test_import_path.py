@@ -65,6 +65,25 @@ def test_a_module_reads_the_data_that_was_uploaded_last(client, write, must_stay
         assert rate(client, lock) == text
 
 
+@pytest.mark.parametrize(
+    "reader",
+    [
+        "TEXT = open(__file__[:-2] + 'txt').read(); text = lambda: TEXT",
+        "import functools; text = functools.cache(lambda: open(__file__[:-2] + 'txt').read())",
+        "import os; text = os.popen(f'cat {os.path.dirname(__file__)}/table.txt').read().strip",
+    ],
+    ids=["import", "cache", "program"],
+)
+def test_new_data_reaches_what_was_made_from_it_beside_an_unpicklable_result(client, write, reader):
+    lock = client.submit(threading.Lock)
+    client.upload_file(write("table.py", reader))
+    client.upload_file(write("rates.py", "from table import text; RATE = text()"))
+    for text in "12":
+        client.upload_file(write("table.txt", text))
+        client.submit(lambda _: __import__("table").text(), lock, pure=False).result(60)
+        assert rate(client, lock) == text
+
+
 @pytest.mark.parametrize("by_set_up", [False, True])
 def test_a_version_that_comes_back_registers_itself_again(client, write, by_set_up):
     def look():
@@ -136,11 +155,7 @@ def test_set_up_reaches_a_module_that_was_uploaded_after_a_folder(client, write)
     "holds",
     [
         pytest.param(lambda model: model.rates() == [5], id="globals"),
-        pytest.param(
-            lambda model: isinstance(model, __import__("rates").Model),
-            id="class",
-            marks=pytest.mark.xfail(strict=True, reason="tasks import its module again"),
-        ),
+        pytest.param(lambda model: isinstance(model, __import__("rates").Model), id="class"),
     ],
 )
 def test_an_unpicklable_result_is_unchanged_by_an_edit_of_another_upload(client, write, holds):
@@ -148,17 +163,18 @@ def test_an_unpicklable_result_is_unchanged_by_an_edit_of_another_upload(client,
         rates = __import__("rates")
         rates.RATES.append(5)
         model = rates.Model()
+        model.read()
         model.lock = threading.Lock()
         return model
 
-    client.upload_file(write("rates.py", "RATES = []\nclass Model: rates = lambda _: RATES"))
+    methods = "rates = lambda _: RATES; read = lambda _: open(__file__[:-8] + 'notes.txt')"
+    client.upload_file(write("rates.py", f"RATES = []\nclass Model: {methods}"))
     client.upload_file(write("notes.txt", "1"))
     assert client.submit(holds, model := client.submit(load), pure=False).result(60)
     client.upload_file(write("notes.txt", "2"))
     assert client.submit(holds, model, pure=False).result(60)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its method imports a new copy")
 def test_an_unpicklable_result_imports_the_module_that_it_has_filled(client, write):
     class Model:
         def __init__(self):
@@ -175,15 +191,14 @@ def test_an_unpicklable_result_imports_the_module_that_it_has_filled(client, wri
     assert (before, client.submit(Model.rate, model, pure=False).result(60)) == (5, 5)
 
 
-@pytest.mark.xfail(strict=True, reason="only a package's top level is reloaded in place")
 def test_an_uploaded_zip_leaves_one_copy_of_a_part_that_set_up_imported(
     write, tmp_path, monkeypatch
 ):
     def settings():
-        return __import__("store.settings").settings
+        return __import__("store.tax.settings").tax.settings
 
     with zipfile.ZipFile(tmp_path / "store.zip", "w") as archive:
-        for name in "store/__init__.py", "store/settings.py":
+        for name in "store/__init__.py", "store/tax/__init__.py", "store/tax/settings.py":
             archive.write(write(name, ""), name)
     monkeypatch.syspath_prepend(tmp_path)
     with Rig(1) as rig:
@@ -192,12 +207,21 @@ def test_an_uploaded_zip_leaves_one_copy_of_a_part_that_set_up_imported(
         assert rig.client.submit(lambda: get_worker().kept is settings()).result(60)
 
 
-@pytest.mark.xfail(strict=True, reason="it is run where everyone's tasks are forked from")
-def test_an_operators_upload_registers_nothing_for_another_user(write, monkeypatch):
-    text = "import sys; sys.registered = {}"
+@pytest.mark.parametrize(
+    "text",
+    [
+        "import sys; sys.registered = [{}]",
+        pytest.param(
+            "import sys; vars(sys).setdefault('registered', []).append({})",
+            marks=pytest.mark.xfail(strict=True, reason="it runs where all tasks are forked from"),
+        ),
+    ],
+    ids=["replaces", "adds"],
+)
+def test_an_operators_upload_registers_nothing_for_another_user(write, monkeypatch, text):
     monkeypatch.syspath_prepend(write("site/rates.py", text.format(1)).parent)
     with Rig(1) as rig, Client(rig.client.scheduler.address, name="bob") as bob:
         rig.client.run(lambda: __import__("rates").__name__)
         rig.client.upload_file(write("rates.py", text.format(2)))
         rig.client.run(int)
-        assert bob.submit(lambda: sys.registered).result(60) == 1
+        assert bob.submit(lambda: sys.registered).result(60) == [1]

@@ -1,5 +1,6 @@
-"""Open bugs in what task processes and their programs keep, lose or outlive."""
+"""What task processes and their programs keep, lose or outlive."""
 
+import io
 import os
 import signal
 import subprocess
@@ -43,7 +44,6 @@ def test_teardowns_that_save_through_a_program_keep_every_row(fleet):
     assert sorted(saved.read_text()) == ["a", "b"]
 
 
-@open_bug("own-handler-lets-a-signal-cut-output")
 def test_a_task_with_a_handler_takes_no_part_of_a_programs_output_for_the_whole(fleet):
     client, began = fleet.start(1), fleet.folder / "began"
 
@@ -60,7 +60,17 @@ def test_a_task_with_a_handler_takes_no_part_of_a_programs_output_for_the_whole(
     assert dumped.result(120) == b"a\nb\n"
 
 
-@open_bug("some-caches-outlive-their-data")
+def test_a_tasks_own_handler_is_called(client):
+    def interrupt():
+        heard = []
+        signal.signal(signal.SIGTERM, lambda number, _: heard.append(number))
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE):
+            signal.raise_signal(signal.SIGTERM)
+        return heard
+
+    assert client.submit(interrupt).result(120) == [signal.SIGTERM]
+
+
 def test_a_frame_that_is_still_alive_lends_no_divisions_to_another_job(client):
     def load(part):
         return pd.DataFrame({"id": [int(os.environ["LOWEST"]) + part]})
@@ -72,7 +82,6 @@ def test_a_frame_that_is_still_alive_lends_no_divisions_to_another_job(client):
             assert frames[-1].divisions[0] == first
 
 
-@open_bug("some-caches-outlive-their-data")
 def test_a_module_of_set_up_reads_its_data_file_again(fleet):
     client, data, module = fleet.start(1), fleet.folder / "rate.txt", fleet.folder / "rates.py"
     module.write_text(
@@ -90,17 +99,20 @@ def test_a_module_of_set_up_reads_its_data_file_again(fleet):
     assert client.submit(rate).result(120) == "2"
 
 
-@open_bug("open-archive-is-left-unreadable")
-def test_an_archive_that_a_task_left_open_is_closed_with_its_process(fleet):
+@pytest.mark.parametrize("member_is_open", [False, True])
+def test_an_archive_that_a_task_left_open_is_closed_with_its_process(fleet, member_is_open):
     client, path = fleet.start(1), fleet.folder / "rows.zip"
 
     def add():
         os.archive = zipfile.ZipFile(path, "w")
-        os.archive.writestr("row", "1")
+        os.member = io.TextIOWrapper(os.archive.open("row", "w"))
+        os.member.write("1")
+        member_is_open or os.member.close()
 
     client.submit(add).result(120)
     fleet.stop("w0")
-    assert zipfile.is_zipfile(path)
+    with zipfile.ZipFile(path) as archive:
+        assert archive.read("row") == b"1"
 
 
 def test_a_scripts_child_dies_with_the_worker_and_its_guard(fleet):

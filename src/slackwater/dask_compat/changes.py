@@ -51,6 +51,7 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)
     after_import("dask.dataframe.dask_expr._shuffle", divisions.install)
+    after_import("dask._expr", divisions.install_for_expressions)
     after_import("dask.dataframe.dask_expr._rolling", marks.install_for_windows)
     after_import("dask.dataframe.dask_expr.io.parquet", marks.install_for_writing_parquet)
     after_import("dask.dataframe.io.csv", csv.install)

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from contextvars import ContextVar
 from typing import Any
+from weakref import WeakValueDictionary
 
 kit: ContextVar[bytes] = ContextVar("kit", default=b"")  # of the innermost `job_environment`
 
@@ -33,6 +34,18 @@ class _ByKit:
 
 def install(shuffle: Any) -> None:
     shuffle.divisions_lru = _ByKit(shuffle.divisions_lru)
+
+
+def install_for_expressions(expr: Any) -> None:
+    """Dask keeps one object for equal expressions, which remembers its divisions too."""
+    make = expr.SingletonExpr.__new__
+
+    def make_for_kit(kind: Any, /, *args: Any, **kwargs: Any) -> Any:
+        if kit.get() and not isinstance(known := getattr(kind, "_instances", None), _ByKit):
+            kind._instances = _ByKit(WeakValueDictionary() if known is None else known)
+        return make(kind, *args, **kwargs)
+
+    expr.SingletonExpr.__new__ = staticmethod(make_for_kit)
 
 
 def _named(key: object) -> object:

@@ -55,6 +55,7 @@ class Context(Record):
     broken: dict[str, str] = {}  # those that must not be tried again, and why
     environment: dict[bytes, bytes | None] = {}  # what set-up has changed since the process began
     refusal: str = ""  # why the task must fail
+    only_for: int = 0  # the session whose tasks alone it serves, if any: see SettingsChanged
 
 
 class Execute(Message):
@@ -229,6 +230,10 @@ class Rested(Message):
     rest: bytes  # as in Take
 
 
+class SettingsChanged(Message):
+    """The running task has left a setting that would change another client's answers."""
+
+
 class Ring(Message):
     """Has the worker look at the board."""
 
@@ -246,7 +251,7 @@ ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Cl
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn | Away | Back
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
-_SetUp = Prepared | Applied | Closed
+_SetUp = Prepared | Applied | Closed | SettingsChanged
 _Said = Output | ScriptEnded
 FromSlot = Idle | Stale | _Needs | _Ends | _Said | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised

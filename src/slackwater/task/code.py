@@ -14,6 +14,7 @@ from slackwater import program
 from slackwater.protocol.kits import KIT_FILE, Kit, read_kit
 from slackwater.protocol.slots import INSTALLED
 from slackwater.task import s3_models
+from slackwater.task.reads import Reads
 from slackwater.task.reloads import Reloads
 
 ARCHIVES = (".zip", ".egg", ".whl")
@@ -37,7 +38,7 @@ class Code:
         self._in_use: list[str] = []  # the files, without those whose one module is hidden
         self._roots: set[str] = set()  # those that have modules inside: archives and plain folders
         self._of_set_up: set[str] = set()  # the uploaded modules that no task here has imported
-        self._reloads = Reloads()
+        self._reloads, self._reads = Reloads(), Reads()
         self.own_path: list[str] = []  # what comes before the installed modules
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
@@ -57,12 +58,28 @@ class Code:
         return self._reloads.run()
 
     def use(self, files: tuple[str, ...], for_task: bool = False, afresh: bool = False) -> None:
-        """What tasks have imported runs `afresh` if one of their files goes, as it may have read
-        that. Of what set-up has imported, only a module whose own file changes does."""
+        """What tasks have imported runs `afresh`, or if it may hold something of a file that goes.
+
+        What set-up has imported runs again only if it is edited, or uploaded again after its data.
+        """
         if files == self._files:
             return
         gone = [each for each in _own(self._files) if not (each in files or _is_kit(each))]
-        stale = self._imported() - self._of_set_up if for_task and (afresh or gone) else set()
+        newest = {os.path.basename(each): each for each in reversed(files)}
+        gone = [it for it in gone if not self._are_copies(it, newest.get(os.path.basename(it)))]
+        names = set(map(os.path.basename, gone))
+        stale = self._imported() - self._of_set_up if for_task else set()
+        if not afresh:
+            going = {name for name, file in self._sources.items() if file in gone}
+            stale = self._reads.outdated(stale, names, going)
+        renewed = {
+            module
+            for name in names & newest.keys()
+            for module in self._reads.on_import(name) & self._of_set_up
+            if self._sources.get(module) in files[: files.index(newest[name])]
+        }
+        data = (name for name in newest if not name.endswith((*MODULES, *ARCHIVES, KIT_FILE)))
+        self._reads.watch(set(filter(None, data)))
         sys.path[:] = [entry for entry in sys.path if entry not in self._path]
         old, self._files = self._sources, files
         self._choose_sources()
@@ -70,6 +87,7 @@ class Code:
         new, own = self._sources, _own(files)
         moved = {name for name, _ in old.items() ^ new.items()}
         edited = {each for each in moved if not self._are_copies(old.get(each), new.get(each))}
+        stale, edited = stale | renewed, edited | renewed
         changed = stale | edited
         # A module is put last as its import ends, so it comes after those that it needs.
         for name in dict.fromkeys([*filter(changed.__contains__, list(sys.modules)), *changed]):

@@ -11,14 +11,13 @@ import ctypes
 import gc
 import io
 import logging
-import os
-import shutil
 import sys
 import threading
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
-from slackwater.task import descriptors
+from slackwater.task import descriptors, removals
 from slackwater.task.stopping import time_limit
 
 THREAD_SECONDS = HANDLER_SECONDS = 10.0
@@ -51,20 +50,11 @@ class Ending:
                 _threading._shutdown()
         except Exception as error:
             print(error, file=sys.__stderr__, flush=True)
-        _keep_scratch_files()
+        removals.spare_files()
         with time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s"):
             atexit._run_exitfuncs()
         if own := {descriptor for descriptor, _ in _open_files() - self._inherited}:
             _close_streams(own)
-
-
-def _keep_scratch_files() -> None:
-    """The user's program goes on, and its results may name them."""
-    for remove in shutil.rmtree, os.remove, os.unlink:
-        atexit.unregister(remove)
-    for each, call in list(_finalize._registry.items()):
-        if getattr(call.func, "__module__", "") == "tempfile":
-            each.atexit = False
 
 
 def _close_log_handlers(inherited: list[Any]) -> None:
@@ -81,14 +71,34 @@ def _close_streams(own: set[int]) -> None:
         matches = [at for at, kind in enumerate(_INNERMOST_LAST) if isinstance(stream, kind)]
         return matches[0] and matches[-1]
 
+    def is_own(stream: io.IOBase) -> bool:
+        with contextlib.suppress(Exception):  # it is closed, or is no file
+            return stream.fileno() in own
+        return False
+
     gc.unfreeze()
+    mortal = [each for each in gc.get_objects() if hasattr(type(each), "__del__")]
     native = io.IOBase.__mro__[1]  # which is quicker to ask than an abstract class
-    streams: list[Any] = [each for each in gc.get_objects() if issubclass(type(each), native)]
-    for stream in sorted(streams, key=depth):
+    streams = [each for each in mortal if issubclass(type(each), native) and is_own(each)]
+    for each in _owners(streams, mortal) + sorted(streams, key=depth):
         try:
-            with contextlib.suppress(ValueError, AttributeError):  # it is closed, or is no file
-                if stream.fileno() in own:
-                    stream.close()
+            with contextlib.suppress(ValueError):  # what lies under it is closed
+                each.close() if issubclass(type(each), native) else each.__del__()
         except Exception as error:
-            print(f"slackwater: can't close {stream}: {error!r}", file=sys.__stderr__, flush=True)
+            print(f"slackwater: can't close {each}: {error!r}", file=sys.__stderr__, flush=True)
     ctypes.CDLL(None).fflush(None)
+
+
+def _owners(streams: list[Any], mortal: list[Any]) -> list[Any]:
+    """Those whose finalisers may yet write to the streams, such as archives. Outermost first."""
+    found, seen = list[Any](), set(map(id, streams))
+    among = [each for each in mortal if not issubclass(type(each), io.IOBase)]
+    while layer := [e for e in among if id(e) not in seen and not seen.isdisjoint(_held_by(e))]:
+        found, among = layer + found, mortal
+        seen.update(map(id, layer))
+    return found
+
+
+def _held_by(owner: object) -> Iterator[int]:
+    for each in gc.get_referents(owner):
+        yield from map(id, list(each.values()) if type(each) is dict else [each])

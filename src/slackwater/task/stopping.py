@@ -49,20 +49,21 @@ def leave_stopping_to_the_worker() -> None:
 
 
 def drop_tasks_handlers() -> None:
-    """One that a task has left would keep the gate's from protecting the next."""
+    """One that a task has left would run in the next."""
     if _displaced:
         leave_stopping_to_the_worker()
 
 
 def watch_handlers() -> None:
-    """Whoever sets the stand-in, as by putting a former handler back, sets the gate's too."""
+    """Whoever sets a handler of a stop signal puts the gate's in front of it."""
     native: Any = sys.modules["_signal"]
     set_handler = native.signal
 
     def set_and_note(number: int, handler: Any) -> Any:
         former = set_handler(number, handler)
+        if number in _STOP_SIGNALS and callable(handler):
+            ctypes.PyDLL(None).slackwater_end_with_programs(number, handler is not _ignore)
         if handler is _ignore:
-            ctypes.PyDLL(None).slackwater_end_with_programs(number)
             _displaced.discard(number)
         elif number in _STOP_SIGNALS:
             _displaced.add(number)

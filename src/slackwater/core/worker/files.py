@@ -23,10 +23,10 @@ STORING_SECONDS = 30.0  # for which tasks wait for a file that the disk refuses
 EVERYONE = 0  # in place of the user who owns a plugin
 
 Code = tuple[str, ...]  # uploaded files, as paths within the worker's folder for them
-# A digest of a job's variables, and its files. A module may keep any of them as it is imported, so
-# a process serves one outfit for life.
-Outfit = tuple[str, Code]
-PLAIN: Outfit = "", ()
+# A digest of a job's variables, its files, and its session if that is set apart. A module may keep
+# any of them as it is imported, so a process serves one outfit for life.
+Outfit = tuple[str, Code, int]
+PLAIN: Outfit = "", (), 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +71,7 @@ class Files:
         self._refused: dict[str, tuple[float, str]] = {}  # since when, and why
         self._outdated: set[str] = set()  # folders of stand-ins that would raise no error
         self._names: dict[tuple[str, str], None] = {}  # of uploads, with their users'
+        self._apart: set[int] = set()  # sessions that share no process with others
         self._emit = emit
         self._versions: dict[tuple[int, str], _Version] = {}
         self._kits: dict[int, _Kit] = {}  # by version
@@ -123,12 +124,24 @@ class Files:
             self._emit(install)
 
     def outfit_of(self, run: Run) -> Outfit:
+        only_for = self.only_for(run)
         if self._kits and (kit := self._kits.get(run.files)):
-            return kit.variables, self._of(run)[1:]  # two clients' equal kits have different files
-        return "", self._of(run) if self._versions else ()
+            return kit.variables, self._of(run)[1:], only_for  # equal kits have different files
+        return "", self._of(run) if self._versions else (), only_for
+
+    def set_apart(self, run: Run) -> None:
+        self._apart.add(session_of(run.key))
+
+    def only_for(self, run: Run) -> int:
+        """Its session if that is set apart, or else 0."""
+        return session if (session := session_of(run.key)) in self._apart else 0
+
+    def is_open(self, outfit: Outfit | None, run: Run) -> bool:
+        """False if it is that of another session, which is set apart."""
+        return (outfit or PLAIN)[2] in (0, session_of(run.key))
 
     def may_be_wanted(self, outfit: Outfit | None) -> bool:
-        variables, code = outfit or PLAIN
+        variables, code, _ = outfit or PLAIN
         if any(path and path.partition("/")[0] not in self._installed for path in code):
             return False
         return not variables or any(each.variables == variables for each in self._kits.values())

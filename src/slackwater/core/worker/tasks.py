@@ -122,6 +122,9 @@ class Tasks:
                 self._slots.secede(slot, message)
                 if message.waits and slot.suit in self._slots.suits:  # it has no slot to go on in
                     self.board.clear()
+            case process.SettingsChanged():
+                self._slots.reserve_for_client(slot)
+                self.board.clear()  # or it would go on to other clients' tasks
             case process.Away():
                 self.lending.away(slot)
             case process.Back():

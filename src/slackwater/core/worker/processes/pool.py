@@ -84,6 +84,7 @@ class Pool:
             if self.sharing.is_loading(values):
                 return None
             able = [p for p in self.all if p.is_idle and p.is_sound and not p.lacks(values)]
+            able = [p for p in able if self.files.is_open(p.outfit, task.run)]
             if owners := [p for p in able if setup.has_own(p, user) and p.is_open_to(user)]:
                 # A new fork would copy again the pages that a used one has copied already.
                 return max(owners, key=lambda each: (each.is_used, each.started))
@@ -121,6 +122,12 @@ class Pool:
         outfit = self.files.outfit_of(task.run)
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.outfit = outfit
+
+    def reserve_for_client(self, process: Process) -> None:
+        """Its task has changed a setting, so that client has processes of its own from now on."""
+        if process.task:
+            self.files.set_apart(process.task.run)
+            process.outfit = self.files.outfit_of(process.task.run)
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""

@@ -107,9 +107,16 @@ class SetUp:
         if process.epoch != line.epoch:
             environment = everyones.environment | line.environment
         refusal = LOST if session_of(run.key) in common.bereft else refusal
+        only_for = self._files.only_for(run)
         if not plugins:
             return Context(
-                common.identity, code, (), line.repeats, environment=environment, refusal=refusal
+                common.identity,
+                code,
+                (),
+                line.repeats,
+                environment=environment,
+                refusal=refusal,
+                only_for=only_for,
             )
         process.repeated_size = self._repeated_size(line)
         broken = line.broken
@@ -125,6 +132,7 @@ class SetUp:
             broken=broken,
             environment=environment,
             refusal=refusal,
+            only_for=only_for,
         )
 
     def has_own(self, process: Process, user: int) -> bool:

@@ -114,6 +114,8 @@ EXPORT int slackwater_end_family(struct page *tree) {
     return left;
 }
 
+static void (*pythons_handler)(int);
+
 /* A signal to every process of a job ends a task's programs. The task would take that for the end of
  * their output, or raise, and commit either way. So it is killed, unless its own group sent it. */
 static void on_stop_signal(int number, siginfo_t *sender, void *unused) {
@@ -123,8 +125,18 @@ static void on_stop_signal(int number, siginfo_t *sender, void *unused) {
     errno = saved;
 }
 
-EXPORT void slackwater_end_with_programs(int number) {
-    struct sigaction action = {.sa_sigaction = on_stop_signal};
-    action.sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK;
+static void on_handled_signal(int number, siginfo_t *sender, void *unused) {
+    if (is_root) on_stop_signal(number, sender, unused);
+    pythons_handler(number);
+}
+
+/* Comes after Python has set its handler, which is still called if the signal `is_handled`. */
+EXPORT void slackwater_end_with_programs(int number, int is_handled) {
+    struct sigaction action;
+    sigaction(number, NULL, &action);
+    if (action.sa_flags & SA_SIGINFO) return; /* a handler has set one meanwhile */
+    pythons_handler = action.sa_handler;
+    action.sa_sigaction = is_handled ? on_handled_signal : on_stop_signal;
+    action.sa_flags |= SA_SIGINFO | (is_handled ? 0 : SA_RESTART);
     sigaction(number, &action, NULL);
 }

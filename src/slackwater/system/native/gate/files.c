@@ -242,8 +242,13 @@ static void note_removal(int folder, const char *path) {
             each->closed -= MIN(each->closed, 512 * status.st_blocks);
 }
 
-#define REMOVE(folder, call) return watch_removal(folder, path, 0), note_removal(folder, path), call
+static PER_THREAD int skips; /* its next removal: see task/removals.py */
 
+EXPORT void slackwater_skip_removal(void) { skips = 1; }
+
+#define REMOVE(folder, call) if (skips) return skips = 0; return watch_removal(folder, path, 0), note_removal(folder, path), call
+
+EXPORT int rmdir(const char *path) { return skips ? (skips = 0) : NEXT(rmdir)(path); }
 EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, NEXT(unlink)(path)); }
 EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, NEXT(remove)(path)); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {

@@ -1,0 +1,68 @@
+"""Keeps a process that is ending from removing files, since results may name them.
+
+The user's program goes on, so on one machine its exit handlers would not have run yet. They run
+here for the rows that they save, and a removal takes place only as a part of that: of what the
+ending has read or made, or makes again. Any other seems to succeed, so that its handler goes on.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import os
+import sys
+from pathlib import Path
+from typing import Any
+
+_gate = ctypes.PyDLL(None)
+
+
+def spare_files() -> None:
+    """From now on. What native code removes, such as a database's journal, is its own affair."""
+    sys.addaudithook(_Sparing().hear)
+
+
+class _Sparing:
+    def __init__(self) -> None:
+        self._used: set[Path] = set()
+        self._spared: set[Path] = set()
+
+    def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
+        call: tuple[Any, ...] = event, *arguments
+        match call:
+            case "os.remove" | "os.rmdir", name, folder:
+                path = _resolved(name, folder)
+                if self._used.isdisjoint([path, *path.parents]) and os.path.lexists(path):
+                    self._spared.add(path)
+                    _gate.slackwater_skip_removal()
+            case "open", name, _, flags if not (isinstance(name, int) or os.path.isdir(name)):
+                self._use(_resolved(name), makes=bool(flags & os.O_CREAT))
+            case "sqlite3.connect", name if name:
+                self._use(_resolved(name))
+            case "os.mkdir", name, _, folder:
+                self._make_way(path := _resolved(name, folder))
+                if not os.path.lexists(path):
+                    self._used.add(path)
+            case "os.rename" | "os.link" | "os.symlink", _, name, *_, folder:
+                self._use(_resolved(name, folder))
+
+    def _use(self, path: Path, makes: bool = True) -> None:
+        if makes:
+            self._make_way(path)
+        self._used.add(path)
+
+    def _make_way(self, path: Path) -> None:
+        """Removes what was spared there after all, and in any spared folder around it."""
+        if in_the_way := self._spared.intersection([path, *path.parents]):
+            due = {each for each in self._spared if each.is_relative_to(min(in_the_way))}
+            self._spared -= due
+            for each in sorted(due.difference(path.parents), reverse=True):
+                _gate.remove(bytes(each))
+
+
+def _resolved(name: Any, folder: int = -1) -> Path:
+    """But for its last part, which may be a link. `folder` is a descriptor that it is within."""
+    path = Path(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(name))
+    with contextlib.suppress(OSError):  # the working folder is gone
+        return Path(os.path.realpath(path.parent), path.name)
+    return path
