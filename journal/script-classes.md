@@ -64,6 +64,29 @@ A client's `object()` now has a name, and a process has one object for each name
 The first version did not hash a part again for a call on a future if that had taken over 2 ms. An edit in place was then
 missed, and whether it was depended on the machine's load. It is now always hashed, once for each `submit`.
 
+## One way only
+
+Merging by parts still gave three silent wrong answers: a global count with one task's additions, a set-up flag that made other
+processes skip their set-up, and a cleared cache that came back. In each, two programs that need different answers leave the same
+classes behind. So the merging, the tallies and the copies of methods described above are deleted. A load takes a class whole or not
+at all, and never where it was defined or edited.
+
+| What to do about a task's change | Result |
+|---|---|
+| Drop it | A vocabulary that a task filled is silently empty. Not built |
+| Raise when the part is next read | A global can't be watched, and a cache is read by its own methods as a vocabulary is. Not built |
+| Fail the task if its result holds the class, unless the class says that its changes are local | No silent answer. A class with a harmless cache needs one line. Built |
+
+A false alarm is now an error, so a task compares its class with digests that it took itself after loading it, never with the
+sender's. Of about 30 library objects that were only read, six still changed: a Series with dates, two of xarray's, a masked array, a k-d
+tree and a triangulation. Their caches are left out, as are cached properties and libraries' private scalars.
+
+A stamp still counts each part's edits. That says which of a result's objects are copies of the script's own, so that
+`door.state is State.ON` holds after an edit to another attribute.
+
+Classes in what version 0.5 stored keep its order by parts, and its dicts' entries (`serialization/tallies.py`). Its unfinished tasks
+do not raise `ClassChanged`.
+
 ## Cost
 
 For a dataclass with three methods and a global dict of 50 entries, on one slot, best of three runs of 1,000, on a busy machine:

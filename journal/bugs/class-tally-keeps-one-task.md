@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Each task has its own copy of the class, and the latest copy's attribute was kept.
 - **Fix:** [Reading it raises](../script-classes.md#tallies), and adding to it goes on. What no result brings back is a stated limit.
 - **Cost:** A part's version lists up to 32 earlier ones.
-- **Test:** `tests/serialization/test_script_classes.py::test_what_tasks_add_to_is_whole_or_can_not_be_read`
+- **Since then:** [No change of a task's travels](../script-classes.md#one-way-only), which replaces this rule.
+- **Test:** `tests/serialization/test_class_changes.py`

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** Any addition that tasks made side by side counted as a tally.
 - **Fix:** [Equal copies are whole](../script-classes.md#tallies) if they are sets, or are filled only while empty. A list that tasks grow to different lengths still raises.
 - **Cost:** None measured.
-- **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`
+- **Since then:** [No change of a task's travels](../script-classes.md#one-way-only), which replaces this rule.
+- **Test:** `tests/serialization/test_class_changes.py`

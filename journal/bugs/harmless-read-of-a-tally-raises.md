@@ -7,4 +7,5 @@ Status: stated limit
 - **Cause:** Such a read looks like that of a total, which [would be wrong](class-tally-keeps-one-task.md).
 - **Fix:** None can be right. `if x not in seen: seen.add(x)` is the same code and data whether it spares a warning or drops duplicates, and in the second case a short set gives a wrong answer. The error names the cause and the ways out: read it in the method that adds to it, or keep it in the instance.
 - **Cost:** none
-- **Test:** `tests/serialization/test_script_classes.py::test_code_that_needs_no_total_is_told_how_to_read_a_tally`
+- **Since then:** [No change of a task's travels](../script-classes.md#one-way-only), which replaces this rule.
+- **Test:** `tests/serialization/test_class_changes.py`

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** The task's `READY = True` was made to the script's own global.
 - **Fix:** [A flag stays with the copies of the methods](../script-classes.md#globals), as in 0.4.
 - **Cost:** Those copies miss the script's reset of the flag, as in 0.4.
-- **Test:** `tests/serialization/test_script_classes.py::test_a_scripts_class`
+- **Since then:** [No change of a task's travels](../script-classes.md#one-way-only), which replaces this rule.
+- **Test:** `tests/serialization/test_class_changes.py`

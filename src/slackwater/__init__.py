@@ -12,6 +12,7 @@ __version__ = "0.5.0"
 
 __all__ = [
     "CancelledError",
+    "ClassChanged",
     "Client",
     "ClusterError",
     "ClusterFull",
@@ -51,6 +52,7 @@ __all__ = [
 _HOMES = {
     **dict.fromkeys(__all__, "slackwater.client"),
     **dict.fromkeys(("WorkerPlugin", "get_worker", "rejoin", "secede"), "slackwater.task.worker"),
+    "ClassChanged": "slackwater.serialization",
     "SLURMCluster": "slackwater.client.slurm_cluster",
     # Dask's own versions of these only pass things on to the client, which ours all do.
     **dict.fromkeys(("TimeoutError", "print"), "builtins"),
@@ -92,6 +94,7 @@ if TYPE_CHECKING:
         worker_client,
     )
     from slackwater.client.slurm_cluster import SLURMCluster
+    from slackwater.serialization import ClassChanged
     from slackwater.task.worker import WorkerPlugin, get_worker, rejoin, secede
 else:
 

@@ -112,7 +112,7 @@ def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str
     cloudpickle keeps one class for all the pickles of it, so that `isinstance` works, and each
     load overwrites only the attributes that it brings.
     """
-    class_data.has_run = True
+    class_data.begin_code()
     kinds = pickled_classes()
     before = [(kind, set(vars(kind))) for kind in kinds] if kinds else ()
     try:

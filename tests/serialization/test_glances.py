@@ -1,4 +1,4 @@
-"""A watch gives a value's digest, whatever has been done to the value since."""
+"""A watch sees each edit that a value's digest does, and none where there is none."""
 
 import random
 
@@ -23,6 +23,8 @@ EDITS = [
     "frame.index = [*frame.index[::-1]]",
     "frame.columns = [*frame.columns[:5], str(number), *frame.columns[6:]]",
     "frame.attrs['note'] = number",
+    "series.index = pd.date_range('2020', periods=5, freq=f'{number + 1}s')",
+    "series.index = pd.MultiIndex.from_product([[number], pd.Categorical(range(at, at + 5))])",
     "series.name = str(number)",
     "series.iloc[at] = number",
     "numbers[at, ::2] = number",
@@ -43,5 +45,7 @@ def test_it_sees_every_edit(seed):
     }
     watch = Watch()
     for edit in rng.choices(EDITS, k=80):
+        seen, digest = watch.digest(values), contents.digest(values)
+        assert watch.digest(values) == seen is not None
         exec(edit, {**values, "pd": pd, "at": rng.randrange(5), "number": rng.randrange(10**6)})
-        assert watch.digest(values) == contents.digest(values) is not None, edit
+        assert watch.digest(values) != seen or contents.digest(values) == digest is not None, edit

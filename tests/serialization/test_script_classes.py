@@ -74,10 +74,12 @@ assert Unit.factors[Unit.known["m"]] == 1
     "classes with only special methods share a global": """
 SEEN, COUNT = {}, [0]
 class Adder:
+    __task_local__ = True
     def __call__(self, key):
         COUNT[0] += 1
         SEEN[key] = 1
 class Reader:
+    __task_local__ = True
     def __call__(self, key): return key in SEEN
 def make():
     Adder()("x")
@@ -97,16 +99,6 @@ earlier.result()
 assert client.submit(lambda: Model.scale).result() == 2
 Model.scale = 1
 assert client.submit(lambda: Model.scale).result() == 1
-""",
-    "a task's change arrives": """
-class Model:
-    mode = "off"
-def switch(mode):
-    Model.mode = mode
-    return Model()
-assert client.submit(switch, "on").result().mode == "on"
-Model.mode = "other"
-assert client.submit(switch, "off").result().mode == "off"
 """,
     "a constant is compared by identity": """
 class Door:
@@ -133,15 +125,6 @@ assert model.look() == 12
 look(model)
 model.note()
 assert CALLS == ["script"]
-""",
-    "a global that a task filled arrives": """
-WORDS = {}
-class Model:
-    def fit(self):
-        WORDS["a"] = 1
-        return self
-    def look(self): return WORDS["a"]
-assert client.submit(Model().fit).result().look() == 1
 """,
     "a global is shared with an instance": """
 import numpy as np
@@ -251,6 +234,16 @@ assert dask.delayed(lambda model: model.look())(passed_on).compute() == -2
 Model.table = list(range(5000))
 assert client.gather(client.map(lambda m, at: m.table[at], [earlier] * 2, [1, 2])) == [1, 2]
 """,
+    "an edit leaves an earlier result its constants": """
+class State:
+    scale = 1
+    def look(self): return self.state is State.ON, self.scale
+(door := State()).state = State.ON = State()
+earlier = sent(door)
+State.scale = 2
+assert client.submit(lambda each: each.look(), earlier).result() == (True, 2)
+assert earlier.result().look() == (True, 2)
+""",
     "a task's own tasks see its change through an earlier result": """
 from slackwater import get_client
 class Model:
@@ -276,33 +269,6 @@ number = client.submit(lambda _: 1, Model())
 Model.lock = threading.Lock()
 assert client.submit(abs, number).result() == 1
 """,
-    "a task's change reaches a task that names the class": """
-WORDS = {}
-class Model:
-    mode = "off"
-    def fit(self):
-        Model.mode, WORDS["a"] = "on", 1
-        return self
-    def look(self): return self.mode, WORDS.get("a")
-fitted, other = client.submit(Model().fit), sent(Model())
-assert client.submit(lambda model: Model.look(model), fitted).result() == ("on", 1)
-assert client.submit(lambda a, b: a.look(), fitted, other).result() == ("on", 1)
-assert client.submit(lambda: Model().look()).result() == ("off", None)
-""",
-    "a task's change does not undo a later one": """
-class Model:
-    mode = "off"
-def switch(mode, *_):
-    Model.mode = mode
-    return Model()
-first = client.submit(switch, "a")
-second = client.submit(switch, "b", first)
-assert (second.result().mode, first.result().mode) == ("b", "b")
-third = client.submit(switch, "c")
-Model.mode = "d"
-assert third.result().mode == "d"
-assert client.submit(lambda model: model.mode, third).result() == "d"
-""",
     "fused steps see each other's changes": """
 import dask
 class Node:
@@ -312,86 +278,6 @@ def step(_):
     return Node()
 def other(_): return Node.count
 assert dask.delayed(other)(dask.delayed(step)(dask.delayed(step)(0))).compute() == 2
-""",
-    "registries and caches get every side's entries": """
-CACHE, SCALE = {}, 1
-class Unit:
-    known = {}
-    def __init__(self, name):
-        self.name, Unit.known[name], CACHE[name] = name, len(name), name.upper()
-    def look(self): return SCALE * self.known[self.name], CACHE[self.name]
-futures = client.map(Unit, ["m", "kg"])
-own = Unit("mol")
-def looks(units): return [each.look() for each in units]
-expected = [(1, "M"), (2, "KG"), (3, "MOL")]
-assert client.submit(looks, [*futures, own]).result() == expected
-assert client.submit(lambda units: sorted(units[0].known), futures).result() == ["kg", "m", "mol"]
-assert looks([*client.gather(futures), own]) == expected
-SCALE = 2
-assert own.look() == (6, "MOL")
-""",
-    "a cache that has been emptied stays so": """
-class Model:
-    cache = {"a": 1}
-    def fill(self):
-        self.cache["b"] = 2
-        return self
-future = client.submit(Model().fill)
-Model.cache.clear()
-assert future.result().cache == {}
-future = client.submit(Model().fill)
-Model.cache = {}
-assert future.result().cache == {}
-""",
-    "dicts that tasks assign are not merged": """
-class Model:
-    settings = {}
-def configure(name):
-    Model.settings = {name: 1}
-    return Model()
-assert client.gather(client.map(configure, "ab"))[0].settings == {"b": 1}
-""",
-    "methods that a task has changed follow the script again": """
-CALLS, SCALE = 0, 1
-class Model:
-    def fit(self):
-        global CALLS
-        CALLS += 1
-        return self
-    def look(self): return CALLS, SCALE
-model = client.submit(Model().fit).result()
-SCALE = 2
-assert client.submit(model.look).result() == model.look() == (1, 2)
-SCALE = 3
-assert (CALLS, model.look()) == (1, (1, 3))
-CALLS = 0
-assert model.look() == (0, 3)
-""",
-    "a task's flag does not make the script skip its own set-up": """
-import os
-READY = False
-def prepare():
-    global READY
-    if not READY: os.environ["PREPARED"], READY = "yes", True
-    return os.environ.get("PREPARED")
-class Model:
-    def fit(self): return prepare() and self
-    def look(self): return READY
-assert client.submit(Model().fit).result().look()
-assert prepare() == "yes"
-""",
-    "tables that each task fills alike on first use can be read": """
-class Text:
-    words, stops = [], set()
-    def __init__(self, at):
-        self.at = at
-        if not Text.words:
-            for word in "abc": Text.words.append(word)
-        self.stops.update("xy")
-    def look(self): return self.words[self.at], len(self.words), len(self.stops)
-futures, expected = client.map(Text, range(3)), [(word, 3, 2) for word in "abc"]
-assert client.submit(lambda texts: list(map(Text.look, texts)), futures).result() == expected
-assert list(map(Text.look, client.gather(futures))) == expected
 """,
     "a sentinel is one object in every result": """
 MISSING = object()
@@ -406,25 +292,13 @@ def find(key): return {}.get(key, MISSING)
 assert client.submit(find, 1).result() is MISSING
 assert client.submit(lambda found: found is MISSING, client.submit(find, 2)).result()
 """,
-    "a global list that a task added to can be emptied": """
-ROWS = []
-class Model:
-    def fit(self):
-        ROWS.append(1)
-        return self
-    def look(self): return len(ROWS)
-model = client.submit(Model().fit).result()
-assert model.look() == len(ROWS) == 1
-ROWS.clear()
-assert model.look() == 0
-look(model)
-""",
-    "copies of methods see the script's changes at once": """
+    "methods see the script's changes at once, and no task's": """
 import contextlib, types
 MISSING, SCALE, SETTINGS, NOTES = object(), 1, {"add": 0}, []
 STATE, FITS = types.SimpleNamespace(fits=0), 0
 def scale(): return SCALE
 class Model:
+    __task_local__ = True
     def __init__(self): self.cell = MISSING
     def fit(self):
         global FITS
@@ -442,10 +316,10 @@ class Model:
             return self.cell is MISSING, self.scale + again + SETTINGS["add"], STATE.fits
 model = client.submit(Model().fit).result()
 SCALE, SETTINGS["add"] = 2, 10
-assert model.look() == (True, 14, 1)
+assert model.look() == (True, 14, 0)
 model = client.submit(model.fit).result()
 SCALE = 3
-assert (model.look(), FITS) == ((True, 16, 2), 2)
+assert (model.look(), FITS) == ((True, 16, 0), 0)
 STATE.fits = 7
 model.note()
 assert (model.look(), NOTES) == ((True, 16, 7), ["a"])
@@ -460,22 +334,10 @@ assert (before := client.submit(first, earlier)).result() == 0
 Model.table[0] = 5
 assert client.submit(first, earlier).result() == 5
 """,
-    "settings and caches that tasks assign side by side can be read": """
-class Model:
-    width, cache, names = 0, {}, []
-    def fit(self, width):
-        Model.width, Model.names = width, [width]
-        Model.cache.update({width: Model.width + 1})
-        self.total = Model.width * 2
-        self.total += Model.width
-        return self
-client.gather(client.map(Model().fit, [1, 2]))
-assert (Model.width, Model.names, Model.cache) == (2, [2], {1: 2, 2: 3})
-""",
     "an estimator that counts its fits is searched over": """
 from sklearn.base import BaseEstimator, RegressorMixin, clone
 class Mean(RegressorMixin, BaseEstimator):
-    fits = 0
+    fits, __task_local__ = 0, True
     def __init__(self, shift=0): self.shift = shift
     def fit(self, X, y):
         Mean.fits += 1
@@ -505,26 +367,6 @@ for RATE in 1, 2, 3:
     model = client.submit(Model, pure=False).result()
     assert model.look() == {RATE} and model.held[0] is model.held[1][0] is SETTINGS
     look(model)
-""",
-    "a global list gets what each task has appended": """
-SEEN = ["first"]
-class Row:
-    def __init__(self, number, *_): SEEN.extend([number] * number)
-futures = client.map(Row, [1, 2, 1], pure=False)
-last = client.submit(Row, 3, *futures[1:])
-for each in [last, *futures, last]: each.result()
-assert SEEN == ["first", 1, 2, 2, 1, 3, 3, 3]
-SEEN.clear()
-client.gather([*futures, *client.map(Row, [2, 1], pure=False)])
-assert SEEN == [2, 2, 1]
-""",
-    "a global list that each task fills on first use is filled once": """
-WORDS = []
-class Text:
-    def __init__(self, _):
-        if not WORDS: WORDS.extend("ab")
-client.gather(client.map(Text, range(3)))
-assert WORDS == ["a", "b"]
 """,
     "enums have their attributes, aliases and combinations": """
 import datetime, enum
@@ -592,6 +434,7 @@ assert earlier.result().look() == (2, 2, 2, 2)
 results = []
 for scale in 1, 2:
     class Model:
+        __task_local__ = True
         calls, history, factor = 0, [], scale
         def run(self, number):
             Model.calls += 1
@@ -632,26 +475,25 @@ assert Unit.known == {unit, later}
     run(cluster, script)
 
 
-HOLDERS = {  # how a task wraps a constant, how to get it back, and whether the class is untouched
-    "a deque": ("collections.deque([State.ON], 3)", "got[0]", True),
-    "an array": ("np.array([[State.ON, None]] * 2).T", "got[0, 1]", True),
-    "a frame": ("pd.DataFrame({'state': [State.ON]})", "got.state[0]", True),
-    "a list with its enum": ("[State.ON, State.ON.level]", "got[0]", True),
-    "an error": ("ValueError(State.ON)", "got.args[0]", False),
-    "a partial": ("functools.partial(id, State.ON)", "got.args[0]", False),
-    "a list with its method": ("[State.ON, State.ON.look]", "got[0]", False),
-    "a bound method": ("State.ON.look", "got()", False),
-    "a list with a set's member": (
-        "[State.ON, *State.rare]",
-        "got[got[1] not in State.rare]",
-        False,
-    ),
+HOLDERS = {  # how a task wraps a constant, and how to get it back
+    "a deque": ("collections.deque([State.ON], 3)", "got[0]"),
+    "an array": ("np.array([[State.ON, None]] * 2).T", "got[0, 1]"),
+    "a masked array": ("np.ma.array([State.ON, None], mask=[0, 1])", "got[0]"),
+    "a record array": ("np.rec.array([(1, State.ON)], 'i8,O')", "got.f1[0]"),
+    "a frame": ("pd.DataFrame({'state': [State.ON]})", "got.state[0]"),
+    "a list with its enum": ("[State.ON, State.ON.level]", "got[0]"),
+    "an error": ("ValueError(State.ON)", "got.args[0]"),
+    "a partial": ("functools.partial(id, State.ON)", "got.args[0]"),
+    "a function": ("lambda state=State.ON: state", "got()"),
+    "a list with its method": ("[State.ON, State.ON.look]", "got[0]"),
+    "a bound method": ("State.ON.look", "got()"),
+    "a list with a set's member": ("[State.ON, *State.rare]", "got[got[1] not in State.rare]"),
 }
 
 
 @pytest.mark.parametrize("case", HOLDERS)
 def test_a_fetched_constant_is_the_one_that_its_class_has(cluster, case):
-    wrapped, unwrapped, is_untouched = HOLDERS[case]
+    wrapped, unwrapped = HOLDERS[case]
     script = f"""
 import enum, numpy as np, pandas as pd
 SETTINGS = dict(rate=1)
@@ -662,58 +504,7 @@ State.ON = first = State()
 State.all, State.rare, first.level = [first], set([State()]), enum.Enum("Level", "LOW").LOW
 got = client.submit(lambda: {wrapped}).result()
 assert {unwrapped} is State.ON is State.all[0] and State.settings is SETTINGS
-assert State.ON is first or not {is_untouched}
-"""
-    run(cluster, script)
-
-
-TALLIES = {
-    "a count": ("0", "Node.seen += 1", "3"),
-    "a sum": ("0.0", "Node.seen = Node.seen + item + 1", "6"),
-    "a list": ("[]", "self.seen.append(item)", "[0, 1, 2]"),
-    "equal items": ("[]", "self.seen.append(1)", "[1, 1, 1]"),
-    "items after a heading": (
-        "[]",
-        "if not self.seen: self.seen.append(0)\n        self.seen.append(1)",
-        "[0, 1, 1, 1]",
-    ),
-    "a set": ("set()", "type(self).seen.update([item])", "{0, 1, 2}"),
-    "a counter": ("collections.Counter()", "Node.seen['all'] += 1", "{'all': 3}"),
-    "a table": ("{}", "Node.seen['all'] = Node.seen.get('all', 0) + 1", "{'all': 3}"),
-    "groups": ("{}", "Node.seen.setdefault(0, []).append(item)", "{0: [0, 1, 2]}"),
-}
-
-
-@pytest.mark.parametrize("case", TALLIES)
-def test_what_tasks_add_to_is_whole_or_can_not_be_read(cluster, case):
-    start, addition, total = TALLIES[case]
-    script = f"""
-import inspect
-class Node:
-    seen = {start}
-    def __init__(self, item, _=None):
-        {addition}
-        self.before = str(Node.seen)
-def is_short(*nodes):
-    try: type(nodes[0]).seen
-    except RuntimeError as error: return "Node.seen is incomplete" in str(error)
-def in_turn():
-    node = None
-    for item in range(3): node = client.submit(Node, item, node, pure=False)
-    return node.result().seen
-
-futures = client.map(Node, range(3))
-assert client.submit(is_short, *futures).result()
-assert is_short(*client.gather(futures))
-assert is_short(Node(3), client.submit(Node, 4).result(), inspect.getmembers(Node))
-assert client.submit(is_short, futures[0]).result()
-Node.seen = {start}
-assert in_turn() == {total}
-Node.seen = {start}
-assert [client.submit(Node, at, pure=False).result() for at in range(3)][0].seen == {total}
-future = client.submit(Node, 5)
-Node(6)
-assert is_short(future.result())
+assert State.ON is first
 """
     run(cluster, script)
 
@@ -727,7 +518,7 @@ def note(item): Log.rows.append(item)
 client.gather(client.map(note, range(4)))
 assert Log.rows == []
 class Node:
-    ids = itertools.count()
+    ids, __task_local__ = itertools.count(), True
     def __init__(self, _): self.id = next(Node.ids)
 assert {each.id for each in client.gather(client.map(Node, range(8)))} == {0}
 Node.ids = itertools.count()
@@ -741,76 +532,9 @@ assert Log.rows == []
     run(cluster, script)
 
 
-def test_a_set_up_flag_comes_back_with_an_instance_as_on_distributed(cluster):
-    script = """
-import distributed
-SOURCE = '''
-class Model:
-    def fit(self):
-        global READY
-        self.has_set_up, READY = not READY, True
-        return self
-'''
-def set_ups(client, *workers):
-    exec(SOURCE, names := {"__name__": "__main__", "READY": False})
-    fit = lambda at: client.submit(names["Model"]().fit, workers=at, pure=False).result()
-    return [fit(each).has_set_up for each in workers]
-assert set_ups(client, None, None) == [True, False]
-with distributed.Client(n_workers=2, host="127.0.0.1", dashboard_address=None) as other:
-    assert set_ups(other, *other.nthreads()) == [True, False]
-"""
-    pytest.importorskip("distributed")
-    run(cluster, script)
-
-
-HARMLESS = {
-    "a count for a log line": """
-class Model:
-    calls = 0
-    def label(self): return f"call {self.calls}"
-    def fit(self, at):
-        Model.calls += 1
-        self.label()
-        return self
-""",
-    "a set of what has been said": """
-class Model:
-    warned = set()
-    def warn(self, at): self.warned.add(at)
-    def fit(self, at):
-        if at not in self.warned: self.warn(at)
-        return self
-""",
-    "a memo list": """
-class Model:
-    squares = []
-    def grow(self, at):
-        while len(self.squares) <= at: self.squares.append(len(self.squares) ** 2)
-    def fit(self, at):
-        self.grow(at)
-        assert self.squares[at] == at * at
-        return self
-""",
-}
-
-
-@pytest.mark.parametrize("case", HARMLESS)
-def test_code_that_needs_no_total_is_told_how_to_read_a_tally(cluster, case):
-    script = """
-try:
-    for start in 0, 4:
-        client.gather(client.map(Model().fit, range(start, start + 4)))
-except RuntimeError as error:
-    assert "side by side" in str(error) and "keep it in the instance" in str(error), error
-else:
-    raise AssertionError("a short tally was read")
-"""
-    run(cluster, HARMLESS[case] + script)
-
-
 READINGS = {
     "a submit": "client.submit(id, future, pure=False).result()",
-    "a copied method": "model.look()",
+    "a method": "model.look()",
 }
 
 
@@ -824,6 +548,7 @@ def counted(frame, usual=pd.DataFrame.__getstate__):
 pd.DataFrame.__getstate__ = counted
 TABLE = pd.DataFrame({{"name": pd.Series(["a", "b"], dtype=object)}})
 class Model:
+    __task_local__ = True
     def fit(self):
         TABLE["number"] = 1
         return self
@@ -897,58 +622,29 @@ assert client.submit(lambda model: model.look(), earlier).result() == helper() !
     run(cluster, script)
 
 
-OPEN = {
-    "some-shared-values-still-part, in a set": """
+ALIASES = {
+    "in a set": """
 class Unit: pass
 Unit.known = {first := Unit(), second := Unit()}
 client.submit(lambda: first).result()
 assert second in Unit.known
 """,
-    "some-shared-values-still-part, in a raised error": """
+    "in a raised error": """
 class State: pass
 State.ON = State()
 def fail(): raise ValueError(State.ON)
 assert client.submit(fail).exception().args[0] is State.ON
 """,
-    "some-shared-values-still-part": """
+    "in a partial": """
 SETTINGS = {}
 class Model:
     settings = SETTINGS
     def __init__(self): self.size = functools.partial(len, self.settings)
 assert client.submit(Model).result().settings is SETTINGS
 """,
-    "cleared-class-cache-comes-back": """
-class Model:
-    cache = {}
-    def fill(self): return self.cache.update(a=1) or self
-earlier = client.submit(Model().fill)
-Model.cache.clear()
-assert earlier.result().cache == {}
-""",
-    "global-keeps-one-tasks-additions": """
-COUNT = 0
-class Row:
-    def __init__(self, _):
-        global COUNT
-        COUNT += 1
-client.gather(client.map(Row, range(3)))
-assert COUNT == 3
-""",
-    "set-up-flag-skips-other-processes": """
-import uuid
-READY, NAME = False, uuid.uuid4().hex
-class Model:
-    def __init__(self):
-        global READY
-        if not READY: vars(sys)[NAME] = READY = True
-        self.is_set_up = hasattr(sys, NAME)
-for worker in client.nthreads():
-    assert client.submit(Model, workers=worker, pure=False).result().is_set_up
-""",
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see its file in journal/bugs")
-@pytest.mark.parametrize("case", OPEN)
-def test_an_open_bug(cluster, case):
-    run(cluster, OPEN[case])
+@pytest.mark.parametrize("case", ALIASES)
+def test_a_class_keeps_the_scripts_objects(cluster, case):
+    run(cluster, ALIASES[case])

@@ -10,9 +10,6 @@ import pytest
 from slackwater import TaskMemoryError
 from tests.serialization.test_script_classes import run
 
-# A script's class keeps some of its own parts, and takes copies of others, when a result loads.
-
-
 REGISTRY = """
 class Unit:
     known = {}
@@ -29,6 +26,7 @@ assert future.result().unit == Unit.known["m"]
 GLOBAL = """
 SEEN, CALLS = set(), []
 class Adder:
+    __task_local__ = True
     def __call__(self, name): CALLS.append(name), SEEN.add(name)
 class Reader:
     def __call__(self, name): return name in SEEN

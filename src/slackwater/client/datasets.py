@@ -20,7 +20,7 @@ from slackwater.client.provenance import check_made_with, made_with
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
 from slackwater.protocol.environments import LIBRARIES
-from slackwater.serialization import bytecode, classes
+from slackwater.serialization import bytecode, class_data, classes
 
 _NO_DEFAULT: Any = object()
 
@@ -133,7 +133,8 @@ class Datasets(MutableMapping[str, Any]):
 def describe(value: Any, client: Connection) -> tuple[bytes, dict[int, Lease]]:
     """Pickles a value for other clients. The leases, by key, keep the futures in it alive."""
     pickler, session = _Pickler(), client.session
-    description = pickler.describe(value, client)
+    began, description = class_data.sendings, pickler.describe(value, client)
+    class_data.changes_since(began)
     return description, {future.id: usable(future, session) for future in pickler.futures}
 
 

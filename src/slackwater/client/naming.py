@@ -42,7 +42,7 @@ def token_of(value: Any, bulletin: Bulletin | None = None) -> str:
     digest = xxhash.xxh3_128()
     for part in parts:
         digest.update(part)
-    for _, news in bulletin.news_for(ids) if bulletin and ids else ():
+    for *_, news in bulletin.news_for(ids) if bulletin and ids else ():
         digest.update(news)
     return digest.hexdigest() + (mark_for(str(ids)) if ids else "")
 

@@ -52,7 +52,7 @@ from slackwater.program import (
 )
 from slackwater.protocol.clients import Options, TaskSpec
 from slackwater.serialization import links, loans, nans, serialize
-from slackwater.serialization.class_news import catch_up
+from slackwater.serialization.class_news import take_news
 from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
@@ -179,7 +179,7 @@ class Encoder:
     def _with_news(self, news: Any, steps: list[EncodedStep], scope: Scope) -> list[EncodedStep]:
         """Has them catch up with changes to the classes that their inputs may hold."""
         told = self.value(news, scope, "classes")
-        first = CALL, (), self.value(catch_up, scope), told
+        first = CALL, (), self.value(take_news, scope), told
         literal = [told[1]] if told[0] == INPUT else []
         return [(name, (*at, *literal), (AFTER, first, each)) for name, at, each in steps]
 

@@ -1,5 +1,6 @@
 """Values and exceptions as bytes, for clients and task processes."""
 
+from slackwater.serialization.class_data import ClassChanged
 from slackwater.serialization.exceptions import (
     RemoteError,
     describe_exception,
@@ -26,6 +27,7 @@ from slackwater.serialization.values import (
 __all__ = [
     "FOLLOWS_FROM_INPUTS",
     "Bundle",
+    "ClassChanged",
     "Packed",
     "RemoteError",
     "Serialized",

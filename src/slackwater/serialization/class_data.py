@@ -1,68 +1,104 @@
-"""Keeps a load from rewinding a class that goes by value.
+"""Decides what a load does to a class that goes by value.
 
-cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. So a
-class travels with a stamp, which has the version of each of its parts, and no load replaces a part
-by an earlier one. A dict that has only gained entries, on both sides, gets them all. In a task
-process, a task's first load of a class replaces all that earlier tasks have left.
+cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. Here
+a class goes one way, from whoever edits it to the tasks that they submit. A load replaces it whole
+or not at all: never by an earlier version, and never in a client or task that has edited it. A
+task's first load of a class replaces all that earlier tasks have left.
 """
 
 from __future__ import annotations
 
-import dis
+import copy
+import enum
 import functools
-import itertools
-import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
-from enum import Enum
-from types import CodeType, FunctionType
-from typing import Any
+from typing import Any, TypeVar
 
 from slackwater.protocol.base import COUNTER_BITS
-from slackwater.serialization import appends, class_globals, contents, registries, tallies
-from slackwater.serialization.class_parts import (
-    METHODS,
-    Parts,
-    is_declaration,
-    is_global,
-    methods_of,
-)
+from slackwater.serialization import registries, tallies
+from slackwater.serialization.class_parts import METHODS, Parts, is_global
 from slackwater.serialization.class_versions import (
-    NEVER,
     Ledger,
     Stamp,
-    Version,
+    edit_of,
     ledgers,
     packed,
     unpacked,
+    version_of,
 )
-from slackwater.serialization.tables import SCALARS
 
+T = TypeVar("T")
 Setter = Callable[[type, Any], Any]
-
-MOST_SEARCHED = 1_000  # of the objects in a global, for one that a result shares
-CHEAP_SECONDS = 0.001  # to digest a global
+Record = tuple[Ledger, dict[str, int]]  # of a loaded class, with the ids of its attributes
 
 task: int | None = None  # in a task process: the running task's number in its session
-has_run = False  # some of that task's code
 met: set[type] = set()  # the classes that it has loaded
 sendings = 0  # of classes, so far
 sent_at: weakref.WeakKeyDictionary[type, int] = weakref.WeakKeyDictionary()
 
+_has_run = False  # some of the task's code
+_unread: set[type] = set()  # the classes that it has loaded before that
 _unversioned: weakref.WeakKeyDictionary[type, Any] = weakref.WeakKeyDictionary()
 # While a value is loaded: its classes, for `settle`, and those used before they were whole.
 loading: ContextVar[tuple[dict[type, Arrival], set[type]]] = ContextVar("loading")
+in_failure = ContextVar("in_failure", default=False)  # it is an error, which no other may hide
+
+
+class ClassChanged(RuntimeError):
+    """A task has changed its copy of a script's class, which its result can't pass on."""
+
+    @classmethod
+    def of(cls, kind: type, parts: Iterable[str]) -> ClassChanged:
+        def named(part: str) -> str:
+            if is_global(part):
+                return f"the global {part.rpartition(' ')[2]}"
+            return "a method, or its closure or defaults" if part == METHODS else f"{name}.{part}"
+
+        name = kind.__name__
+        return cls(
+            f"a task has changed {', '.join(map(named, parts))} in its own copy of the class "
+            f"{name}, and neither your script nor later tasks would see that. Keep what they need "
+            "in the instance, or return it. If they don't need it, as with a cache or a set-up "
+            f"flag, put `__task_local__ = True` in {name}"
+        )
 
 
 def begin_task(key: int) -> None:
-    global task, has_run
-    task, has_run = 1 + key % (1 << COUNTER_BITS), False
+    global task, _has_run
+    task, _has_run = 1 + key % (1 << COUNTER_BITS), False
     met.clear()
+
+
+def begin_code() -> None:
+    """Whatever happens to a loaded class from now on is the task's change."""
+    global _has_run
+    _has_run = True
+    if _unread:
+        read_loaded()
+
+
+def read_loaded() -> None:
+    for kind in list(_unread):
+        _unread.discard(kind)
+        _read(kind)
+
+
+def _read(kind: type) -> None:
+    from slackwater.serialization.values import serialize  # which imports this
+
+    (ledger := ledgers[kind]).note_load(parts_of(kind), task)
+    if _is_task_local(kind) and not is_client():
+        ledger.as_loaded = serialize(kind).tobytes()
 
 
 def is_client() -> bool:
     return task is None
+
+
+def _is_task_local(kind: type) -> bool:
+    return any(vars(each).get("__task_local__") for each in kind.__mro__)
 
 
 def parts_of(kind: type) -> Parts:
@@ -92,8 +128,46 @@ class _Stamping:
         raise NotImplementedError("pickle only asks that it can be called")
 
     def __reduce__(self) -> Any:
-        (ledger := ledgers[self._kind]).note_changes(parts_of(self._kind), task)
-        return functools.partial, (set_later_parts, self._usual, packed(ledger.stamp))
+        stamp = note_changes(self._kind).stamp
+        if is_client():
+            stamp = {part: edit_of(stamp, part) for part in stamp}
+        return functools.partial, (set_later_parts, self._usual, packed(stamp))
+
+
+def note_changes(kind: type) -> Ledger:
+    if kind not in _unread:
+        ledgers[kind].note_changes(parts_of(kind), task)
+    return ledgers[kind]
+
+
+def changes_since(began: int) -> dict[type, Ledger]:
+    """The classes that a task has edited, and sent since. Each must be task-local, or put back."""
+    sent = [] if is_client() else list(sent_at.items())
+    held = {kind: ledgers[kind] for kind, at in sent if at > began}
+    changed = {k: e for k, e in held.items() if e.is_edited and not tallies.is_former(e.stamp)}
+    for kind, ledger in changed.items():
+        if ledger.changed() and not ledger.as_loaded:
+            raise ClassChanged.of(kind, ledger.changed())
+    return changed
+
+
+def without_changes(store: Callable[[], T]) -> T:
+    """Stores a task's result, with its classes as the task was given them."""
+    began, stored = sendings, store()
+    if sendings == began or not (changed := changes_since(began).values()):
+        return stored
+    from slackwater.serialization.values import deserialize  # which imports this
+
+    del stored
+    for ledger in changed:
+        if ledger.changed():
+            ledger.is_outdated = True
+        else:
+            ledger.stamp, ledger.is_edited = ledger.stamp_as_loaded, False
+    for ledger in changed:
+        if ledger.is_outdated:
+            deserialize(memoryview(ledger.as_loaded), copy=True)
+    return store()
 
 
 def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:
@@ -103,35 +177,46 @@ def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:
     usual(kind, state)
 
 
-def set_later_parts(usual: Setter, stamp: bytes | Stamp, kind: type, state: Any) -> None:
+def set_later_parts(usual: Setter, stamp: bytes, kind: type, state: Any) -> None:
     """Stored values name this function."""
-    stamp = unpacked(stamp) if isinstance(stamp, bytes) else dict(stamp)
     arrivals, _ = loading.get((None, None))
     # A value may be loaded twice over, and what the first load set is no change.
-    arrival = (arrivals or {}).get(kind) or Arrival(kind, stamp)
-    attributes, slots = state
-    usual(kind, (arrival.choose(attributes), slots))
+    arrival = (arrivals or {}).get(kind) or Arrival(kind, unpacked(stamp))
+    arrival.attributes = state[0]
+    if arrival.is_taken:
+        usual(kind, state)
     if arrivals is None:
         settle([arrival], None)
     else:
         arrivals[kind] = arrival
 
 
-def stamp_of(kind: type) -> Stamp | None:
-    return dict(ledgers[kind].stamp) if kind in met else None
+def record_of(kind: type) -> Record | None:
+    return (copy.copy(ledgers[kind]), _ids_in(kind)) if kind in met else None
 
 
-def restore(kind: type, stamp: Stamp | None, attributes: dict[str, Any]) -> None:
+def restore(kind: type, record: Record | None, attributes: dict[str, Any]) -> None:
     """As another load would, of a value that was loaded when the class had these."""
-    if stamp is None:
-        _set_each(kind, (attributes, {}))
-    else:
-        set_later_parts(_set_each, stamp, kind, (attributes, {}))
+    if record is None:
+        _set_each(kind, attributes)
+        return
+    arrival = Arrival(kind, record[0].stamp)
+    arrival.attributes = attributes
+    if arrival.is_taken:
+        _set_each(kind, attributes)
+    arrival.finish()
+    if arrival.is_taken and _ids_in(kind) == record[1]:  # so it need not be read again
+        ledgers[kind] = copy.copy(record[0])
+        _unread.discard(kind)
 
 
-def _set_each(kind: type, state: Any) -> None:
-    for name, each in state[0].items():
-        if vars(kind).get(name, state) is not each:
+def _ids_in(kind: type) -> dict[str, int]:
+    return {name: id(each) for name, each in vars(kind).items() if name != "__slotnames__"}
+
+
+def _set_each(kind: type, attributes: dict[str, Any]) -> None:
+    for name, each in attributes.items():
+        if vars(kind).get(name, attributes) is not each:
             type.__setattr__(kind, name, each)
 
 
@@ -140,299 +225,67 @@ class Arrival:
 
     def __init__(self, kind: type, stamp: Stamp) -> None:
         self.kind, self._stamp = kind, stamp
-        self.unset: dict[str, Any] = {}  # the attributes that have not been set
-        self.others: list[Any] = []  # those that have
-        self._attributes: dict[str, Any] = {}
-        self._present: Parts | None = None  # unless there is nothing to keep
+        self.attributes: dict[str, Any] = {}
+        self.is_taken = True  # in place of the class that is here
+        self._present: Parts | None = None  # unless none of that is kept
         self._own: Stamp = {}
-        if kind in (ledgers if is_client() else met):
-            may_have_changed = is_client() or has_run
-            if may_have_changed or stamp != ledgers[kind].stamp:
-                self._present = parts_of(kind)
-                if may_have_changed:
-                    ledgers[kind].note_changes(self._present, task)
-            self._own = dict(ledgers[kind].stamp)
-        else:
-            ledgers[kind] = Ledger(stamp)
-            if not is_client():
-                met.add(kind)
-                _unversioned.pop(kind, None)
-        self._earlier = {n for n, own in self._own.items() if stamp.get(n, NEVER).order < own.order}
-        self._later = {n for n, new in stamp.items() if new.order > self._own.get(n, NEVER).order}
-        self._rivals = {  # and whether they are alike
-            name: own.digest is not None and own.digest == new.digest
-            for name, own in self._own.items()
-            if own.rivals(new := stamp.get(name, NEVER))
-        }
-        self._grown = {
-            name
-            for name, own in self._own.items()
-            if own.size >= 0 and (new := stamp.get(name, NEVER)).root == own.root and new != own
-        }
-
-    def choose(self, attributes: dict[str, Any]) -> dict[str, Any]:
-        """The attributes to set.
-
-        A script keeps all that no task has changed, since it may hold those objects elsewhere,
-        and copies of its methods have copies of its globals. In a task, data that is alike on both
-        sides is replaced, as the objects that come with the class may be compared with it.
-        """
-        unset = self._earlier.intersection(attributes)
-        if METHODS in self._earlier or (is_client() and self._own and METHODS not in self._later):
-            unset.update(methods_of(attributes))
-        if is_client() and self._own:
-            present = attributes.keys() & vars(self.kind).keys() - methods_of(attributes).keys()
-            unset |= present - (self._later - self._grown)
-        self._attributes = attributes
-        self.unset = {name: attributes[name] for name in unset}
-        chosen = {name: each for name, each in attributes.items() if name not in unset}
-        if is_client():
-            self.others = [each for name, each in chosen.items() if not is_declaration(name)]
-            self.others += methods_of(chosen).values()
-        return chosen
-
-    @property
-    def spare_methods(self) -> dict[str, Any]:
-        """Copies that have not been set, and are as good as the originals."""
-        return {} if METHODS in self._earlier else methods_of(self.unset)
-
-    @property
-    def has_copies(self) -> bool:
-        methods = methods_of(self._attributes).items()
-        return all(vars(self.kind).get(name) is each for name, each in methods)
-
-    @functools.cached_property
-    def _loaded(self) -> Parts:
-        return Parts(self.kind, self._attributes)
-
-    def unchanged(self) -> Iterator[tuple[str, registries.Pair]]:
-        """By name, the parts that are alike on both sides, each with its loaded copy."""
-        for name, own in self._present.values.items() if self._present else ():
-            one, other = (each.get(name, NEVER) for each in (self._own, self._stamp))
-            is_alike = one._replace(digest=None) == other._replace(digest=None)
-            if is_alike and name in self._loaded.values:
-                yield name, (own, self._loaded.values[name])
-
-    def needs_copies(self) -> bool:
-        """A task has changed a global in a way that the script's own can't follow."""
-        own = self._present.values if self._present else {}
-        return any(
-            not class_globals.can_take(own[name], self._loaded.values.get(name))
-            for name in own.keys() & self._later - self._grown
-            if is_global(name)
-        )
-
-    def namespaces(self, held: Callable[[], set[int]]) -> Iterator[tuple[Any, Any, str]]:
-        """Of the copies and of the methods that they replace, with each global that must differ.
-
-        The others become the script's again. `held` gives the ids of what has been loaded.
-        """
-        if self._present is None or not self.has_copies:
+        if kind not in (ledgers if is_client() else met) and not _is_outdated(kind):
             return
-        present, loaded = self._present, self._loaded
-        for module in present.modules.keys() & loaded.modules.keys():
-            pair = loaded.modules[module], present.modules[module]
-            yield *pair, ""
-            for name, new in list(pair[0].items()):
-                own = present.values.get(part := f"{module} {name}", new)
-                if own is new or type(own) in SCALARS:
-                    continue
-                if part in self._later - self._grown or _is_shared(new, held):
-                    yield *pair, name
-                else:
-                    loaded.set_global(part, own)
+        if is_client() or _has_run or stamp != ledgers[kind].stamp or _is_outdated(kind):
+            ledger = note_changes(kind)
+            self._present, self._own = parts_of(kind), ledger.stamp
+            is_later = version_of(stamp) > version_of(self._own) and not ledger.is_edited
+            if tallies.is_former(stamp):
+                is_later = edit_of(stamp, METHODS) > edit_of(self._own, METHODS)
+            self.is_taken = is_later or ledger.is_outdated
+
+    def pairs(self, alike: bool) -> Iterator[registries.Pair]:
+        """The parts that both sides have, each with its loaded copy."""
+        if self._present is not None:
+            for name, loaded in Parts(self.kind, self.attributes).values.items():
+                is_alike = edit_of(self._own, name) == edit_of(self._stamp, name)
+                if is_alike == alike and name in self._present.values:
+                    yield self._present.values[name], loaded
 
     def finish(self) -> None:
-        kind, present, ledger = self.kind, self._present, ledgers[self.kind]
-        if present is not None:
-            for name in self._later:  # a task may lack one only as a base has the same
-                if self._stamp[name].digest == NEVER.digest and not self._stamp[name].by_task:
-                    remove(kind, name)
-            ledger.stamp |= {name: self._stamp[name] for name in self._later}
-        if is_client():
-            parts = Parts(kind, dict(vars(kind)))
-            values = present.values if present else {}
-            new = [n for n, each in parts.values.items() if each is not values.get(n, self)]
-            ledger.note_loaded(parts, [*new, *self._grown])
-        else:
-            ledger.ids = _ids_of_dicts(kind)
-        for name, are_alike in self._rivals.items():
-            if name in vars(kind) and tallies.is_short(kind, name, are_alike):
-                _mark_short(kind, name)
-
-    def join_lists(self) -> None:
-        """Gives both copies of a global list what tasks have appended to either."""
-        for name, new in self._stamp.items() if self._present else ():
-            own = self._own.get(name, NEVER)
-            if is_global(name) and own.root == new.root and own.added and new.added:
-                self._join(name, own, new)
-
-    def _join(self, name: str, *versions: Version) -> None:
-        assert self._present
-        lists = [each.values.get(name, []) for each in (self._present, self._loaded)]
-        codes = (each for each in self._loaded.values[METHODS] if type(each) is CodeType)
-        if list(map(len, lists)) != [each.length for each in versions] or not all(
-            appends.only_appends(each, name.rpartition(" ")[2]) for each in codes
-        ):
-            return
-        whole, added = appends.joined(*zip(lists, (each.added for each in versions), strict=True))
-        changes: Any = {"digest": contents.digest(whole), "length": len(whole), "added": added}
-        for items, stamp in zip(lists, (ledgers[self.kind].stamp, self._stamp), strict=True):
-            items[:], stamp[name] = whole, stamp[name]._replace(**changes)
-
-    def mend(self) -> None:
-        """Sees to the dicts that have grown, and to the globals."""
-        if (present := self._present) is None or not (self._earlier or self._later or self._grown):
-            return
-        loaded, has_copies = self._loaded, self.has_copies
-        for name in present.values.keys() & loaded.values.keys() - {METHODS}:
-            own, new = present.values[name], loaded.values[name]
-            keeps_own = (
-                name in self._earlier or name in self.unset or (is_global(name) and not has_copies)
-            )
-            if name in self._grown and isinstance(own, dict) and isinstance(new, dict):
-                if not keeps_own:
-                    add_missing(new, own)
-                if (keeps_own or (is_global(name) and is_client())) and self._stamp[name].by_task:
-                    add_missing(own, new)  # without a task's change, it has nothing new
-            if is_global(name) and has_copies and name in self._earlier:
-                loaded.set_global(name, own)
-            elif is_global(name) and name in self._later - self._grown:
-                if is_client() and class_globals.can_take(own, new):
-                    present.set_global(name, class_globals.taken(own, new))
-                elif not (is_client() or has_copies):
-                    present.set_global(name, new)
+        kind, stamp = self.kind, self._stamp
+        if self.is_taken:
+            members = kind.__members__ if isinstance(kind, enum.EnumMeta) else ()
+            for name in ledgers[kind].stamp if kind in ledgers else ():
+                if name in vars(kind) and name not in self.attributes and name not in members:
+                    type.__delattr__(kind, name)
+            note_load(kind, stamp)
+        elif tallies.is_former(stamp):
+            values = Parts(kind, self.attributes).values
+            note_load(kind, tallies.with_later_parts(kind, self._own, stamp, values))
+        elif not (in_failure.get() or _is_task_local(kind)):
+            later = [n for n in stamp if stamp[n][1] and stamp[n] > edit_of(self._own, n)]
+            if later:
+                raise ClassChanged.of(kind, later)
 
 
-def _mark_short(kind: type, name: str) -> None:
-    if not isinstance(value := vars(kind)[name], tallies.Tally):
-        type.__setattr__(kind, name, tallies.Tally(name, value))
-        ledgers[kind].note_changes(parts_of(kind), task, [name])
+def _is_outdated(kind: type) -> bool:
+    return kind in ledgers and ledgers[kind].is_outdated
 
 
-def _is_shared(value: Any, held: Callable[[], set[int]]) -> bool:
-    """With what has been loaded. Data that is slow to compare at each use is taken not to be."""
-    started = time.thread_time()
-    if contents.digest(value) is None or time.thread_time() - started > CHEAP_SECONDS:
-        return False
-    objects = itertools.islice(contents.within([value]), MOST_SEARCHED)
-    return any(type(each) not in SCALARS and id(each) in held() for each in objects)
-
-
-def remove(kind: type, name: str) -> None:
-    if name in vars(kind):
-        type.__delattr__(kind, name)
-
-
-def add_missing(entries: dict[Any, Any], other: dict[Any, Any]) -> None:
-    """Except under a key whose copies are unequal, which would be there twice."""
-    for key, value in list(other.items()):
-        kind: Any = type(key)
-        is_unique = key is None or isinstance(key, Enum) or contents.has_name(key)
-        if key not in entries and (is_unique or kind.__eq__ is not object.__eq__):
-            entries[key] = value
-
-
-def _ids_of_dicts(kind: type) -> dict[str, int]:
-    """As `Parts` would give them, which takes longer than loading the class."""
-    ids = {name: id(each) for name, each in vars(kind).items() if isinstance(each, dict)}
-    functions = (each for each in vars(kind).values() if type(each) is FunctionType)
-    for namespace in {id(each.__globals__): each.__globals__ for each in functions}.values():
-        module = namespace.get("__name__")
-        ids |= {f"{module} {n}": id(v) for n, v in namespace.items() if isinstance(v, dict)}
-    return ids
+def note_load(kind: type, stamp: Stamp) -> None:
+    _unread.add(kind)
+    ledgers[kind] = Ledger(stamp)
+    if not is_client():
+        met.add(kind)
+        _unversioned.pop(kind, None)
 
 
 def settle(arrivals: list[Arrival], value: Any) -> Any:
-    """Gives `value`. In a client, also sees to the objects that it shares with what is not set."""
-    roots = [value, *[each.others for each in arrivals]]
-    if is_client():
-        pairs = (pair for each in arrivals for _, pair in each.unchanged())
-        if not registries.with_originals(roots, pairs):
-            _set_shared_copies(arrivals, roots)
-        _settle_methods(arrivals, roots)
-        _settle_data(arrivals, roots)
-    for each in arrivals:
-        each.join_lists()
-        each.mend()
-    if is_client():
-        _follow_script(arrivals, roots)
-    for each in arrivals:
+    """Gives `value`, holding the objects that its classes had here in place of their copies."""
+    taken = {each: dict(each.attributes) for each in arrivals if each.is_taken}
+    roots = [value, *taken.values()]
+    alike, edited = ([p for each in arrivals for p in each.pairs(same)] for same in (True, False))
+    registries.with_originals(roots, alike, edited)
+    for each, now in taken.items():
+        _set_each(each.kind, {n: v for n, v in now.items() if v is not each.attributes[n]})
+    for each in sorted(arrivals, key=lambda each: not each.is_taken):
         each.finish()
+    if is_client() or _has_run:
+        read_loaded()
     return roots[0]
-
-
-def _set_shared_copies(arrivals: list[Arrival], roots: list[Any]) -> None:
-    """Sets the attributes whose objects the value holds as copies, so that the two still agree."""
-    loaded = list(contents.within(roots))  # some last only as long as this does
-    held = set(map(id, loaded))
-    left = {
-        (one, name): registries.copied_in([pair])
-        for one in arrivals
-        for name, pair in one.unchanged()
-        if name in one.unset
-    }
-    while shared := [place for place, ids in left.items() if not held.isdisjoint(ids)]:
-        for one, name in shared:
-            held |= left.pop((one, name))
-            one.others.append(copy := one.unset.pop(name))
-            type.__setattr__(one.kind, name, copy)
-
-
-def _follow_script(arrivals: list[Arrival], roots: list[Any]) -> None:
-    """Gives the copies of methods globals that see the script's later changes."""
-    held = functools.cache(lambda: set(map(id, contents.within(roots))))
-    found: dict[int, tuple[Any, Any, set[str]]] = {}
-    for copies, present, name in (each for one in arrivals for each in one.namespaces(held)):
-        found.setdefault(id(copies), (copies, present, set()))[2].add(name)
-    if found:
-        mover = class_globals.Mover({at: class_globals.Following(*e) for at, e in found.items()})
-        for kind in [each.kind for each in arrivals if each.has_copies]:
-            for name, method in methods_of(vars(kind)).items():
-                type.__setattr__(kind, name, mover.move(method))
-
-
-def _settle_data(arrivals: list[Arrival], roots: list[Any]) -> None:
-    kept = [
-        (vars(one.kind).get(name), each)
-        for one in arrivals
-        for name, each in one.unset.items()
-        if not (contents.functions_of(each) or is_declaration(name))
-    ]
-    if entries := [entry for own, copy in kept for entry in registries.entries(own, copy)]:
-        loaded = {id(each.copy) for each in entries}.intersection(map(id, contents.within(roots)))
-        if shared := [each for each in entries if id(each.copy) in loaded]:
-            registries.adopt(shared, [own for own, _ in kept])
-
-
-def _settle_methods(arrivals: list[Arrival], roots: list[Any]) -> None:
-    """Sets the copies of methods after all if they share an object, such as a sentinel, with what
-    was loaded, or need a task's global. The originals would not know it."""
-    spare = [(one.kind, *each) for one in arrivals for each in one.spare_methods.items()]
-    if any(each.needs_copies() for each in arrivals) or _share_objects(spare, roots):
-        for kind, name, method in spare:
-            setattr(kind, name, method)
-
-
-def _share_objects(spare: list[tuple[type, str, Any]], roots: list[Any]) -> bool:
-    if not (brought := _objects_in([method for _, _, method in spare])):
-        return False
-    originals = [vars(kind).get(name) for kind, name, _ in spare]
-    shared = brought.keys() - map(id, contents.within(originals))
-    return bool(shared) and not shared.isdisjoint(map(id, contents.within(roots)))
-
-
-def _objects_in(methods: list[Any]) -> dict[int, Any]:
-    """By id, those that they could tell from a copy."""
-    found: list[Any] = []
-    for each in contents.within(methods):
-        if type(each) not in SCALARS:
-            found.append(each)
-        if type(each) is FunctionType and _tests_identity(each.__code__):
-            found += contents.within(contents.globals_of(each))
-    return {id(each): each for each in found}
-
-
-def _tests_identity(code: CodeType) -> bool:
-    inner = (each for each in code.co_consts if type(each) is CodeType)
-    return dis.opmap["IS_OP"] in code.co_code[::2] or any(map(_tests_identity, inner))

@@ -7,17 +7,16 @@ import sys
 import weakref
 from collections.abc import Collection, Sequence
 from contextvars import ContextVar
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import TaskSpec
-from slackwater.serialization import class_data
-from slackwater.serialization.class_parts import METHODS, is_global
-from slackwater.serialization.class_versions import NEVER, Stamp, ledgers, packed, unpacked
+from slackwater.serialization import class_data, tallies
+from slackwater.serialization.class_versions import ledgers, unpacked, version_of
 from slackwater.serialization.values import deserialize, serialize
 
-News = tuple[str, bytes]  # cloudpickle's name for a class, and its edited parts
+News = tuple[str, tuple[int, int], bytes]  # cloudpickle's name for a class, its version, and itself
 
 
 @dataclass
@@ -26,14 +25,14 @@ class _Reach:
 
     first: int
     last: int
-    orders: dict[str, Any] = field(default_factory=dict)  # of the parts' versions, at `last`
-    outdated: dict[str, int] = field(default_factory=dict)  # the last key before its latest edit
+    version: tuple[int, int] | None = None  # of the class, at `last`
+    outdated: int = 0  # the last key before its latest edit
 
 
 # Set for a submission that has two bulletins, as a class's data may take long to digest.
 already_read: ContextVar[set[type]] = ContextVar("already_read")
 _reaches: weakref.WeakKeyDictionary[type, dict[int, _Reach]] = weakref.WeakKeyDictionary()
-_latest_news: weakref.WeakKeyDictionary[type, tuple[bytes, bytes]] = weakref.WeakKeyDictionary()
+_latest_news: weakref.WeakKeyDictionary[type, News] = weakref.WeakKeyDictionary()
 
 
 class Bulletin:
@@ -54,7 +53,7 @@ class Bulletin:
         self._earlier = [(kind, dict(reaches)) for kind, reaches in list(_reaches.items())]
         self._lasts = {id(each): each.last for _, all in self._earlier for each in all.values()}
         self._read = already_read.get(set())
-        self._news: dict[tuple[Any, ...], tuple[News, ...]] = {}
+        self._news: dict[tuple[type, ...], tuple[News, ...]] = {}
 
     def __bool__(self) -> bool:
         return bool(self._earlier)
@@ -63,18 +62,16 @@ class Bulletin:
         """What a task must be told if it takes these keys. Equal news is one object."""
         if not self._earlier:
             return ()
-        edited: list[tuple[Any, ...]] = []
+        edited: dict[type, None] = {}
         for kind, reaches in self._earlier:
-            names: set[str] = set()
             for reach in reaches.values():
                 last = self._lasts[id(reach)]
                 if keys := [key for key in inputs if reach.first <= key <= last]:
                     self._take(kind, reach)
-                    names.update(n for n, until in reach.outdated.items() if min(keys) <= until)
-            if names:
-                edited.append((kind, *sorted(names)))
+                    if min(keys) <= reach.outdated:
+                        edited[kind] = None
         if (key := tuple(edited)) not in self._news:
-            self._news[key] = tuple(filter(None, (_news_of(*each) for each in edited)))
+            self._news[key] = tuple(filter(None, map(_news_of, edited)))
         return self._news[key]
 
     def _take(self, kind: type, reach: _Reach) -> None:
@@ -82,7 +79,7 @@ class Bulletin:
             self._taken.add(kind)
             if kind not in self._read:
                 self._read.add(kind)
-                ledgers[kind].note_changes(class_data.parts_of(kind), class_data.task)
+                class_data.note_changes(kind)
             _note_edits(kind, reach)
 
     def note_keys(self, tasks: Sequence[TaskSpec]) -> None:
@@ -99,53 +96,42 @@ class Bulletin:
 
 
 def _note_edits(kind: type, reach: _Reach) -> None:
-    for name, version in list(ledgers[kind].stamp.items()):
-        if reach.orders.get(name) != version.order:
-            reach.orders[name] = version.order
-            if reach.last:
-                reach.outdated[name] = reach.last
+    if reach.version != (version := version_of(ledgers[kind].stamp)):
+        reach.version, reach.outdated = version, reach.last
 
 
-def _news_of(kind: type, *names: str) -> News | None:
-    """None if they can't be pickled, which must not fail a task that may never meet the class."""
-    stamp, parts = ledgers[kind].stamp, class_data.parts_of(kind).values
-    values = {name: parts[name] for name in names if name in parts}
-    if METHODS in values:  # which may name other globals than before
-        names, values = (METHODS,), {METHODS: kind}
+def _news_of(kind: type) -> News | None:
+    """None if it can't be pickled, which must not fail a task that may never meet the class."""
+    news = _latest_news.get(kind)
     with contextlib.suppress(Exception):
-        versions = packed({name: stamp[name] for name in names})
-        told, data = _latest_news.get(kind, (b"", b""))
-        if told != versions or METHODS in names or any(stamp[n].digest is None for n in names):
-            data = serialize((versions, values)).tobytes()
-            _latest_news[kind] = versions, data
-        return _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind], data
+        if news is None or news[1] != version_of(ledgers[kind].stamp):
+            data = serialize(kind).tobytes()
+            name = _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_CLASS[kind]
+            news = _latest_news[kind] = name, version_of(ledgers[kind].stamp), data
+        return news
     return None
 
 
-def catch_up(news: tuple[News, ...]) -> None:
+def take_news(news: tuple[News, ...]) -> None:
     """Comes after a task's inputs are loaded, and before its code. Payloads name this function."""
-    for name, data in news if class_data.met else ():
-        if (kind := _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_ID.get(name)) in class_data.met:
+    for name, version, data in news:
+        if (kind := _if_met(name)) is not None and version > version_of(ledgers[kind].stamp):
+            deserialize(memoryview(data), copy=True)
+
+
+def catch_up(news: tuple[tuple[str, bytes], ...]) -> None:
+    """The payloads of version 0.5 name this function. They bring only the edited parts."""
+    for name, data in news:
+        if (kind := _if_met(name)) is not None:
             versions, values = deserialize(memoryview(data), copy=True)
-            _apply(kind, unpacked(versions), values)
+            own = class_data.note_changes(kind).stamp
+            whole = tallies.with_later_parts(kind, own, unpacked(versions), values)
+            class_data.note_load(kind, whole)
 
 
-def _apply(kind: type, stamp: Stamp, values: Any) -> None:
-    ledger, parts = ledgers[kind], class_data.parts_of(kind)
-    for part, version in stamp.items():
-        own, value = ledger.stamp.get(part, NEVER), values.get(part)
-        if part == METHODS or version.order <= own.order:  # the methods came as their class
-            continue
-        if part not in values:
-            class_data.remove(kind, part)
-        elif version.root == own.root and isinstance(present := parts.values.get(part), dict):
-            class_data.add_missing(present, value)
-            value = present
-        elif is_global(part):
-            parts.set_global(part, value)
-        else:
-            type.__setattr__(kind, part, value)
-        ledger.stamp[part], ledger.ids[part] = version, id(value)
+def _if_met(name: str) -> type | None:
+    kind = _cloudpickle()._DYNAMIC_CLASS_TRACKER_BY_ID.get(name) if class_data.met else None
+    return kind if kind in class_data.met else None
 
 
 def _cloudpickle() -> Any:

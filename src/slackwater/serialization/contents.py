@@ -7,11 +7,13 @@ import copyreg
 import functools
 import gc
 import importlib
+import itertools
 import marshal
 import pickle
 import sys
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator
+from operator import length_hint
 from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
@@ -20,6 +22,9 @@ from xxhash import xxh3_64, xxh3_64_digest
 from slackwater.serialization.tables import SCALARS
 
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
+_ITEMS_AT_ONCE = 4096
+_SHORT = 256  # characters or bytes
+_LONG = _SHORT * _ITEMS_AT_ONCE
 
 Opener = Callable[[Any], list[Any] | None]
 
@@ -103,6 +108,9 @@ def _held_by(function: FunctionType) -> list[Any]:
 
 
 def _digest(value: Any, met: _Met) -> bytes:
+    if type(value) in (str, bytes) and len(value) > _LONG:
+        pieces = (value[at : at + _SHORT] for at in range(0, len(value), _SHORT))
+        return b"".join(_items(pieces, met))
     if type(value) in SCALARS:
         return marshal.dumps(value, _WITHOUT_REFERENCES)
     if has_name(value):
@@ -111,8 +119,7 @@ def _digest(value: Any, met: _Met) -> bytes:
         return _digest_of_code(value)
     if id(value) not in met:
         met[id(value)] = value, b""  # for when it is within itself
-        name = "dict" if isinstance(value, dict) else type(value).__name__  # see `_has_grown`
-        parts = [name.encode(), *_parts(value, met)]
+        parts = [type(value).__name__.encode(), *_parts(value, met)]
         met[id(value)] = value, xxh3_64_digest(b"".join(parts))
     return met[id(value)][1]
 
@@ -162,11 +169,11 @@ def _parts(value: Any, met: _Met) -> list[bytes]:
     if functions := functions_of(value):
         return _items(functions, met)
     if isinstance(value, dict):
-        parts = _items(list(value), met) + _items(list(value.values()), met)
+        parts = _items(value, met) + _items(value.values(), met)
     elif isinstance(value, set | frozenset):
         parts = sorted(_digest(each, met) for each in value)
     elif isinstance(value, list | tuple | deque):
-        parts = _items(list(value), met)
+        parts = _items(value, met)
     elif met.opener and (opened := met.opener(value)) is not None:
         return _items(opened, met)
     elif is_opaque(value):
@@ -178,10 +185,16 @@ def _parts(value: Any, met: _Met) -> list[bytes]:
     return parts + _items(fields, met) if fields else parts
 
 
-def _items(items: list[Any], met: _Met) -> list[bytes]:
-    if SCALARS.issuperset(map(type, items)):
-        return [marshal.dumps(items, _WITHOUT_REFERENCES)]
-    return [_digest(each, met) for each in items]
+def _items(items: Iterable[Any], met: _Met) -> list[bytes]:
+    """A few at a time, so that a large table's digest takes no memory."""
+    digests, rest = [], iter(items)
+    while some := list(itertools.islice(rest, _ITEMS_AT_ONCE)):
+        if SCALARS.issuperset(map(type, some)) and sum(map(length_hint, some)) <= _LONG:
+            data = marshal.dumps(some, _WITHOUT_REFERENCES)
+        else:
+            data = b"".join([xxh3_64_digest(_digest(each, met)) for each in some])
+        digests.append(xxh3_64_digest(data))
+    return digests
 
 
 def is_opaque(value: Any) -> bool:

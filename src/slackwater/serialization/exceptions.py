@@ -17,6 +17,7 @@ from typing import Any
 
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import sendable
+from slackwater.serialization import class_data
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.fields import fields_of, restore
 from slackwater.serialization.values import deserialize, fingerprint, serialize
@@ -162,6 +163,7 @@ def _shortened(value: Any) -> Any:
 
 
 def _unpack_alone(data: bytes) -> BaseException | None:
+    token = class_data.in_failure.set(True)
     try:
         form = deserialize(memoryview(bytearray(data)))
         if isinstance(form, BaseException):
@@ -172,6 +174,8 @@ def _unpack_alone(data: bytes) -> BaseException | None:
         restore(error, state)
     except Exception:
         return None
+    finally:
+        class_data.in_failure.reset(token)
     return error
 
 

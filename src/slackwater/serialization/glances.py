@@ -1,4 +1,4 @@
-"""Finds that a value has not changed since its last digest, without pickling its tables again.
+"""Finds whether a value has changed, without pickling its tables.
 
 A *glance* is a digest that reads frames and arrays as they lie in memory, and objects in an array
 by their addresses. It sees every edit that a digest would, but means nothing in another process.
@@ -6,47 +6,58 @@ by their addresses. It sees every edit that a digest would, but means nothing in
 
 from __future__ import annotations
 
+import functools
 import sys
+import weakref
+from collections.abc import Callable
 from typing import Any
 
 from xxhash import xxh3_128_digest
 
-from slackwater.serialization import contents
+from slackwater.serialization import canonical, contents
 from slackwater.serialization.tables import SCALARS
+
+_REDUCERS = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"
+# Their pickles hold caches of other kinds.
+_DATA: dict[tuple[str, str], Callable[[Any], list[Any]]] = {
+    ("numpy", "MaskedArray"): lambda array: [array.data, array.mask, array.fill_value],
+    ("scipy", "Delaunay"): lambda mesh: [mesh.points],
+    ("sklearn", "BinaryTree64"): lambda tree: [*tree.get_arrays()],
+    ("xarray", "Dataset"): lambda data: [dict(data.variables), data.attrs],
+    ("xarray", "DataArray"): lambda data: [data.name, data.variable, dict(data.coords.variables)],
+    ("xarray", "Variable"): lambda variable: [variable.dims, variable.attrs, variable._data],
+    ("xarray", "PandasIndexingAdapter"): lambda adapter: [adapter.array],
+}
+_caches: weakref.WeakKeyDictionary[type, tuple[set[str], bool]] = weakref.WeakKeyDictionary()
 
 
 class Watch:
     """For a value that is digested again and again. It keeps only scalars alive."""
 
     def __init__(self) -> None:
-        self._latest: tuple[bytes | None, bytes | None, dict[bytes, Any]] = None, None, {}
+        self._kept: dict[bytes, Any] = {}
 
-    def digest(self, value: Any) -> bytes | None:
-        earlier, digest, kept = self._latest
-        glance = _Glance(kept)
+    def digest(self, value: Any, with_caches: bool = True) -> bytes | None:
+        """Caches are what an object notes in itself as it is only read."""
+        glance = _Glance(self._kept, with_caches)
         seen = contents.digest(value, glance.parts_of)
-        if not glance.met_table:
-            digest = seen
-        elif seen is None or seen != earlier:
-            digest = contents.digest(value)
-        self._latest = seen, digest, glance.kept
-        return digest
+        self._kept = glance.kept
+        return seen
 
 
 class _Glance:
-    def __init__(self, kept: dict[bytes, Any]) -> None:
+    def __init__(self, kept: dict[bytes, Any], with_caches: bool) -> None:
         self._kept_before = kept
         # Copies of arrays of scalars, by their addresses' hash, so that none of those is reused.
         self.kept: dict[bytes, Any] = {}
-        self.met_table = False
+        self._with_caches = with_caches
 
     def parts_of(self, value: Any) -> list[Any] | None:
         """None if only its pickle shows what it holds."""
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
         is_array = numpy and type(value) is numpy.ndarray
         if not (is_array or (pandas and str(type(value).__module__).startswith("pandas"))):
-            return None
-        self.met_table = True
+            return None if self._with_caches else _without_caches(value)
         return self._of_array(value) if is_array else _of_pandas(pandas, value)
 
     def _of_array(self, array: Any) -> list[Any] | None:
@@ -65,6 +76,36 @@ class _Glance:
         return [layout, addresses]
 
 
+def _without_caches(value: Any) -> list[Any] | None:
+    """Leaves out cached properties, and a library's private scalars, such as "is sorted"."""
+    kind: type = type(value)
+    if hiding := _DATA.keys() & canonical.names_of(kind):
+        return _DATA[hiding.pop()](value)
+    cached, is_installed = _caches_of(kind)
+    if not (cached or is_installed) or not hasattr(value, "__dict__"):
+        return None
+    if type(state := value.__getstate__()) is not dict:
+        return [] if state is None else None
+    return [
+        (name, each)
+        for name, each in state.items()
+        if name not in cached
+        and not (is_installed and str(name).startswith("_" if type(each) in SCALARS else "__"))
+    ]
+
+
+def _caches_of(kind: Any) -> tuple[set[str], bool]:
+    """Its cached properties, and whether it is a library's. Neither, if it is more than a state."""
+    if (found := _caches.get(kind)) is None:
+        members = {name: each for base in kind.__mro__[-2::-1] for name, each in vars(base).items()}
+        cached = {n for n, each in members.items() if type(each) is functools.cached_property}
+        path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
+        is_installed = "-packages/" in path and kind.__module__ != "__main__"
+        is_state = members.keys().isdisjoint(_REDUCERS)
+        found = _caches[kind] = (cached, is_installed) if is_state else (set(), False)
+    return found
+
+
 def _of_pandas(pandas: Any, value: Any) -> list[Any] | None:
     kind = type(value)
     if kind is pandas.DataFrame or kind is pandas.Series:
@@ -75,8 +116,14 @@ def _of_pandas(pandas: Any, value: Any) -> list[Any] | None:
         return [places, *notes, *value.axes, *(block.values for block in blocks)]
     if kind is pandas.RangeIndex:
         return [value.name, value.start, value.stop, value.step]
-    if kind is pandas.Index:
-        return [value.name, value._data]
+    if kind is pandas.MultiIndex:
+        return [*value.names, *value._levels, *value.codes]
+    if kind is pandas.Categorical:
+        return [value.ordered, value.categories, value._ndarray]
+    if kind in (pandas.arrays.DatetimeArray, pandas.arrays.TimedeltaArray):
+        return [repr(value.dtype), value._ndarray]
+    if isinstance(value, pandas.Index):
+        return [value.name, repr(getattr(value, "freq", None)), value._data]
     if kind is pandas.arrays.StringArray:
         return [repr(value.dtype), value._ndarray]
     return None

@@ -26,6 +26,7 @@ from slackwater.protocol.base import as_checksum
 from slackwater.serialization import (
     arrow,
     canonical,
+    class_data,
     frames,
     masks,
     native,
@@ -50,7 +51,7 @@ _BY_VALUE = frozenset({"numpy", "pandas", "pyarrow", "dateutil", "pytz", "builti
 
 def serialize_result(value: Any, dense: bool = False) -> values.Serialized:
     """A task's result, with its meaning unless equal values always have equal bytes."""
-    stored = values.serialize(value, dense)
+    stored = class_data.without_changes(lambda: values.serialize(value, dense))
     if not (stored.is_canonical or stored.meaning):
         stored.meaning = meaning_of(value, stored.size, stored.has_sets)
     return stored

@@ -3,91 +3,71 @@
 from __future__ import annotations
 
 import copyreg
+import functools
 import gc
 import operator
 import sys
 import weakref
-from collections import OrderedDict, deque
-from collections.abc import Callable, Container, Iterable, Iterator
-from types import CellType, CodeType
-from typing import Any, NamedTuple
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable, Iterator
+from types import CellType, CodeType, FunctionType, MappingProxyType, MethodType
+from typing import Any
 
 from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
 
 Pair = tuple[Any, Any]  # an original, and its loaded copy
 
-
-class Entry(NamedTuple):
-    registry: Any
-    key: Any
-    original: Any
-    copy: Any
+_MAPPINGS = dict, MappingProxyType, weakref.WeakValueDictionary
 
 
-def entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Entry]:
-    """The objects that both have in the same place, in dicts and lists at any depth."""
-    if type(own) is not type(copy) or not isinstance(own, dict | list) or id(own) in outer:
-        return
-    if isinstance(own, dict):
-        pairs = [(key, (each, copy[key])) for key, each in list(own.items()) if key in copy]
-    else:
-        pairs = list(enumerate(zip(own, copy, strict=False)))
-    for key, (original, other) in pairs:
-        if type(other) not in SCALARS and other is not original:
-            yield Entry(own, key, original, other)
-            yield from entries(original, other, (*outer, id(own)))
-
-
-def adopt(shared: list[Entry], data: list[Any]) -> None:
-    """Puts the copies in the originals' places, unless that would undo a change to one of those,
-    or part it from something else in `data` that holds it."""
-    originals = [each.original for each in shared]
-    digest = contents.digest(originals)
-    if digest is None or digest != contents.digest([each.copy for each in shared]):
-        return
-    leaving, inner = set(map(id, originals)), set(map(id, contents.within(originals)))
-    holders = [each for each in contents.within([data]) if id(each) not in inner]
-    places = {(id(each.registry), each.key) for each in shared if id(each.registry) not in inner}
-    if sum(id(each) in leaving for each in gc.get_referents(*holders)) == len(places):
-        for registry, key, _, copy in shared:
-            if id(registry) not in inner:
-                registry[key] = copy
-
-
-def with_originals(roots: list[Any], pairs: Iterable[Pair]) -> bool:
+def with_originals(roots: list[Any], alike: list[Pair], edited: list[Pair]) -> None:
     """Has the loaded `roots` hold the objects of each pair's original in place of its copy's.
 
-    False if they keep the copies: they hold one whose original is unknown, such as a set's member,
-    or hold one where it can't be replaced, as a bound method does.
+    Of the pairs that have been `edited`, that is done for the entries that are still alike. They
+    keep a copy if they also hold something in it whose original is unknown.
     """
-    twins, unpaired = _paired(pairs)
-    if not (twins or unpaired):
-        return True
-    loaded = _changeable(roots, twins)
-    held = [twins[each] for each in twins.keys() & loaded.keys()]
-    if not loaded.keys().isdisjoint(copied_in(held + unpaired) - twins.keys()):
-        return False
-    if not held:
-        return True
-    holders = [roots, *(each for number, each in loaded.items() if number not in twins)]
-    _swap(holders, {number: own for number, (own, _) in twins.items()})
-    copies = {id(own): copy for own, copy in held}
-    if twins.keys().isdisjoint(_changeable(roots, copies)):
-        return True
-    _swap(holders, copies)
-    return False
+    if entries := [entry for pair in edited for entry in _entries(*pair)]:
+        held = {id(copy) for _, copy in entries}.intersection(map(id, contents.within(roots)))
+        alike = alike + [each for each in entries if id(each[1]) in held and _are_alike(*each)]
+    twins = _paired(alike)
+    twins |= {id(e[1]): e for e in alike if isinstance(e[1], str | tuple) and e[0] is not e[1]}
+    while twins and not twins.keys().isdisjoint(map(id, contents.within(roots, twins))):
+        loaded = {id(e): e for e in contents.within(roots, twins) if type(e) not in SCALARS}
+        holders = {number: each for number, each in loaded.items() if number not in twins}
+        met = loaded.keys() & twins.keys()
+        if holders.keys().isdisjoint(_copied_in([twins[each] for each in met])):
+            _swap([roots, *holders.values()], {number: own for number, (own, _) in twins.items()})
+            return
+        for each in met:
+            if not holders.keys().isdisjoint(_copied_in([twins[each]])):
+                del twins[each]
 
 
-def copied_in(pairs: list[Pair]) -> set[int]:
+def _copied_in(pairs: list[Pair]) -> set[int]:
     """The ids of the copies' objects, but for those that the originals have too, such as enums."""
-    found = _changeable([copy for _, copy in pairs]).values()
+    own, found = ([*filter(_can_change, contents.within(e[at] for e in pairs))] for at in (0, 1))
     ids = {id(each() if isinstance(each, weakref.ref) else each) for each in found}
-    return ids - _changeable([own for own, _ in pairs]).keys()
+    return ids.difference(map(id, own))
 
 
-def _changeable(roots: list[Any], closed: Container[int] = ()) -> dict[int, Any]:
-    return {id(each): each for each in contents.within(roots, closed) if _can_change(each)}
+def _entries(own: Any, copy: Any, outer: tuple[int, ...] = ()) -> Iterator[Pair]:
+    """The objects that both have in the same place, in dicts and lists at any depth."""
+    if type(own) is not type(copy) or id(own) in outer:
+        return
+    pairs: Iterable[Pair] = ()
+    if isinstance(own, _MAPPINGS):
+        pairs = [(each, copy[key]) for key, each in list(own.items()) if key in copy]
+    elif isinstance(own, list):
+        pairs = zip(own, copy, strict=False)
+    for original, other in pairs:
+        if _can_change(other) and other is not original:
+            yield original, other
+            yield from _entries(original, other, (*outer, id(own)))
+
+
+def _are_alike(own: Any, copy: Any) -> bool:
+    return (digest := contents.digest(own)) is not None and digest == contents.digest(copy)
 
 
 def _swap(holders: list[Any], others: dict[int, Any]) -> None:
@@ -101,6 +81,9 @@ def _swap(holders: list[Any], others: dict[int, Any]) -> None:
                 base: Any = tuple if isinstance(value, tuple) else frozenset
                 others[id(value)] = made = base.__new__(type(value), items)
                 getattr(made, "__dict__", {}).update(getattr(value, "__dict__", {}))
+        elif type(value) is MethodType and id(value) not in others and id(value.__self__) in others:
+            replaced.append(value)
+            others[id(value)] = MethodType(value.__func__, others[id(value.__self__)])
         return others.get(id(value), value)
 
     replaced: list[Any] = []  # so that no new tuple gets the id of an old one
@@ -108,24 +91,39 @@ def _swap(holders: list[Any], others: dict[int, Any]) -> None:
         _swap_in(holder, swapped)
 
 
-def _paired(pairs: Iterable[Pair]) -> tuple[dict[int, Pair], list[Pair]]:
-    """The objects in them, by their copies' ids, and the sets whose members can't be paired."""
-    found, unpaired, stack = dict[int, Pair](), list[Pair](), list(pairs)
+def _paired(pairs: Iterable[Pair]) -> dict[int, Pair]:
+    """The objects in them, by their copies' ids."""
+    found, stack = dict[int, Pair](), list(pairs)
     while stack:
         own, copy = pair = stack.pop()
         if own is copy or type(own) is not type(copy) or id(copy) in found:
             continue
         if _can_change(copy):
             found[id(copy)] = pair
-        if isinstance(own, dict) and len(own) == len(copy):
-            stack += zip([*own, *own.values()], [*copy, *copy.values()], strict=True)
+        if isinstance(own, _MAPPINGS) and len(own) == len(copy):
+            stack += _in_turn(own, copy) + _in_turn(own.values(), copy.values())
         elif isinstance(own, list | tuple | deque) and len(own) == len(copy):
-            stack += zip(own, copy, strict=True)
-        elif isinstance(own, set | frozenset) and not SCALARS.issuperset(map(type, copy)):
-            unpaired.append(pair)
+            stack += _in_turn(own, copy)
+        elif isinstance(own, set | frozenset | weakref.WeakSet) and not SCALARS.issuperset(
+            map(type, copy)
+        ):
+            originals, copies = _told_apart(own), _told_apart(copy)
+            stack += [(originals[each], copies[each]) for each in originals.keys() & copies.keys()]
         elif id(copy) in found and not contents.is_opaque(copy):
             stack.append((vars(own), vars(copy)))
-    return found, unpaired
+    return found
+
+
+def _in_turn(own: Iterable[Any], copy: Iterable[Any]) -> list[Pair]:
+    return [] if SCALARS.issuperset(map(type, copy)) else list(zip(own, copy, strict=True))
+
+
+def _told_apart(members: Iterable[Any]) -> dict[bytes, Any]:
+    """By their digests, those that are like no other."""
+    alike = defaultdict[bytes | None, list[Any]](list)
+    for each in members:
+        alike[contents.digest(each)].append(each)
+    return {digest: found[0] for digest, found in alike.items() if digest and len(found) == 1}
 
 
 def _can_change(value: Any) -> bool:
@@ -136,12 +134,19 @@ def _differ(new: Iterable[Any], old: Iterable[Any]) -> bool:
     return any(map(operator.is_not, new, old))
 
 
+def _swap_in_array(numpy: Any, array: Any, swapped: Callable[[Any], Any]) -> None:
+    for name in array.dtype.names or ():
+        _swap_in_array(numpy, array[name], swapped)
+    can_swap = array.dtype == object and array.flags.writeable
+    for at, item in enumerate(array.flat if can_swap else ()):
+        if (other := swapped(item)) is not item:
+            array[numpy.unravel_index(at, array.shape)] = other
+
+
 def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
     numpy = sys.modules.get("numpy")
-    if numpy and type(holder) is numpy.ndarray and holder.dtype == object:
-        for at, item in enumerate(holder.flat if holder.flags.writeable else ()):
-            if (other := swapped(item)) is not item:
-                holder[numpy.unravel_index(at, holder.shape)] = other
+    if numpy and isinstance(holder, numpy.ndarray) and holder.dtype.hasobject:
+        _swap_in_array(numpy, numpy.ndarray.view(holder, numpy.ndarray), swapped)
     if not _differ(map(swapped, held := gc.get_referents(holder)), held):
         return
     if isinstance(holder, dict):
@@ -156,6 +161,13 @@ def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
         deque.__init__(holder, list(map(swapped, holder)), holder.maxlen)
     elif type(holder) is CellType:
         holder.cell_contents = swapped(holder.cell_contents)
+    elif type(holder) is FunctionType:
+        holder.__defaults__ = swapped(holder.__defaults__)
+    elif isinstance(holder, BaseException):
+        BaseException.__setattr__(holder, "args", swapped(holder.args))
+    elif isinstance(holder, functools.partial):
+        state = swapped(holder.func), swapped(holder.args), holder.keywords, vars(holder)
+        functools.partial.__setstate__(holder, state)  # type: ignore[attr-defined]
     if type(holder).__dictoffset__:
         _swap_in(vars(holder), swapped)
     for name in copyreg._slotnames(type(holder)):  # type: ignore[attr-defined]

@@ -134,6 +134,9 @@ class Execution:
         self._doing = "the task's result can't be pickled"
         try:
             stored = serialize_result(self._carried)
+        except class_data.ClassChanged:
+            self._doing = ""
+            raise
         except Exception as error:
             if self._order.sets_up or any(map(_is_refusal, exception_chain(error))):
                 raise

@@ -43,6 +43,7 @@ class Watch:
 
     def __init__(self, value: Any, undoes: bool = False) -> None:
         """One that `undoes` changes needs more memory, and each check reads all containers."""
+        class_data.read_loaded()  # later, that could look like a change
         self.sees_all = True  # or else `is_intact` means nothing
         self.outlasts_loads = False  # a new load in this process would not undo every change
         self._undoes = undoes
@@ -60,7 +61,7 @@ class Watch:
         self._parts: dict[Hashable, Any] = {}  # of opaque objects, that are watched
         self._functions: list[Any] = []  # that came by value
         self._enums: list[enum.Enum] = []  # likewise
-        self._classes: dict[type, tuple[Any, dict[str, Any]]] = {}  # with stamps and attributes
+        self._classes: dict[type, tuple[Any, dict[str, Any]]] = {}  # with records and attributes
         self._by_value = set(pickled_classes())
         try:
             self._walk(value)
@@ -91,8 +92,8 @@ class Watch:
 
     def restore_classes(self) -> None:
         """As a new load would. All pickles of a class by value set the attributes of one class."""
-        for kind, (stamp, attributes) in self._classes.items():
-            class_data.restore(kind, stamp, attributes)
+        for kind, (record, attributes) in self._classes.items():
+            class_data.restore(kind, record, attributes)
 
     def make_permanent(self) -> None:
         """The members are then never freed, which saves the lists of them."""
@@ -200,7 +201,7 @@ class Watch:
     def _watch_class(self, kind: type) -> None:
         if kind in self._by_value:
             named = {n: each for n, each in vars(kind).items() if not n.startswith(_DECLARATIONS)}
-            self._classes[kind] = class_data.stamp_of(kind), named
+            self._classes[kind] = class_data.record_of(kind), named
             self._walk(*named.values(), type(kind), *kind.__bases__)
 
     def _watch_member(self, member: enum.Enum) -> None:

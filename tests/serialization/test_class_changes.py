@@ -1,0 +1,167 @@
+"""A task's change to a script's class goes nowhere, and no instance arrives silently without it."""
+
+import pytest
+
+from tests.serialization.test_script_classes import run
+
+CHANGES = """
+import pytest
+from slackwater import ClassChanged
+CHANGES = [
+    ("0", "{} += 1"), ("False", "{} = True"), ("None", "{} = str(item)"), ("[]", "{}.append(item)"),
+    ("set()", "{}.add(item)"), ("dict()", "{}[item] = 1"), ("dict(a=1)", "{}.clear()"),
+    ("collections.Counter()", "{}['all'] += 1"), ("np.zeros(3)", "{}[item] = 1"),
+    ("types.SimpleNamespace()", "{}.n = 1"), ("dict(a=[])", "{}['a'].append(item)"),
+]
+SOURCE = '''
+import collections, types, numpy as np
+SEEN = {start}
+class Node:
+    seen, __task_local__ = {start}, {is_local}
+    def __init__(self, item):
+        global SEEN
+        {change}
+        self.item = item
+    def look(self): return str({place})
+'''
+def kinds(is_local):
+    for (start, change), place in itertools.product(CHANGES, ["SEEN", "Node.seen"]):
+        change = change.format(place)
+        exec(SOURCE.format(**locals()), names := {"__name__": "__main__"})
+        yield names["Node"], place, names["Node"].look(None)
+"""
+
+CASES = {
+    "a change fails its task by name": CHANGES
+    + """
+for kind, place, before in kinds(False):
+    with pytest.raises(ClassChanged, match=f"{place} in its own copy of the class Node"):
+        client.gather(client.map(kind, range(3)))
+    assert kind.look(None) == before
+""",
+    "a task-local change reaches nobody": CHANGES
+    + """
+for kind, _, before in kinds(True):
+    futures = client.map(kind, range(3))
+    assert client.submit(lambda node: node.look(), futures[1]).result() == before
+    assert [(e.item, e.look()) for e in client.gather(futures)] == [(n, before) for n in range(3)]
+""",
+    "a cleared cache does not come back": """
+class Pricer:
+    rate, cache = 10, {}
+    def price(self): return self.cache.setdefault(3, 3 * self.rate)
+    def warm(self): return self.price() and self
+assert "Pricer.cache" in str(client.submit(Pricer().warm).exception())
+Pricer.__task_local__ = True
+earlier = client.submit(Pricer().warm)
+Pricer.rate = 20
+Pricer.cache.clear()
+assert client.submit(lambda each: each.price(), earlier).result() == earlier.result().price() == 60
+""",
+    "every process is set up": """
+import uuid
+READY, NAME = False, uuid.uuid4().hex
+class Model:
+    __task_local__ = True
+    def set_up(self):
+        global READY
+        if not READY: vars(sys)[NAME] = READY = True
+        self.is_set_up = hasattr(sys, NAME)
+        return self
+model = Model()
+for worker in client.nthreads():
+    model = client.submit(lambda each: each.set_up(), model, workers=worker)
+    assert model.result().is_set_up
+assert model.result().set_up().is_set_up
+""",
+    "a memo in a closure": """
+def memo(method, seen=None):
+    seen = {}
+    return lambda self: seen.setdefault(1, 1) and method(self)
+class Model:
+    @memo
+    def fit(self): return self
+assert "closure" in str(client.submit(Model().fit).exception())
+Model.__task_local__ = True
+assert type(client.submit(Model().fit).result()) is Model
+""",
+    "a change that is put back is none": """
+from slackwater import get_client
+class Model:
+    scale = 1
+def parent():
+    Model.scale = 2
+    model = get_client().submit(Model).result()
+    model.seen = model.scale
+    Model.scale = 1
+    return model
+assert (client.submit(parent).result().seen, Model.scale) == (2, 1)
+""",
+    "to read a library's object does not change it": """
+import logging, pathlib, re, numpy as np, pandas as pd, scipy.sparse, scipy.stats, xarray
+from sklearn.feature_extraction.text import TfidfVectorizer
+from sklearn.linear_model import Ridge
+from sklearn.neighbors import NearestNeighbors
+from sklearn.pipeline import make_pipeline
+from sklearn.tree import DecisionTreeRegressor
+class Settings:
+    @functools.cached_property
+    def sizes(self): return [1]
+USES = [
+    (make_pipeline(TfidfVectorizer(), Ridge()).fit(["aa", "bb"], [0, 1]), "it.predict(['aa'])"),
+    (DecisionTreeRegressor().fit([[0], [1]], [0, 1]), "it.predict([[1]])"),
+    (scipy.sparse.csr_array(([1], [0], [0, 1])), "it.has_sorted_indices, it.max(), it @ it"),
+    (scipy.stats.norm(), "it.pdf(0), it.ppf(0.3)"),
+    (pd.DataFrame({"a": [1], "b": "x"}).assign(c=2), "it.values, it.merge(it), it.loc[0], it.T"),
+    (pd.DataFrame({"a": [1], "b": "x", "c": 2}).set_index(["a", "b"]), "it.loc[1], it.unstack()"),
+    (pd.Series(["a"], pd.date_range("2020", periods=1), "category"), "it['2020'], it.str.len()"),
+    (NearestNeighbors(algorithm="kd_tree").fit([[0], [1]]), "it.kneighbors([[1]], 1)"),
+    (scipy.spatial.Delaunay([[0, 0], [0, 1], [1, 0]]), "it.find_simplex([0, 0])"),
+    (np.ma.array([1, 2], mask=[0, 1]), "it.filled()"),
+    (xarray.DataArray([1, 2], {"x": [1, 2]}), "it.sel(x=1), it.attrs, it.encoding"),
+    (xarray.Dataset({"a": ("x", [1])}, {"x": [1]}), "it.sel(x=1), it.attrs, it.mean()"),
+    (pathlib.Path("a/b"), "str(it), hash(it), it.parts"),
+    (logging.getLogger("script"), "it.info('a')"),
+    (re.compile("a"), "it.sub('b', 'a')"),
+    (Settings(), "it.sizes"),
+]
+for IT, use in USES:
+    class Model:
+        def __init__(self, use): eval(use, {"it": IT})
+    assert not client.submit(Model, use).exception(), use
+""",
+    "to fit a library's object does": """
+from sklearn.linear_model import Ridge
+RIDGE = Ridge()
+class Model:
+    def __init__(self): RIDGE.fit([[0], [1]], [0, 1])
+assert "the global RIDGE" in str(client.submit(Model).exception())
+""",
+    "an error is raised as itself": """
+class Failed(Exception):
+    count = 0
+def fail():
+    Failed.count += 1
+    raise Failed
+assert type(client.submit(fail).exception()) is Failed and Failed.count == 0
+""",
+    "no other way out is silent": """
+import pytest
+from slackwater import ClassChanged, Queue, get_client
+class Model:
+    mode = "off"
+def switch(send):
+    Model.mode = "on"
+    return send(Model())
+queue = Queue()
+assert type(client.submit(switch, queue.put).exception()) is ClassChanged and not queue.qsize()
+inner = client.submit(switch, lambda model: [get_client().submit(same, model)]).result()
+with pytest.raises(ClassChanged, match="Model.mode"):
+    inner[0].result()
+""",
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_tasks_change(cluster, case):
+    run(cluster, CASES[case])
