@@ -4,8 +4,12 @@ import pytest
 from core.graph_rig import Rig, state
 
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.protocol.base import Cause
+from slackwater.protocol.clients import Options
+from slackwater.protocol.tasks import Done
 from slackwater.protocol.workers import Fetched, Health, Seceded
+from tests.core.desk import Desk
 
 
 def nearly_full():
@@ -222,11 +226,15 @@ def test_small_results_of_many_jobs_keep_to_a_quota():
     assert state(row) == "held back" and rig.cluster.stored > 1.99 * MIB
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/wide-gang-passes-the-quota.md")
-def test_a_gang_passes_a_quota_by_one_result_at_most():
-    rig = Rig("a", "b", "c")
-    rig.session.principal.kept_quota = 20 * MIB
-    rig.finish(rig.submit(), size=10 * MIB)
-    ranks = [rig.submit(gang=(1, 3)) for _ in range(3)]
-    rig.pass_time(1)
-    assert "running" not in [state(each) for each in ranks]
+@pytest.mark.parametrize(("sizes", "starts"), [([4, 4, 4], False), ([8, 0, 0], True)])
+def test_a_gang_passes_a_quota_by_one_result_at_most(sizes, starts):
+    ann = (desk := Desk()).client(1)
+    desk.worker("a", slots=3)
+    desk.cluster.sessions[1].principal.kept_quota = 18 * MIB
+    earlier = [ann.submit(options=Options(gang=(1, 3))) for _ in sizes]
+    desk.wait(1)
+    for key, size in zip(earlier, sizes, strict=True):
+        desk.handle(WorkerSpoke("a", [Done(key, 1, size * MIB + 8, 7, 0, 0.1)]))
+    ranks = [ann.submit(options=Options(gang=(2, 3))) for _ in sizes]
+    desk.wait(1)
+    assert [state(desk.cluster.result(key)) == "running" for key in ranks] == [starts] * 3

@@ -110,6 +110,7 @@ class Engine:
         self.batches = Batches(cluster, facts, lifecycle, failures, forgetting, gangs)
         self.capacity = capacity = Capacity(cluster, states, failures, placement, reservations)
         gangs.has_room, capacity.fetching = capacity.admits_ranks, lifecycle.fetching
+        gangs.ended = capacity.quota.gang_ended
         self.probes = Probes(cluster)
         self.printing, self.recording = Printing(cluster), Recording(cluster)
         self.claims = claims = Claims(

@@ -58,6 +58,7 @@ class Gangs:
     """
 
     has_room: Callable[[list[Task]], bool]  # see Capacity
+    ended: Callable[[list[Task]], None]  # see KeptQuota
 
     def __init__(
         self,
@@ -108,7 +109,7 @@ class Gangs:
                 self._end(gang)
             all_here = len(gang.ranks) >= gang.size or self._is_overdue(gang)
             if all_here and all(map(_is_over, gang.ranks)):
-                del self._gangs[name]
+                self.ended(self._gangs.pop(name).ranks)
         return booked
 
     def _has_begun(self, task: Task) -> bool:

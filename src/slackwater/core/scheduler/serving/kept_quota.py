@@ -64,6 +64,7 @@ class KeptQuota:
         self._guessed_since: dict[Task, float] = {}
         self._largest: Counter[User] = Counter()
         self._small: Counter[tuple[User, str]] = Counter()  # bytes, by the name of their group
+        self._gangs: dict[tuple[User, str], Result] = {}  # the latest one's smallest, by its name
         self._free = 0
         self._spare: dict[Worker, int] = {}
         self._present: set[User] = set()
@@ -170,6 +171,8 @@ class KeptQuota:
     def admits(self, task: Task) -> bool:
         if task.made:  # a quota takes nothing that is kept, so what was lost may be made again
             return True
+        if task.in_gang and self._is_too_wide(task):
+            return False
         guessed = self._guessed[task.group.session.principal]
         if not _is_unknown(task):
             return not (size := self.growth(task)) or self._fits(task, size, guessed)
@@ -177,6 +180,22 @@ class KeptQuota:
             return True
         # One at a time finds out its size. Its inputs are excused, since it may reduce them.
         return not guessed and self._fits(task, 0, -sum(dep.size for dep in task.deps))
+
+    def gang_ended(self, ranks: list[Task]) -> None:
+        """Often only one rank returns much, so the smallest result is what each is known to."""
+        self._gangs = {kind: each for kind, each in self._gangs.items() if each.holders}
+        user, name = ranks[0].group.session.principal, ranks[0].group.report.name
+        if name != "lambda":  # which says nothing of what the next one does
+            self._gangs[user, name] = min((each.result for each in ranks), key=lambda r: r.size)
+
+    def _is_too_wide(self, rank: Task) -> bool:
+        """Ranks can't learn their sizes one at a time, so they go by a kept gang like theirs."""
+        assert rank.options and rank.options.gang
+        user = rank.group.session.principal
+        like = self._gangs.get((user, rank.group.report.name))
+        if like is None or not like.holders or like.size <= INLINE_BYTES:
+            return False
+        return 0 < user.kept_quota < self.kept[user] + (rank.options.gang[1] - 1) * like.size
 
     def is_guessing(self, user: User) -> bool:
         """Whether some of what is counted as on its way may turn out to be nothing."""
