@@ -76,8 +76,7 @@ with tasks of up to 2 s are one party, as 600 alike users had kept crossing the 
 
 ## What is left
 
-- A chain of tasks of under 0.5 s, or 2 s while reports linger, may share a party, and then waits for another's task at each step.
-- A user that has just its least gives up no worker, [even one with a GPU](bugs/least-keeps-the-gpu-worker.md).
+- While reports linger, a chain of tasks of under 2 s may share a party, and then waits for another's task at each step.
 - The heaviest user's brief chains can go ahead on another's worker uncounted. That user had 0.21 of its one slot.
 - Three chains of brief tasks, of a user with a most, had 0.28 of the 0.67 slots that were due by turns.
 - A few chains of brief tasks may all queue at one worker. Three had one slot of the three that they were due.

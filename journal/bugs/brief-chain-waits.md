@@ -1,6 +1,6 @@
 # A chain of brief tasks gets a fraction of its share
 
-Status: open
+Status: fixed
 
 - **Found by:** the scenarios of [fair slots](../fair-slots.md#what-is-left)
 - **Showed as:** One user runs a single chain, and another has endless tasks of under 0.5 s. Of the slot that
@@ -8,7 +8,6 @@ Status: open
   300 ms has 0.13.
 - **Cause:** The next step is not ready until the scheduler has heard that the last has ended. By then the
   worker has started the other user's queued task, so each step waits for the first slot to come free.
-- **Fix:** None yet. A slot would have to idle for a round trip at each step, on the guess that its user
-  will be back. A least does just that.
-- **Way round:** `slackwater user set NAME --min-slots 1`
+- **Fix:** A user with no more ready tasks than it is due, and four times as many to come, is a party alone, and nobody else queues at the workers that have its tasks. The scheduler knows that the next step is coming, so no guess is needed. While reports linger, it still shares a party.
+- **Cost:** Those workers idle for a round trip after each task.
 - **Test:** `tests/scenarios/test_shares.py::test_a_chain_of_brief_tasks_has_its_slot`

@@ -123,23 +123,14 @@ def test_the_level_shares_out_every_slot_that_is_wanted():
         assert given == pytest.approx(min(max(slots, least), most), rel=1e-4)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/least-keeps-the-gpu-worker.md")
 def test_a_user_at_its_least_makes_way_at_the_only_gpu():
     users = [User(1, 1, 0.01, min_slots=1), User(2, 1, delay=3), User(1, 1, options=GPU, delay=6)]
     had = [Contest(users, gpus=1, settle=10, span=10).run(seed)[0][2] for seed in range(4)]
     assert min(had) > 0.5
 
 
-@pytest.mark.parametrize(
-    "least",
-    [
-        1,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/brief-chain-waits.md")
-        ),
-    ],
-)
-def test_a_chain_of_brief_tasks_has_its_slot(least):
-    users = [User(3, 0.3), User(1, 0.02, min_slots=least, chains=1)]
+@pytest.mark.parametrize(("least", "seconds"), [(1, 0.02), (0, 0.02), (0, 0.15), (0, 0.3)])
+def test_a_chain_of_brief_tasks_has_its_slot(least, seconds):
+    users = [User(3, 0.3), User(1, seconds, min_slots=least, chains=1)]
     had, _ = Contest(users, settle=3, span=4).run()
     assert had[1] > 0.8

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import preferred, resources_of, tied_to
-from slackwater.core.scheduler.placement.dues import Dues, Rank, Want, level_of
+from slackwater.core.scheduler.placement.dues import TIED, Dues, Rank, Want, level_of
 from slackwater.core.scheduler.placement.lanes import Lanes
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Party, Shares, UserShare
@@ -97,11 +97,17 @@ class Census:
         unserved = {u.party for u, tasks in ready.items() if u.party.held < min(tasks, u.own.most)}
         dues.charge(parties, unserved, elapsed)
         waiting = [each for each in parties if each in roaming or each.stocked]
+        self._find_in_the_way(list(parties), roaming)
         self.neediest = nsmallest(NEEDIEST, waiting, lambda it: dues.rank(it, it.held, False))
-        self.overdue = [it for it in self.neediest if dues.is_overdue(it) or it.held < it.least]
+        self.overdue = [
+            each
+            for each in self.neediest
+            if dues.is_overdue(each) or each.held < each.least + each.is_in_the_way
+        ]
         for party in waiting:
             self._open_stocked(party)
         self._open_any([each for each in waiting if each in roaming])
+        self._open_for_chains(ready)
         self._free_starving(ready)
         for backlog in running:
             worker = backlog.worker
@@ -236,6 +242,23 @@ class Census:
                     queue.drop_first()
                     lanes.add(task, share)
                     users.remove(share.user)
+
+    def _find_in_the_way(self, parties: list[Party], roaming: set[Party]) -> None:
+        short = (
+            it for it in parties if it.is_tied and self.dues.rank(it, it.held, False)[0] <= TIED
+        )
+        holders = self.tenancy.holders
+        there = {each for it in short for worker in it.stocked for each in holders.get(worker, ())}
+        for party in parties:
+            party.is_in_the_way = party.least > 0 and party in there and party in roaming
+
+    def _open_for_chains(self, ready: Counter[UserShare]) -> None:
+        """A step is ready only once the last has ended, when a queued task would take its slot."""
+        chained = {user.own for user in ready if user.is_chained and user.party is user.own}
+        for worker, backlog in self._seen.items() if chained else ():
+            here = self._shares.parties_of(worker.assigned.values())
+            if backlog.tenant not in chained and not chained.isdisjoint(here):
+                backlog.tenant = None
 
     def _open_stocked(self, party: Party) -> None:
         dues, opened = self.dues, 0

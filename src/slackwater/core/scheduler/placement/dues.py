@@ -22,8 +22,9 @@ from slackwater.core.scheduler.placement.tuning import (
 ROUNDING = 1e-9
 
 # Claims, the strongest first. Past half of its due, a party takes no slot that another is due.
-# One that is tied to some workers does, since the other can have its due elsewhere.
-BELOW_LEAST, TIED, BELOW_HALF, KEEPING, BELOW_DUE, BY_TURNS, BEYOND_DUE = range(7)
+# One that is tied to some workers does, since the other can have its due elsewhere. A party that
+# has just its least must have a slot elsewhere first, and is MOVING until then.
+BELOW_LEAST, TIED, MOVING, BELOW_HALF, KEEPING, BELOW_DUE, BY_TURNS, BEYOND_DUE = range(8)
 
 Rank = tuple[int, float, float]
 
@@ -95,6 +96,8 @@ class Dues:
         """
         if (held := max(held, 0)) < party.least:
             return BELOW_LEAST, held / party.least, -party.owed
+        if party.is_in_the_way and held == party.least:
+            return MOVING, 0.0, -party.owed
         due = self.due(party)
         if held + 1 <= due + ROUNDING:
             kind = BELOW_HALF if 2 * held < due else KEEPING if is_seated else BELOW_DUE

@@ -10,7 +10,13 @@ from itertools import count
 from math import inf
 
 from slackwater.core.scheduler.placement.pool import Pool
-from slackwater.core.scheduler.placement.tuning import BRIEF_TASK, MANY_SLOTS, SHORT_TASK, SOON_FREE
+from slackwater.core.scheduler.placement.tuning import (
+    BRIEF_TASK,
+    CHAIN_STEPS,
+    MANY_SLOTS,
+    SHORT_TASK,
+    SOON_FREE,
+)
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import UNKNOWN_SECONDS, Session, Task, Worker
 from slackwater.core.state.users import User
@@ -26,6 +32,7 @@ class Party:
     ration: float = inf  # slots that it can fill with its share of a scarce resource
     seconds: float = 0.0  # of its tasks, or 0 if that is not known
     is_tied: bool = False  # its tasks can run only on some workers
+    is_in_the_way: bool = False  # it has a least, and a slot that a tied party is due
     held: int = 0  # slots
     wanted: int = 0  # slots that it could use
     owed: float = 0.0  # seconds of a slot: its due so far, less what it has had
@@ -44,6 +51,7 @@ class UserShare:
     party: Party  # that it is in now
     seconds: float = 0.0  # of the tasks that it last had running, or 0 if that is not known
     needs: dict[str, float] = field(default_factory=dict)  # the resources that its tasks take
+    is_chained: bool = False  # it has no more ready tasks than it is due, and others wait for them
     kept_until: float = -inf  # its least number of slots
     sent: int = 0  # tasks that are out at workers
     clients: int = 0  # that have any out
@@ -108,6 +116,8 @@ class Shares:
         longest = SOON_FREE if is_wide or self.is_pressed else SHORT_TASK
         if user.seconds > longest or user.own.least or user.own.most < inf:
             return user.own
+        if user.is_chained and not self.is_pressed:
+            return user.own
         weight = 0.0 if has_many else user.weight  # counts that are large can be weighed
         needs = frozenset(user.needs)
         if not user.seconds and (longer := self._common.get((weight, 1, needs))):
@@ -121,7 +131,12 @@ class Shares:
         before = {user: user.party for user in ready}
         for party in (*self._common.values(), *(user.own for user in ready)):
             party.seconds = 0.0
+        active = Counter[UserShare]()
+        for session, user in self._sessions().items():
+            active[user] += sum(job.active for job in session.jobs.values())
         for user in sorted(ready, key=lambda each: not each.seconds):
+            is_narrow = ready[user] <= min(self.slots_due(user), MANY_SLOTS)
+            user.is_chained = is_narrow and active[user] > CHAIN_STEPS * ready[user]
             user.party = self._party_for(user, ready[user])
             user.party.seconds = max(user.party.seconds, user.seconds)
         for user, former in before.items():
@@ -132,10 +147,13 @@ class Shares:
     def parties_of(self, sent: Iterable[Task]) -> list[Party]:
         return [self.users[task.group.session.principal].party for task in sent]
 
+    def _sessions(self) -> dict[Session, UserShare]:
+        return {session: share.user for (session, _), share in self._shares.items()}
+
     def ready(self) -> Counter[UserShare]:
         """How many tasks each user has that are ready, or running in a slot."""
         counts = Counter[UserShare]()
-        for session, user in {key[0]: share.user for key, share in self._shares.items()}.items():
+        for session, user in self._sessions().items():
             if tasks := sum(job.runnable for job in session.jobs.values()):
                 counts[user] += tasks
         for worker in self._pool.workers if len(counts) > 1 else ():

@@ -94,6 +94,7 @@ CROWDED_PRICE = 2.0  # and so many more, while hot inputs don't fit on a worker 
 OVERDUE_SECONDS = 4.0  # owed to a party with no slot, whose turn then goes before whole slots
 MOST_OWED_SECONDS = 60.0  # to a party, or by it
 GRACE_SECONDS = 1.0  # that a lighter party may owe, and still have urgent tasks
+CHAIN_STEPS = 4  # still to come after each ready task, for which its worker goes without a queue
 KEPT_SECONDS = 10.0  # after a user's last task, for which its least number of slots is kept
 OPENED_A_SLOT = 4  # workers that lose their tenants in one cycle, for each slot due to another
 NEEDIEST = 4  # parties that are offered every free slot, wherever their tasks wait
