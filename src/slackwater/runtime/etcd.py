@@ -9,6 +9,7 @@ import json
 import secrets
 from base64 import b64decode, b64encode
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -70,6 +71,7 @@ class Etcd:
         listed = map(_connection, urls.replace(",", " ").split() or [urls])
         self._listed = list({_name(member): member for member in listed}.values())
         self._members = deque(self._listed)  # that are used; the first answered last
+        self._is_stalled = False  # the last mark had no answer
         self._cluster_id = ""  # etcd's own, once it has been surveyed
         self._probe = f"/slackwater/{cluster_name}/probe/"
         self._leader, self._mark = _keys(cluster_name)
@@ -178,7 +180,7 @@ class Etcd:
     def mark(self, began: int, head: Head) -> int:
         """Returns etcd's revision, or 0 if the leader that `began` then leads no more."""
         value = _mark_text(head)
-        answer = self._call(
+        answer = self._call_any(
             "kv/txn",
             compare=[
                 {"key": self._leader, "target": "CREATE", "create_revision": began},
@@ -217,6 +219,27 @@ class Etcd:
             except OSError:
                 self._members.rotate(-1)
         return self._request(self._members[0], method, body)
+
+    def _call_any(self, method: str, **body: Any) -> Any:
+        """For a request that may be repeated. While etcd's leader is frozen all its members are
+        silent, so calling them in turn could waste a turn on that one after it is replaced."""
+        if not self._is_stalled:
+            with contextlib.suppress(OSError):
+                return self._request(self._members[0], method, body)
+
+        def ask(twin: _Member) -> Any:
+            with contextlib.closing(twin):
+                return self._request(twin, method, body)
+
+        self._is_stalled, pool = True, ThreadPoolExecutor(len(self._members))
+        places = {pool.submit(ask, twin): at for at, twin in enumerate(self.copy()._members)}
+        pool.shutdown(wait=False)
+        for asked in as_completed(places):
+            if asked.exception() is None:
+                self._is_stalled = False
+                self._members.rotate(-places[asked])
+                break
+        return asked.result()
 
     def _request(self, member: _Member, method: str, body: dict[str, Any]) -> Any:
         try:

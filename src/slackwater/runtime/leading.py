@@ -74,6 +74,7 @@ class Leading:
         self._cluster_name, self._heirs = standing.cluster_name, Heirs(standing.rivals)
         self._last_write, self.spare = 0, spare
         self._lease, self._began, self._revision = lease, began, began
+        self._resuming = threading.Lock()
         self._stop = stop
         self._loop = asyncio.get_running_loop()
         self._standbys: dict[Channel, Shipping] = {}
@@ -245,7 +246,7 @@ class Leading:
         began = time.monotonic()
         while True:
             try:
-                revision = await asyncio.to_thread(etcd.mark, self._began, head)
+                revision = await asyncio.to_thread(self._mark_as_leader, etcd, head)
             except OSError as error:
                 if not self.error and time.monotonic() - began > UNMARKED_SECONDS:
                     self.error = f"can't record its writes in {error}"
@@ -256,6 +257,26 @@ class Leading:
                 log.warning("etcd answers again")
             self.error = ""
             return revision
+
+    def _mark_as_leader(self, etcd: Etcd, head: Head) -> int:
+        while not (revision := etcd.mark(began := self._began, head)):
+            if not self._resume(etcd, began):
+                break
+        return revision
+
+    def _resume(self, etcd: Etcd, began: int) -> bool:
+        """Whether it has a new lease, in place of the one that `began` then."""
+        with self._resuming:
+            if self._began != began:
+                return True
+            seen, asked_at = etcd.look(), time.monotonic()
+            if self._closed.is_set() or not self._term.may_resume(seen, asked_at):
+                return False
+            if won := etcd.campaign(self.address, seen):
+                self._lease, self._began = won
+                self._term.renewed(asked_at)
+                log.warning("etcd had ended this scheduler's lease, and has given it another")
+            return bool(won)
 
     def _noted(self, number: int) -> None:
         self._term.noted(number)
@@ -290,13 +311,13 @@ class Leading:
     def _renew(self) -> None:
         with contextlib.closing(self._etcd()) as etcd:
             while not self._closed.wait(BEAT_SECONDS):
-                asked_at = time.monotonic()
+                asked_at, began = time.monotonic(), self._began
                 if asked_at - self._beaten > HUNG_SECONDS and self._confirmed:
                     continue
                 with contextlib.suppress(OSError, RuntimeError):  # the loop may have closed
                     if etcd.renew(self._lease):
                         self._term.renewed(asked_at)
-                    else:
+                    elif not self._resume(etcd, began):
                         self._loop.call_soon_threadsafe(self._stop, Deposed("its lease ran out"))
 
     def _look_after_etcd(self) -> None:

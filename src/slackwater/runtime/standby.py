@@ -24,6 +24,7 @@ from slackwater.core.scheduler.recovering.ancestry import ACKNOWLEDGED, Ancestry
 from slackwater.core.scheduler.recovering.roll_call import Standing
 from slackwater.core.scheduler.recovering.succession import (
     BEAT_SECONDS,
+    GRACE_SECONDS,
     UNRENEWED_SECONDS,
     Seen,
     Step,
@@ -116,6 +117,7 @@ class Standby:
         self._unapplied: deque[list[Row]] = deque()  # stored, and not yet in the machine
         self._spare = SpareRows()  # of those that are in the machine
         self._said = ""
+        self._to_leader: Channel | None = None
         self._obstructed_beats = 0
         self._has_read_store = False
 
@@ -138,6 +140,9 @@ class Standby:
                         await asyncio.to_thread(etcd.survey)
                     candidacy.saw(seen := await asyncio.to_thread(etcd.look))
                     vacant_since = inf if seen.leader else min(vacant_since, time.monotonic())
+                    if not seen.leader and following and self._leader_may_resume(vacant_since):
+                        await asyncio.sleep(BEAT_SECONDS)
+                        continue
                     if following and seen.leader != followed:
                         following.cancel()
                         await asyncio.wait([following])
@@ -158,6 +163,12 @@ class Standby:
                     vacancy.close()
                     self._say(f"waiting for etcd: {error}")
                 await asyncio.sleep(BEAT_SECONDS)
+
+    def _leader_may_resume(self, vacant_since: float) -> bool:
+        """One that is dead or frozen has been silent for longer than this when its lease ends."""
+        if (link := self._to_leader) is None or link.closed:
+            return False
+        return time.monotonic() < min(vacant_since, link.last_heard) + GRACE_SECONDS
 
     def _workers(self) -> list[str]:
         return [decode(*row).value.address for row in self._journal.load(Shelf.WORKER)]
@@ -211,7 +222,7 @@ class Standby:
     async def _follow(self, leader: str) -> None:
         try:
             ours = await asyncio.to_thread(self._journal.literals.contents)
-            channel = await connect(leader, self._token, Purpose.STANDBY)
+            self._to_leader = channel = await connect(leader, self._token, Purpose.STANDBY)
         except (WrongToken, WrongVersion) as error:
             raise StartError(f"can't be a standby: {error}") from None
         except OSError:

@@ -35,6 +35,7 @@ SILENT_BEATS = 12  # from a standby, before writes stop waiting for it
 LOST_BEATS = 120  # and before its link is given up, so that it must catch up from the start
 STUCK_BEATS = 24  # for which a standby could store what the leader can't; clients wait for 40
 NEARLY_WRITES = 50  # behind, from where a standby is waited for, or it might never catch up
+GRACE_SECONDS = 2.0  # for a leader that is still heard to take its lease again
 COLD_SECONDS = 0.5  # a vacancy is first left to standbys, which have no journal to read
 FOUNDING_SECONDS = 2.0  # and a new cluster to a state folder that has something in it
 GIVEN_UP = (1 << 63) - 1  # the epoch in the mark of a name that its cluster has left
@@ -192,6 +193,12 @@ class Term:
 
     def is_over(self, now: float) -> bool:
         return now > self._renewed + UNRENEWED_SECONDS
+
+    def may_resume(self, seen: Seen, now: float) -> bool:
+        """Its lease has gone, perhaps early: a member of etcd that thaws revokes those that it
+        takes for expired. But nobody else has acknowledged anything, and etcd has not gone back."""
+        is_own = seen.mark in (self.head(self._marked), self.head(self._marking))
+        return is_own and not (seen.leader or self.is_over(now))
 
     def is_outrun(self) -> bool:
         return max(self._stuck_beats, self._full_beats) > STUCK_BEATS
