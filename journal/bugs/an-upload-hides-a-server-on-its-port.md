@@ -1,12 +1,13 @@
 # A teardown's upload hides an unknown server with the same port number
 
-Status: open
+Status: fixed
 
 - **Found by:** reading how a teardown's servers are counted
 - **Showed as:** Teardowns upload to S3, and also write one fixed key through an unknown client, to another host on the same
   port, such as 443. Only the last one's rows stay under that key, as on two Dask workers, and nothing is raised.
-- **Cause:** Servers are counted by port.
-- **Options that lost:** Counting by address would raise for ordinary uploads, since S3 has many addresses. Each connection
-  would have to be traced to its client instead, also in Arrow's native threads.
-- **Way out:** Give each teardown a key of its own.
+- **Cause:** Servers were counted by port.
+- **Fix:** They are counted by port and client. The gate knows a client by the code that called `connect`, and the two
+  HTTP libraries whose requests are read name their own connections.
+- **Options that lost:** Counting by address would raise for ordinary uploads, since S3 has many addresses.
+- **Cost:** One call to the gate for each HTTP response.
 - **Test:** `tests/cluster/test_teardown_servers.py::test_an_upload_hides_no_other_host_with_the_same_port`

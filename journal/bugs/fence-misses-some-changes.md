@@ -5,8 +5,9 @@ Status: open
 - **Found by:** reading the fence while it was rewritten
 - **Showed as:** A second run can still change others' output unseen: through a program that talks
   to a server or is linked statically, a bare driver other than psycopg2, a function that a `SELECT`
-  calls, a store other than S3, or a memory map if its first run was not seen to write a file.
+  calls, a store other than S3, or a memory map that an earlier task opened.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
+- **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it.
 - **Tried:** psycopg2 and Arrow's S3 client were added one by one, and others can be. Stopping every
-  program or writable map would fail tasks that only read, as `np.memmap` asks for one by default.
+  program that sends would fail those that only download.
 - **Test:** the expected failures in `tests/task/test_fence.py`

@@ -252,10 +252,24 @@ def test_it_replaces_the_folder_of_an_earlier_run_if_it_is_each_processs(fleet, 
     assert list(path.parent.iterdir()) == [path] and sorted(path.read_text().split()) == ROWS
 
 
-def test_a_teardown_that_has_removed_anothers_rows_is_reported(fleet):
+def test_a_teardown_without_rows_does_not_remove_anothers(fleet):
     class Removing(Saving):
         def teardown(self, worker):
             self.path.unlink(missing_ok=True)
+            self.write("w")
+
+    client = fleet.start(1)
+    client.register_plugin(Removing(path := fleet.folder / "rows"))
+    gather(client, "a")
+    client.unregister_worker_plugin("plugin")
+    assert path.read_text() == "a\n"
+
+
+def test_a_teardown_that_has_moved_anothers_rows_away_is_reported(fleet):
+    class Removing(Saving):
+        def teardown(self, worker):
+            with contextlib.suppress(FileNotFoundError):
+                self.path.rename(self.path.with_suffix(".old"))
             self.write("w")
 
     client = fleet.start(1)

@@ -11,37 +11,7 @@ import dask.dataframe as dd
 import pandas as pd
 import pytest
 
-from slackwater import WorkerPlugin, get_worker
-from tests.cluster import chores
 from tests.deploy.processes import descendants, eventually, is_running, signal_all
-
-
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
-@open_bug("teardowns-replace-rows-unseen")
-def test_teardowns_that_save_through_a_program_keep_every_row(fleet):
-    client, saved = fleet.start(1, cap="512MiB", slots=2), fleet.folder / "rows"
-    (meeting := fleet.folder / "meeting").mkdir()
-
-    class Rows(WorkerPlugin):
-        scope = "process"
-
-        def setup(self, worker):
-            worker.rows = []
-
-        def teardown(self, worker):
-            subprocess.run(["tee", saved], input="".join(worker.rows), text=True, check=True)
-
-    def add(row):
-        get_worker().rows.append(row)
-        chores.meet(meeting, 2, b"")
-
-    client.register_plugin(Rows(), name="rows")
-    client.gather(client.map(add, "ab"))
-    client.unregister_worker_plugin("rows")
-    assert sorted(saved.read_text()) == ["a", "b"]
 
 
 def test_a_task_with_a_handler_takes_no_part_of_a_programs_output_for_the_whole(fleet):

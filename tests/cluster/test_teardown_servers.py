@@ -1,10 +1,14 @@
 """Teardowns that may have replaced each other's rows on a server say so, and others are quiet."""
 
 import contextlib
+import fcntl
 import logging
 import os
+import shutil
 import socket
 import sqlite3
+import subprocess
+import sys
 import uuid
 
 import pytest
@@ -87,6 +91,30 @@ class LoggingName(Setting):
 def test_an_unknown_server_needs_a_scope_and_no_shared_name(fleet, server, kind, scope, complaint):
     (plugin := kind(server)).scope = scope
     tear_down(fleet, plugin, complaint)
+
+
+def upload(options, with_arrow):
+    import pyarrow.fs
+    import s3fs
+
+    if with_arrow:
+        place = {"endpoint_override": options["endpoint_url"], "region": "us-east-1"}
+        files = pyarrow.fs.S3FileSystem(anonymous=True, **place)
+        with files.open_output_stream(f"bucket/{uuid.uuid4()}") as file:
+            file.write(b"done")
+    else:
+        s3fs.S3FileSystem(**options).pipe(f"bucket/{uuid.uuid4()}", b"done")
+
+
+def test_uploads_through_two_clients_need_no_scope(fleet):
+    class Uploading(Saving):
+        def teardown(self, worker):
+            for _ in self.rows:
+                upload(self.path, with_arrow=False), upload(self.path, with_arrow=True)
+
+    with S3() as s3:
+        tear_down(fleet, Uploading(s3.options))
+        assert len(s3.objects) == 4
 
 
 def test_an_upload_hides_no_other_server(fleet, server):
@@ -204,7 +232,6 @@ def test_anothers_object_is_neither_moved_over_nor_removed(fleet, way):
         assert sorted(s3.objects.values()) == [b"a", b"b"]
 
 
-@pytest.mark.xfail(strict=True, raises=TeardownError, reason="a Unix socket counts no bytes")
 def test_an_idle_unix_socket_needs_no_scope(fleet):
     class Idle(Saving):
         def setup(self, worker):
@@ -220,13 +247,11 @@ def test_an_idle_unix_socket_needs_no_scope(fleet):
         tear_down(fleet, Idle(fleet.folder / "rows"))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="servers are counted by port")
-def test_an_upload_hides_no_other_host_with_the_same_port(fleet):
+@pytest.mark.parametrize("with_arrow", [False, True])
+def test_an_upload_hides_no_other_host_with_the_same_port(fleet, with_arrow):
     class Uploading(Setting):
         def teardown(self, worker):
-            import s3fs
-
-            s3fs.S3FileSystem(**options).pipe(f"bucket/{uuid.uuid4()}", b"done")
+            upload(options, with_arrow)
             Setting.teardown(self, worker)
 
     with S3() as s3:
@@ -234,3 +259,55 @@ def test_an_upload_hides_no_other_host_with_the_same_port(fleet):
         other = "127.0.0.2", int(options["endpoint_url"].rpartition(":")[2])
         with socket.create_server(other):
             tear_down(fleet, Uploading(other), "under one key")
+
+
+@pytest.mark.parametrize("line", ["tee rows", "cat > $$; mv $$ rows", "cat >> rows"])
+def test_a_program_replaces_no_others_rows_though_its_status_is_ignored(fleet, line):
+    class Piping(Saving):
+        def teardown(self, worker):
+            if rows := "".join(self.rows).encode():
+                subprocess.run(line, shell=True, input=rows, cwd=self.path, env={}, check=False)
+
+    appends = ">>" in line
+    tear_down(fleet, Piping(fleet.folder), "another's rows" * (not appends))
+    assert len((fleet.folder / "rows").read_text()) == 1 + appends
+
+
+def test_a_program_that_talks_to_a_server_needs_a_scope(fleet, server):
+    class Piping(Saving):
+        def teardown(self, worker):
+            line = f"import socket; socket.create_connection({server}).send(b'SET rows')"
+            subprocess.run([sys.executable, "-c", line, *self.rows], check=True)
+
+    tear_down(fleet, Piping(server), "under one key")
+
+
+@pytest.mark.parametrize("mode", "wax")
+def test_anothers_file_is_not_removed_with_the_older_ones(fleet, mode):
+    class Clearing(Saving):
+        scope = "process"
+
+        def teardown(self, worker):
+            if self.rows:
+                with self.path.with_suffix(".lock").open("w") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_EX)
+                    shutil.rmtree(self.path)
+                    self.path.mkdir()
+                    with (self.path / self.rows[0]).open(mode) as file:
+                        file.write(self.rows[0])
+
+    (folder := fleet.folder / "saved").mkdir()
+    tear_down(fleet, Clearing(folder), "another's rows")
+    assert [each.read_text() for each in folder.iterdir()] in (["a"], ["b"])
+
+
+@pytest.mark.parametrize("text", ["insert or ignore {}", "insert {} on conflict do nothing"])
+def test_an_insert_that_yields_to_anothers_row_needs_a_scope(fleet, text):
+    class Storing(Saving):
+        def teardown(self, worker):
+            with contextlib.closing(sqlite3.connect(self.path, timeout=30)) as database, database:
+                database.executemany(text.format("into rows values(0, ?)"), self.rows)
+
+    with contextlib.closing(sqlite3.connect(path := fleet.folder / "rows")) as database:
+        database.execute("create table rows(id primary key, row)")
+    tear_down(fleet, Storing(path), "under one key")

@@ -1,9 +1,11 @@
 """What a second run of a finished task may do to files, tables and objects."""
 
+import ctypes
 import fcntl
 import logging.handlers
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -326,10 +328,29 @@ def test_statements_are_still_read_after_those_of_dasks_writer(worker, tmp_path)
     assert is_stopped(worker, write_and_clear)
 
 
-@pytest.mark.xfail(strict=True, reason="writes to a map, after a first run that wrote no file")
 def test_it_is_stopped_before_it_writes_to_a_map_of_others(worker, tmp_path):
     (path := tmp_path / "part").write_text("rows")
     assert is_stopped(worker, lambda: np.memmap(path).fill(0))
+    assert path.read_text() == "rows"
+
+
+def test_a_writer_may_read_a_map_of_others_and_leave_it_to_a_later_task(worker, tmp_path):
+    (path := tmp_path / "part").write_text("rows")
+
+    def copy():
+        sys.kept_map = np.memmap(path)
+        sys.kept_map.tofile(tmp_path / "copy")
+
+    assert not is_stopped(worker, copy, first_run(worker, copy))
+    first_run(worker, lambda: sys.kept_map.fill(ord("x")))
+    assert path.read_text() == "xxxx"
+
+
+def test_a_crash_beside_such_a_map_is_still_a_crash(worker, tmp_path):
+    (path := tmp_path / "part").write_text("rows")
+    with pytest.raises(Died, match=f"-{signal.SIGSEGV:d}"):
+        worker.run(lambda: (np.memmap(path), ctypes.string_at(8)), fenced=True)
+    assert not worker.gate.overreached
 
 
 @pytest.mark.xfail(strict=True, reason="nothing reads what a program sends to a server")

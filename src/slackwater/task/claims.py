@@ -1,6 +1,6 @@
 """Keeps the teardowns of a worker's processes from replacing each other's rows unseen.
 
-One with rows claims each file, object or URL that it fills, and later ones are refused there. What
+One with rows claims each file, object or URL that it fills, and others are refused there. What
 it tells any other server can't be read, so others that do the same are reported, with rows or
 without, unless the plugin's author has vouched for them with a scope.
 """
@@ -18,8 +18,10 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
+from slackwater.system import writes
+from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
-from slackwater.task import descriptors, servers
+from slackwater.task import servers
 
 _gate = ctypes.PyDLL(None)
 _REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
@@ -57,24 +59,28 @@ class Unchecked(Exception):
 def claiming(
     prefix: str, has_rows: bool, doubt: Callable[[], str], own: set[int]
 ) -> Iterator[None]:
-    """For a teardown. Emptying a file that another has written its rows to raises FileExistsError.
+    """For a teardown. Emptying or removing a file with another's rows raises FileExistsError.
 
     Claims are links whose paths begin with `prefix`. The `own` connections lead to no server.
     `doubt` says why unread requests can't be trusted, if they can't.
     """
     after_import("sqlite3", _read_sqlite, needed_by="sqlite3")
     after_import("psycopg2.extensions", _read_psycopg2, needed_by="psycopg2")
-    _gate.slackwater_claim_files(os.fsencode(prefix), has_rows)
+    page = writes.page or Page()
+    servers.watch(page, own)
+    page.has_rows, page.met_claim, page.program_met_claim = has_rows, 0, False
+    page.claims = os.fsencode(os.path.abspath(prefix))
     _running.append(teardown := _Teardown(has_rows))
     try:
-        with servers.watching(descriptors.connections() - own) as ports:
-            yield
-        is_unread = teardown.could_replace or len(ports) > len(teardown.clients)
+        yield
+        if page.program_met_claim:  # and its status was ignored
+            raise FileExistsError(errno.EEXIST, "a program was refused a file")
+        is_unread = teardown.could_replace or servers.any_unread(page, teardown.clients)
         if is_unread and (why := doubt()) and teardown.meets_unread():
             raise Unchecked(why)
     finally:
         _running.clear()
-        _gate.slackwater_claim_files(None, False)
+        page.claims = b""
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")
@@ -98,7 +104,7 @@ def claim_objects(validate: Any) -> None:
             if operation.service_model.service_name != "s3":
                 teardown.could_replace |= operation.name.startswith(_REPLACING_CALLS)
         if operation.name in ("PutObject", "CopyObject", "CreateMultipartUpload"):
-            claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}")
+            claim(f"s3://{parameters.get('Bucket')}/{parameters.get('Key')}", "objects")
         elif _running and operation.name in ("DeleteObject", "DeleteObjects"):
             for each in parameters.get("Delete", {}).get("Objects", [parameters]):
                 _claim(f"s3://{parameters.get('Bucket')}/{each.get('Key')}", fills=False)
@@ -114,7 +120,7 @@ def claim_remote_files(spec: Any) -> None:
     @functools.wraps(open_file)
     def claim_and_open(self: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
         if is_claiming() and "w" in mode and self.async_impl:
-            claim(self.unstrip_protocol(self._strip_protocol(path)))
+            claim(self.unstrip_protocol(self._strip_protocol(path)), "objects")
         return open_file(self, path, mode, *args, **kwargs)
 
     spec.AbstractFileSystem.open = claim_and_open
@@ -151,9 +157,9 @@ def note_statement(statement: object, has_server: bool = True) -> None:
             teardown.clients.add("sql")
 
 
-def claim(url: str) -> None:
+def claim(url: str, client: str = "arrow") -> None:
     for teardown in _running:
-        teardown.clients.add("objects")
+        teardown.clients.add(client)
     _claim(url)
 
 
@@ -195,5 +201,5 @@ def _claim(url: str, fills: bool = True) -> None:
 
 def met_a_claim() -> tuple[bool, bool]:
     """Whether the last teardown did, and whether it had removed that file first."""
-    met = ctypes.c_int.in_dll(_gate, "slackwater_met_claim").value
+    met = (writes.page or Page()).met_claim
     return met != 0, met < 0

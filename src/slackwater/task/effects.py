@@ -23,7 +23,7 @@ from slackwater.protocol.own_files import BUILT_ON, LENT, UNSTAMPED
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
-from slackwater.task import claims, log_files, worker
+from slackwater.task import claims, log_files, servers, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
 from slackwater.task.databases import Databases, Rows
@@ -39,7 +39,7 @@ _CHANGING = ("PUT", "POST", "PATCH", "DELETE")
 _FREE = (  # nobody's output, so a fenced run may do as it likes
     *("\n/proc/", "\n/sys/", "/__pycache__/", "/.slackwater-"),
     *("\n/dev/shm/sem.", "\n/dev/shm/psm_", "/pymp-", "/joblib_memmapping_folder_"),
-    *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "-shm\n"),
+    *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "/lock.mdb\n", "-shm\n"),
 )
 # It may write over these, but not remove them. The last is the index of fsspec's caches.
 _CACHES = ("\n/dev/", "\n{home}/", "/cache\n")
@@ -61,6 +61,7 @@ class Effects:
         self._databases = Databases(self)
         listings.install()
         log_files.install()
+        servers.install()
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
 
@@ -114,6 +115,8 @@ class Effects:
     def end_task(self) -> bool:
         """Whether it had any."""
         page = self._allowance.page
+        if page.spares_files:
+            _gate.slackwater_free_maps()
         page.spares_files = False
         return bool(page.effects)
 

@@ -2,40 +2,48 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
-import fcntl
-import os
+import functools
 import re
-import socket
-import stat
-import sys
-from collections.abc import Iterator
+from typing import Any
 
-_BYTES_SENT = slice(200, 208)  # of Linux's `struct tcp_info`
+from slackwater.system.gate_page import Page
+from slackwater.system.imports import after_import
+
+_gate = ctypes.PyDLL(None)
+_OURS, _HTTP = 1, 2  # names for clients
+_OVER_HTTP = {"objects", "http"}
 _REPLACING_SQL = re.compile(
-    r"\b(update\b.+?\bset|delete\s+from|truncate|drop\s+\w+|(replace|merge)\s+into"
-    r"|duplicate\s+key)\s",
+    r"\b(update\b.+?\bset|delete\s+from|truncate|drop\s+\w+|(replace|merge|ignore)\s+into"
+    r"|duplicate\s+key)\s|\bon\s+conflict\b",
     re.I | re.S,
 )
 _QUOTED = re.compile("'[^']*'")
 
 
-@contextlib.contextmanager
-def watching(connections: set[int]) -> Iterator[set[int]]:
-    """Ends with the ports that were connected to, or written to on those. Paths get numbers too."""
-    connected = (ctypes.c_bool * 65536).in_dll(ctypes.PyDLL(None), "slackwater_ports")
-    ctypes.memset(connected, 0, len(connected))
-    ports: set[int] = set()
-    with contextlib.ExitStack() as copies:  # which outlast a `close`
-        sockets = (each for each in connections if stat.S_ISSOCK(os.fstat(each).st_mode))
-        sent = {peer: _sent(peer) for peer in map(copies.enter_context, map(_copy, sockets))}
-        yield ports
-        for peer, before in sent.items():
-            has_no_count = peer.family == socket.AF_UNIX
-            if has_no_count or _sent(peer)[1] != before[1]:
-                ports.add(before[0])
-    ports.update(each.start() for each in re.finditer(b"\1", bytes(connected)))
+def install() -> None:
+    """Tells the connections of the HTTP libraries whose requests are read from Python's others."""
+    after_import("http.client", _trace_http, needed_by="http.client")
+    after_import("aiohttp.client", _trace_aiohttp, needed_by="aiohttp.client")
+
+
+def watch(page: Page, own: set[int]) -> None:
+    """The `own` connections lead to no server."""
+    page.talk_count = 0
+    for each in own:
+        _gate.slackwater_name_client(each, _OURS)
+
+
+def any_unread(page: Page, kinds: set[str]) -> bool:
+    """Each kind of client whose requests were read accounts for what one client sent to one port.
+
+    Hosts are not compared, since a store has many addresses.
+    """
+    talks = {(each.client, each.port) for each in page.talks[: page.talk_count]}
+    others = sum(client not in (_OURS, _HTTP) for client, _ in talks)
+    if over_http := sum(client == _HTTP for client, _ in talks):
+        return others > len(kinds - _OVER_HTTP) or others + over_http > len(kinds)
+    return others > len(kinds)
 
 
 def could_replace(statement: object) -> bool:
@@ -46,22 +54,29 @@ def could_replace(statement: object) -> bool:
     return bool(_REPLACING_SQL.search(text))
 
 
-def _copy(descriptor: int) -> socket.socket:
-    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
-    peer = socket.socket(fileno=os.dup(descriptor))
-    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)  # a default timeout has changed them
-    return peer
+def _name(socket: Any) -> None:
+    descriptor = getattr(socket, "fileno", str)()
+    if isinstance(descriptor, int):  # or it is a test's stand-in
+        _gate.slackwater_name_client(descriptor, _HTTP)
 
 
-def _sent(peer: socket.socket) -> tuple[int, int]:
-    """Its server's port, if it is still connected, and the bytes that it has sent."""
-    port = count = 0
-    with contextlib.suppress(OSError):
-        if peer.family == socket.AF_UNIX:
-            for byte in os.fsencode(peer.getpeername()).partition(b"\0")[0]:
-                port = (port * 31 + byte) % 65536  # as the gate does
-            return port, 0
-        facts = peer.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_SENT.stop)
-        count = int.from_bytes(facts[_BYTES_SENT], sys.byteorder)
-        port = peer.getpeername()[1]
-    return port, count
+def _trace_http(module: Any) -> None:
+    read = module.HTTPConnection.getresponse
+
+    @functools.wraps(read)
+    def name_and_read(connection: Any) -> Any:
+        _name(connection.sock)
+        return read(connection)
+
+    module.HTTPConnection.getresponse = name_and_read
+
+
+def _trace_aiohttp(module: Any) -> None:
+    read = module.ClientResponse.start
+
+    @functools.wraps(read)
+    async def name_and_read(response: Any, connection: Any) -> Any:
+        _name(connection.transport and connection.transport.get_extra_info("socket"))
+        return await read(response, connection)
+
+    module.ClientResponse.start = name_and_read

@@ -8,14 +8,10 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <inttypes.h>
-#include <limits.h>
-#include <netinet/in.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdio_ext.h>
 #include <string.h>
-#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -59,40 +55,9 @@ EXPORT void slackwater_spare_files(int64_t since, const struct file *open, int c
     spared.since = since, spared.open = open, spared.count = count;
 }
 
-/* Nor may a teardown empty one that the same plugin's, in another process, has put its rows in. */
-static struct { char prefix[PATH_MAX - 32]; int has_rows; } claims;
-EXPORT int slackwater_met_claim; /* -1 if it had removed that file first */
-
-EXPORT void slackwater_claim_files(const char *prefix, int has_rows) {
-    snprintf(claims.prefix, sizeof claims.prefix, "%s", prefix ? prefix : "");
-    claims.has_rows = has_rows;
-    if (prefix) slackwater_met_claim = 0;
-}
-
-static int is_claimed(const char *path, int fills) {
-    char link[PATH_MAX], own[PATH_MAX], owner[PATH_MAX] = "";
-    uint64_t hash = 0;
-    if (!strncmp(path, "/dev/", 5) && strncmp(path, "/dev/shm/", 9)) return 0;
-    for (const char *each = path; *each; each++) hash = (hash ^ *each) * 1099511628211; /* FNV */
-    snprintf(link, sizeof link, "%s.claim-%" PRIx64, claims.prefix, hash);
-    snprintf(own, sizeof own, "%d:%s", getpid(), path);
-    if (fills) syscall(SYS_symlinkat, own, AT_FDCWD, link);
-    return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
-}
-
-EXPORT int slackwater_is_claimed(const char *url, int fills) {
-    return *claims.prefix && is_claimed(url, fills) && (slackwater_met_claim = 1);
-}
-
-static int meets_claim(int folder, const char *path) {
-    if (!*claims.prefix || strstr(path, "__pycache__/") || !is_claimed(path, claims.has_rows)) return 0;
-    slackwater_met_claim = faccessat(folder, path, F_OK, 0) ? -1 : 1;
-    return errno = EEXIST, 1;
-}
-
 static int is_spared(int folder, const char *path) {
     struct statx status;
-    if (meets_claim(folder, path)) return 1;
+    if (meets_claim(folder, path, REPLACEMENT)) return 1;
     if (!spared.since || statx(folder, path, 0, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
     __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
     int is_in_use = status.stx_size && nanoseconds(born.tv_sec, born.tv_nsec) < spared.since;
@@ -114,7 +79,9 @@ static int is_spared(int folder, const char *path) {
     if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return call; \
     int empties = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC; \
     int is_new = fence_path(folder, path, 0, empties ? REPLACEMENT : NO_CHANGE); \
-    return note_opened(call, is_new || empties)
+    int file = note_opened(call, is_new || empties); \
+    if (file >= 0 && flags & (O_EXCL | O_APPEND)) meets_claim(folder, path, ADDITION); \
+    return file
 
 EXPORT int open(const char *path, int flags, ...) { OPEN(AT_FDCWD, NEXT(open)(path, flags, mode)); }
 EXPORT int openat(int folder, const char *path, int flags, ...) {
@@ -125,6 +92,7 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
 }
 static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
     if (!path || !strpbrk(mode, "wa+")) return open_stream(path, mode, old);
+    if (*mode == 'a') meets_claim(AT_FDCWD, path, ADDITION);
     note_opening(AT_FDCWD, path, 1);
     int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);
     FILE *stream = open_stream(path, mode, old);
@@ -139,44 +107,6 @@ EXPORT extern __typeof__(freopen) freopen64 __attribute__((alias("freopen")));
 EXPORT extern __typeof__(open) open64 __attribute__((alias("open")));
 EXPORT extern __typeof__(openat) openat64 __attribute__((alias("openat")));
 EXPORT extern __typeof__(fopen) fopen64 __attribute__((alias("fopen")));
-
-/* A call of `client.run` that has connected may have changed a database, so it is not made again. */
-EXPORT _Atomic int64_t slackwater_connections;
-
-EXPORT _Bool slackwater_ports[1 << 16]; /* see task/servers.py */
-
-static uint16_t port_of_path(const struct sockaddr *address, socklen_t size) {
-    const unsigned char *bytes = (const void *)address;
-    uint16_t port = 0;
-    for (size_t at = sizeof address->sa_family; at < size && bytes[at]; at++) port = port * 31 + bytes[at];
-    return port;
-}
-
-/* Servers that only give out names or credentials don't count. */
-static void note_server(int socket, const struct sockaddr *address, socklen_t size) {
-    const struct sockaddr_in *host = (const void *)address; /* IPv6 has its port in the same place */
-    int kind = 0;
-    if (getsockopt(socket, SOL_SOCKET, SO_TYPE, &kind, &(socklen_t){sizeof kind}) || kind != SOCK_STREAM) return;
-    if (address->sa_family == AF_UNIX)
-        slackwater_ports[port_of_path(address, size)] |=
-            !memmem(address, size, "/systemd/", 9) && !memmem(address, size, "/sss/", 5);
-    else if (address->sa_family != AF_INET || ntohl(host->sin_addr.s_addr) >> 16 != (169 << 8 | 254))
-        slackwater_ports[ntohs(host->sin_port)] = 1;
-}
-
-EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
-    slackwater_connections++;
-    int result = NEXT(connect)(socket, address, size);
-    if (!result || errno == EINPROGRESS) note_server(socket, *(const struct sockaddr **)&address, size);
-    return result;
-}
-
-/* A datagram needs no connection. */
-EXPORT ssize_t sendto(int socket, const void *data, size_t length, int flags, __CONST_SOCKADDR_ARG address,
-                      socklen_t size) {
-    slackwater_connections += size > 0;
-    return NEXT(sendto)(socket, data, length, flags, address, size);
-}
 
 /* How much of that size is new since the task found the file, or was last charged for it. */
 static int64_t uncharged(struct file file, int64_t size) {
@@ -246,7 +176,10 @@ static PER_THREAD int skips; /* its next removal: see task/removals.py */
 
 EXPORT void slackwater_skip_removal(void) { skips = 1; }
 
-#define REMOVE(folder, call) if (skips) return skips = 0; return watch_removal(folder, path, 0), note_removal(folder, path), call
+#define REMOVE(folder, call) \
+    if (skips) return skips = 0; \
+    if (meets_claim(folder, path, REMOVAL)) return -1; \
+    return watch_removal(folder, path, 0), note_removal(folder, path), call
 
 EXPORT int rmdir(const char *path) { return skips ? (skips = 0) : NEXT(rmdir)(path); }
 EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, NEXT(unlink)(path)); }
@@ -263,13 +196,15 @@ static void note_renaming(int source, const char *from, int target, const char *
 }
 
 EXPORT int rename(const char *from, const char *to) {
-    if (meets_claim(AT_FDCWD, to)) return -1;
+    if (meets_claim(AT_FDCWD, to, REPLACEMENT)) return -1;
     return note_renaming(AT_FDCWD, from, AT_FDCWD, to, 0), NEXT(rename)(from, to);
 }
 EXPORT int renameat(int source, const char *from, int target, const char *to) {
+    if (meets_claim(target, to, REPLACEMENT)) return -1;
     return note_renaming(source, from, target, to, 0), NEXT(renameat)(source, from, target, to);
 }
 EXPORT int renameat2(int source, const char *from, int target, const char *to, unsigned flags) {
+    if (meets_claim(target, to, flags & RENAME_NOREPLACE ? ADDITION : REPLACEMENT)) return -1;
     return note_renaming(source, from, target, to, flags), NEXT(renameat2)(source, from, target, to, flags);
 }
 

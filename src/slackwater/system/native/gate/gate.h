@@ -11,7 +11,9 @@
  *   files.c     counts closed files that are in memory
  *   effects.c   notes that a task has changed files
  *   fence.c     kills a second run before it harms others' files
- *   programs.c  keeps the gate in such a run's programs
+ *   maps.c      does that for its memory maps
+ *   teardowns.c shows a teardown's files and servers
+ *   programs.c  keeps the gate in the programs of both
  *   traces.c    notes that it may have left something to tidy
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   listeners.c lets Python choose where a library listens
@@ -47,6 +49,7 @@
 #define MOST_MADE 32
 #define MOST_LEFT 4096
 #define MOST_OWN 65536
+#define MOST_TALKS 4096
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
@@ -80,6 +83,7 @@ struct member {
 struct file { int64_t device, inode; };
 struct sized_file { struct file file; int64_t size; };
 struct written { cell device, used_before, closed; char path[256]; }; /* see files.c */
+struct talk { int64_t client, port; };
 
 struct page {
     cell limit;
@@ -125,13 +129,17 @@ struct page {
     cell own[MOST_OWN];             /* those that its last run left, and keys: see fence.c */
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
-    cell keeps_own, has_written;    /* it may not remove what its last run left, and there is some */
+    cell keeps_own, has_written;    /* how many of those stamps allow no removal, and it left any */
     cell may_overwrite;             /* any file: see protocol/own_files.py */
     cell write_error;               /* of the latest pwrite that failed */
     char free_paths[4608], cache_paths[4608], log_suffixes[32]; /* see task/effects.py */
     char preload[4608];   /* with `address`, the variables that give a program the gate */
     char keys_path[4608]; /* where keys are noted for the next run, in case this one is killed */
     char address[64];
+    char claims[4032]; /* during a teardown, how the paths of its plugin's claims begin */
+    cell has_rows, met_claim, program_met_claim; /* the second is -1 if that file was gone */
+    cell talk_count;
+    struct talk talks[MOST_TALKS]; /* one for each connection that it has sent on */
     cell began, knows_files;             /* when the task began, by the clock that stamps files */
     struct sized_file known[MOST_KNOWN]; /* by inode: sizes that it found, or has been charged for */
     cell count;                       /* of members ever in use */
@@ -197,22 +205,6 @@ int64_t paid_for(struct page *tree, struct file file);
 int64_t closed_files(struct page *tree, int64_t in_use);
 void count_files_from_now(void);
 void forget_closed_files(void);
-enum change { NO_CHANGE, ADDITION, WRITE, RESIZING, REPLACEMENT, REMOVAL, MOVE };
-struct statx;
-int is_watching(void);
-int is_second_run(void);
-int look_at(int file, struct statx *status);
-void path_of(int file, char *path);
-int is_listed(const char *list, const char *path);
-int is_workers_log(struct statx *status);
-int64_t stamp_of(struct statx *status);
-void fence(int file, enum change how, int64_t at);
-void fence_bytes(int file, const void *data, size_t size, int64_t at);
-int fence_path(int folder, const char *path, int flags, enum change how);
-int note_opened(int file, int is_new);
-EXPORT void slackwater_overreach(void);
-void watch_closing(int file);
-void watch_removal(int folder, const char *path, int is_renamed);
 void watch_program(void);
 int64_t survey_processes(struct page *tree, struct family *family);
 int64_t survey_shared(struct page *tree, struct family *family, int in_maps, int thoroughly);

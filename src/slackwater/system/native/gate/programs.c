@@ -1,5 +1,5 @@
-/* Keeps the gate in the programs that a second run starts, whatever environment it gives them. */
-#include "gate.h"
+/* Keeps the gate in the programs of a second run or a teardown, whatever environment they are given. */
+#include "fence.h"
 
 #include <spawn.h>
 #include <stdio.h>
@@ -15,7 +15,7 @@ static int is_same_variable(const char *one, const char *other) {
 /* On the stack, as this may be the child of a vfork. Libraries that it preloads follow the gate. */
 #define GATED(given, call) \
     char *const *variables = given; \
-    if (!is_second_run()) return call; \
+    if (!is_second_run() && !is_teardown()) return call; \
     int count = 0, kept = 2; \
     const char *others = ""; \
     for (; variables && variables[count]; count++) \
@@ -48,7 +48,7 @@ SPAWN(posix_spawnp)
 
 /* These two take no environment but the process's own. */
 static void gate_environment(void) {
-    if (!is_second_run()) return;
+    if (!is_second_run() && !is_teardown()) return;
     if (!getenv("LD_PRELOAD")) putenv(strdup(page->preload));
     if (!getenv("SLACKWATER_GATE")) putenv(strdup(page->address));
 }

@@ -2,7 +2,7 @@
  *
  * A block is allocated first and settled afterwards, while it is still untouched.
  */
-#include "gate.h"
+#include "fence.h"
 
 #include <errno.h>
 #include <fcntl.h>
@@ -129,13 +129,12 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     int shared = writable && flags & MAP_SHARED && (anonymous || is_in_memory(file));
     int filled = writable && (shared || anonymous) && flags & (MAP_POPULATE | MAP_LOCKED);
     if ((shared || filled) && is_refused(size)) return MAP_FAILED;
-    /* Writes to a map can't be seen, and some who only read ask for one that allows them. */
-    if (writable && flags & MAP_SHARED && !anonymous && page->has_written) fence(file, WRITE, offset);
     if (filled) settle(0, size);
     void *block = (void *)syscall(SYS_mmap, at, size, protection, flags, file, offset);
     int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
     if (is_reserve && !has_slack_for_huge_pages()) madvise(block, size, MADV_NOHUGEPAGE);
     if (block == MAP_FAILED || !writable) return block;
+    if (flags & MAP_SHARED && !anonymous && !is_allowed(file, WRITE, offset)) guard_map(block, size, protection);
     if (shared) page->shared += size;
     if (shared) settle(0, 0);
     /* Most large maps are reserves. Room for a first part lets the timer take over. */
@@ -158,7 +157,7 @@ EXPORT ssize_t read(int file, void *data, size_t size) {
     IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
-    fence_bytes(file, data, size, -1);
+    fence_bytes(file, data, size, -1), note_sending(file);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 static ssize_t noting_error(ssize_t written) {
@@ -177,7 +176,7 @@ EXPORT size_t fwrite(const void *data, size_t each, size_t count, FILE *stream) 
     return each ? put(data, each * count, stream) / each : 0;
 }
 EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
-    fence(file, WRITE, -1);
+    fence(file, WRITE, -1), note_sending(file);
     return NEXT(sendfile)(file, source, at, size > MIB && is_in_memory(file) ? MIB : size);
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {

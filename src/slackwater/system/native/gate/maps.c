@@ -1,0 +1,44 @@
+/* Writes to a map make no call, and some who only read ask for one that allows them. So a map that
+ * a second run may not write to is read-only until that run ends, and the fault of a write stops it.
+ */
+#include "fence.h"
+
+#include <signal.h>
+#include <sys/mman.h>
+
+#define MOST_MAPS 65536 /* more than Linux allows by default */
+
+static struct map { _Atomic(char *) start; size_t size; int protection; } maps[MOST_MAPS];
+static cell count;
+static struct sigaction usual;
+
+#define EACH_MAP for (struct map *each = maps; each < maps + MIN(count, MOST_MAPS); each++) if (each->start)
+
+static void on_fault(int number, siginfo_t *fault, void *context) {
+    EACH_MAP if ((size_t)((char *)fault->si_addr - each->start) < each->size) slackwater_overreach();
+    if (usual.sa_flags & SA_SIGINFO) usual.sa_sigaction(number, fault, context);
+    else sigaction(number, &usual, NULL), raise(number);
+}
+
+void guard_map(char *start, size_t size, int protection) {
+    struct sigaction found, action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+    if (!sigaction(SIGSEGV, &action, &found) && found.sa_sigaction != on_fault) usual = found;
+    mprotect(start, size, PROT_READ);
+    for (int at = 0; at < MOST_MAPS; at++) {
+        if (!atomic_compare_exchange_strong(&maps[at].start, &(char *){NULL}, start)) continue;
+        maps[at].size = size, maps[at].protection = protection;
+        while (count <= at) count++;
+        return;
+    }
+}
+
+EXPORT int munmap(void *start, size_t size) {
+    EACH_MAP if ((size_t)(each->start - (char *)start) < size) each->start = NULL;
+    return syscall(SYS_munmap, start, size);
+}
+
+/* A later task may use one that was cached. */
+EXPORT void slackwater_free_maps(void) {
+    EACH_MAP mprotect(atomic_exchange(&each->start, NULL), each->size, each->protection);
+    count = 0;
+}

@@ -1,0 +1,129 @@
+/* Shows what a teardown and its programs do to files, and which servers they talk to.
+ *
+ * The rules are in task/claims.py and task/servers.py.
+ */
+#include "fence.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <inttypes.h>
+#include <limits.h>
+#include <netinet/in.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/socket.h>
+
+int is_teardown(void) { return page && *page->claims && !inside; }
+
+static void link_of(const char *name, char *link) {
+    uint64_t hash = 0;
+    for (; *name; name++) hash = (hash ^ *name) * 1099511628211; /* FNV */
+    snprintf(link, PATH_MAX, "%s.claim-%" PRIx64, page->claims, hash);
+}
+
+static int is_claimed(const char *name, int fills) {
+    char link[PATH_MAX], own[PATH_MAX], owner[PATH_MAX] = "";
+    link_of(name, link);
+    snprintf(own, sizeof own, "%d:%.4000s", (int)page->root, name);
+    if (fills) syscall(SYS_symlinkat, own, AT_FDCWD, link);
+    return readlink(link, owner, sizeof owner - 1) > 0 && strcmp(owner, own);
+}
+
+EXPORT int slackwater_is_claimed(const char *url, int fills) {
+    return is_teardown() && is_claimed(url, fills) && (page->met_claim = 1);
+}
+
+/* The same however it is reached, and whether or not it exists. */
+static int find_name(int folder, const char *path, char *name) {
+    const char *last = basename(path);
+    snprintf(name, PATH_MAX, "%.*s.", (int)(last - path), path);
+    int parent = syscall(SYS_openat, folder, name, O_PATH | O_CLOEXEC);
+    if (parent < 0) return 0;
+    path_of(parent, name), syscall(SYS_close, parent);
+    return snprintf(name + strlen(name), PATH_MAX - strlen(name), "/%s", last);
+}
+
+static int could_hold_rows(const char *name) {
+    const char *others = page->free_paths + strlen(page->free_paths) + 1; /* than the worker's folder */
+    return !is_listed(others, name) && (!is_listed(page->cache_paths, name) || !strncmp(name, "/dev/shm/", 9));
+}
+
+/* Comes before the call, which is refused if this is true. */
+int meets_claim(int folder, const char *path, enum change how) {
+    if (!is_teardown()) return 0;
+    char name[PATH_MAX], link[PATH_MAX];
+    if (!find_name(folder, path, name) || !could_hold_rows(name)) return 0;
+    if (!is_claimed(name, page->has_rows && how != REMOVAL) || how == ADDITION) {
+        if (how == REMOVAL) link_of(name, link), syscall(SYS_unlinkat, AT_FDCWD, link, 0);
+        return 0;
+    }
+    int is_gone = faccessat(folder, path, F_OK, 0);
+    if (is_gone && how == REMOVAL) return 0;
+    page->met_claim = is_gone ? -1 : 1;
+    page->program_met_claim |= !is_root && how != REMOVAL;
+    return errno = EEXIST, 1;
+}
+
+/* A client is known by the place from which it calls `connect`, unless Python has named it. */
+static struct connection { int64_t client, talk; } connections[MOST_TALKS]; /* by descriptor */
+
+/* Or 0, if it has no name, or only gives out names or credentials. Paths get numbers too. */
+static int port_of(const struct sockaddr *address, socklen_t size) {
+    const struct sockaddr_in *host = (const void *)address; /* IPv6 has its port in the same place */
+    const unsigned char *bytes = (const void *)address;
+    uint16_t port = 0;
+    if (address->sa_family == AF_INET && ntohl(host->sin_addr.s_addr) >> 16 == (169 << 8 | 254)) return 0;
+    if (address->sa_family != AF_UNIX) return ntohs(host->sin_port);
+    if (memmem(bytes, size, "/systemd/", 9) || memmem(bytes, size, "/sss/", 5)) return 0;
+    for (size_t at = sizeof address->sa_family; at < size; at++)
+        if (bytes[at]) port = (uint16_t)(port * 31 + bytes[at]) ?: 1;
+    return port;
+}
+
+static void note_talk(int socket, const struct sockaddr *address, socklen_t size) {
+    struct connection *connection = &connections[socket % MOST_TALKS];
+    int kind = 0, port = port_of(address, size);
+    if (!port || getsockopt(socket, SOL_SOCKET, SO_TYPE, &kind, &(socklen_t){sizeof kind}) || kind != SOCK_STREAM) return;
+    struct talk talk = {connection->client, port};
+    int64_t at = connection->talk - 1;
+    if (at >= 0 && at < page->talk_count && !memcmp(&page->talks[at], &talk, sizeof talk)) return;
+    if ((at = page->talk_count++) < MOST_TALKS) page->talks[at] = talk, connection->talk = at + 1;
+}
+
+void note_sending(int file) {
+    if (!is_teardown() || file < 0 || !(is_root || connections[file % MOST_TALKS].client)) return;
+    struct sockaddr_storage address;
+    socklen_t size = sizeof address;
+    int saved = errno;
+    if (!getpeername(file, (struct sockaddr *)&address, &size)) note_talk(file, (struct sockaddr *)&address, size);
+    errno = saved;
+}
+
+EXPORT void slackwater_name_client(int socket, int client) {
+    struct connection *connection = &connections[(unsigned)socket % MOST_TALKS];
+    struct talk *talk = is_teardown() && connection->talk ? &page->talks[connection->talk - 1] : NULL;
+    if (talk && talk->client == connection->client) talk->client = client;
+    connection->client = client;
+}
+
+/* A call of `client.run` that has connected may have changed a database, so it is not made again. */
+EXPORT _Atomic int64_t slackwater_connections;
+
+EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    slackwater_connections++;
+    connections[(unsigned)socket % MOST_TALKS] = (struct connection){(intptr_t)__builtin_return_address(0), 0};
+    return NEXT(connect)(socket, address, size);
+}
+
+/* A datagram needs no connection. */
+EXPORT ssize_t sendto(int socket, const void *data, size_t length, int flags, __CONST_SOCKADDR_ARG address,
+                      socklen_t size) {
+    slackwater_connections += size > 0;
+    return note_sending(socket), NEXT(sendto)(socket, data, length, flags, address, size);
+}
+EXPORT ssize_t send(int socket, const void *data, size_t length, int flags) {
+    return note_sending(socket), NEXT(send)(socket, data, length, flags);
+}
+EXPORT ssize_t sendmsg(int socket, const struct msghdr *message, int flags) {
+    return note_sending(socket), NEXT(sendmsg)(socket, message, flags);
+}
