@@ -4,9 +4,11 @@ import atexit
 import ctypes
 import decimal
 import gzip
+import multiprocessing
 import os
 import shutil
 import signal
+import sqlite3
 import sys
 import tempfile
 import threading
@@ -142,23 +144,67 @@ def in_two_slots(set_up, function, folder):
     [
         (get_worker, "Lock"),
         (get_worker, "RLock"),
+        (lambda: chores, "Lock"),
+        (lambda: get_worker().ledgers["day"][0], "Lock"),
         pytest.param(
             lambda: sys,
             "Lock",
-            marks=pytest.mark.xfail(strict=True, reason="forks copy a module's"),
+            marks=pytest.mark.xfail(strict=True, reason="forks copy a library's"),
         ),
     ],
 )
 def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, kind):
+    class Ledger:
+        __slots__ = ("lock",)
+
     def set_up():
+        get_worker().ledgers = {"day": (Ledger(),)}
         owner().lock = getattr(threading, kind)()
 
     assert sum(in_two_slots(set_up, lambda: owner().lock.acquire(False), tmp_path)) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a fork's thread has the address of its parent's")
+def test_processes_that_repeat_a_set_up_share_its_lock(tmp_path):
+    def set_up():
+        get_worker().lock, get_worker().maker = threading.Lock(), os.getpid()
+        threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
+
+    def take():
+        return get_worker().lock.acquire(False), get_worker().maker == os.getpid()
+
+    assert sorted(in_two_slots(set_up, take, tmp_path)) == [(False, True), (True, True)]
+
+
 def test_tasks_that_run_at_once_have_different_thread_ids(tmp_path):
     assert len(set(in_two_slots(lambda: None, threading.get_ident, tmp_path))) == 2
+
+
+def test_a_forks_thread_id_works_and_unbinds_nothing_of_set_ups(tmp_path, monkeypatch):
+    (site := tmp_path / "site-packages").mkdir()
+    (site / "bound.py").write_text("from _thread import get_ident\nask = lambda: get_ident()")
+    monkeypatch.syspath_prepend(site)
+
+    def set_up(dask_worker):
+        dask_worker.bound = __import__("bound").ask(), sqlite3.connect(":memory:")
+
+    def use_id():
+        ident, heard = threading.get_ident(), []
+        assert ident == threading.current_thread().ident == threading.main_thread().ident
+        assert sys._current_frames()[ident].f_code.co_name == "use_id"
+        signal.signal(signal.SIGHUP, lambda *_: heard.append(1))
+        signal.pthread_kill(ident, signal.SIGHUP)
+        assert heard
+
+    def task():
+        owner, database = get_worker().bound
+        sys.addaudithook(lambda *_: threading.get_ident())
+        child = multiprocessing.get_context("fork").Process(target=use_id)
+        child.start(), child.join(), use_id(), database.execute("select 1")
+        return child.exitcode, owner == __import__("bound").ask()
+
+    with Rig(1) as rig:
+        rig.client.run(set_up)
+        assert rig.client.submit(task).result() == (0, True)
 
 
 @pytest.mark.xfail(strict=True, reason="forks copy the globals of modules that set-up imported")

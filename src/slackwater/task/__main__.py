@@ -10,7 +10,7 @@ from functools import partial
 from slackwater.serialization import class_data, locks
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
-from slackwater.task import enums
+from slackwater.task import enums, thread_ids, worker_locks
 from slackwater.task import worker as this_worker
 from slackwater.task.slot import Slot
 from slackwater.task.stopping import (
@@ -50,6 +50,8 @@ def main(
     board: str,
     worker: str,
 ) -> None:
+    thread_ids.install()
+    worker_locks.common_file = board
     watch_handlers()
     leave_stopping_to_the_worker()
     let_forks_obey_stop_signals()

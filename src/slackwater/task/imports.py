@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from types import FrameType
+from typing import Any
 
 from slackwater.protocol.libraries import LIBRARIES, Importing
 from slackwater.task.link import Link
@@ -56,6 +57,12 @@ class ImportClock:
 
 def is_library(module: str) -> bool:
     return module.partition(".")[0] in _KNOWN
+
+
+def is_installed(names: dict[str, Any]) -> bool:
+    """Whether these are the globals of a module that a package manager has put in place."""
+    place = str(names.get("__file__") or names.get("__path__"))
+    return "site-packages" in place or "dist-packages" in place
 
 
 def being_imported() -> Iterator[str]:

@@ -22,7 +22,7 @@ from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
-from slackwater.task import claims, descriptors, inherited_files, patches, scopes
+from slackwater.task import claims, descriptors, inherited_files, patches, scopes, worker_locks
 from slackwater.task.gathering import Outline
 from slackwater.task.live.watch import Watch
 from slackwater.task.loops import Loop
@@ -263,6 +263,8 @@ class Plugins:
             for name in earlier.attributes.keys() & attributes.keys():
                 if id(attributes[name]) != earlier.attributes[name]:
                     worker[name] = attributes[name]
+        if not (error or (self.serves_tasks and applied.scope == "process")):
+            worker_locks.share([applied.plugin, self._worker], source)
         applied.variables = dict(os.environb.items() - variables.items())
         applied.attributes = {n: id(v) for n, v in worker.items() if v is not attributes.get(n)}
         if error is None:

@@ -24,6 +24,7 @@ from slackwater.task import (
     forking,
     inherited_files,
     scopes,
+    thread_ids,
     worker_locks,
 )
 from slackwater.task import worker as current_worker
@@ -179,6 +180,7 @@ class SetUp:
         global _has_called
         _has_called = False
         self.seeds.before_set_up()
+        thread_ids.before_set_up()
         self._connected_before = descriptors.connections()
         self._files_before = descriptors.writable_files()
         self._connects_before, self._size_before = descriptors.connects(), scopes.resident()
@@ -191,7 +193,7 @@ class SetUp:
         program.keep_class_attributes()
         self.seeds.after_set_up()
         inherited_files.note_streams()
-        worker_locks.share([self._worker, *self._worker.plugins.values()])
+        worker_locks.share([self._worker, *worker_locks.users_modules()])
         now = descriptors.connections() - file_systems.connections()
         of_plugins = self.plugins.opened
         opened = now - self._connected_before - of_plugins if self._worker.nthreads > 1 else set()
@@ -241,6 +243,7 @@ class SetUp:
     def after_fork(self, in_child: bool) -> None:
         self.seeds.after_fork(in_child)
         if in_child:
+            thread_ids.after_fork()
             self.code.after_fork()
             descriptors.disconnect(
                 self._connections | self.plugins.opened & descriptors.connections()
