@@ -179,11 +179,11 @@ def test_a_busy_scheduler_follows_only_new_work_with_its_stamp(monkeypatch):
     desk.mail.clear()
     ann.submit()
     desk.handle(events.WorkerSpoke("old", [Done(first.key, 1, 1, 7, 0, 0.1)]))
-    assert desk.heard("old", Run) and desk.heard("new", Run)
+    assert desk.heard("old", Run) and not desk.heard("new", Run)
     desk.mail.clear()
     desk.syncing = True
     desk.handle(events.Tick(busy=1.0))
-    assert desk.heard("new", Stamps) and not desk.mail["old"]
+    assert desk.heard("new", Run) and desk.heard("new", Stamps) and not desk.mail["old"]
     desk.handle(events.WorkerSpoke("old", [Renew(0.0)]))
     assert desk.heard("old", Stamps) == desk.heard("new", Stamps)
 

@@ -105,22 +105,19 @@ def test_an_error_that_is_repeated_counts_once(was_heard, restarts):
     assert desk.cluster.retries_used == {key: 1}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/late-clients-finishes-are-dropped.md"
-)
-def test_a_finish_is_kept_for_a_client_that_is_late_to_resend_its_task():
+@pytest.mark.parametrize("options", [None, clients.Options(resources={"GPU": 1})])
+def test_a_task_that_the_journal_lost_runs_once_however_late_its_client_is(options):
     desk = Desk()
-    desk.worker("a")
+    desk.worker("a", resources={"GPU": 1})
     client = desk.client(1)
     desk.wait(1)
     desk.syncing = False
-    key = client.submit()
-    (run,) = desk.heard("a", workers.Run)
-    done = workers.Done(key, 1, 4, 7, 0, 0.1, b"None", run=run.number)
+    key = client.submit(options=options)
+    desk.wait(1)
+    assert not desk.heard("a", workers.Run)
 
     desk = desk.restarted()
-    desk.worker("a", recent=[(key, 7, 0, 0)], reports=[done])
+    desk.worker("a", resources={"GPU": 1})
     desk.wait(20)
-    desk.client(1, sent=1).submit()
-    desk.wait(10)
-    assert not desk.heard("a", workers.Run)
+    desk.client(1, sent=1).submit(options=options)
+    assert [run.key for run in desk.heard("a", workers.Run)] == [key]

@@ -228,9 +228,10 @@ def test_a_worker_hears_of_new_work_with_its_first_mail_but_never_ahead_of_the_d
     desk.wait(0.1)
     before, desk.syncing = newest("a"), False
     ann.submit(options=clients.Options(workers=["a"]))
-    assert len(desk.heard("a", Run)) == 3 and newest("a") == before
+    assert len(desk.heard("a", Run)) == 2 and newest("a") == before
     desk.syncing = True
     desk.wait(0.1)
+    assert len(desk.heard("a", Run)) == 3
     assert newest("b") < before < newest("a"), "a worker without that work gets no frame for it"
     desk.wait(3)
     assert newest("b") == newest("a")

@@ -107,7 +107,6 @@ class Cluster:
         self.decisions: deque[tuple[float, str, str, str, str]] = deque(maxlen=REMEMBERED_DECISIONS)
         self.warnings: list[str] = []  # for the log
         self.worker_mail: dict[Worker, None] = {}
-        self.sent_early: dict[Worker, None] = {}  # their mail has a task that the disk has not
         self.struck: dict[Worker, None] = {}  # have copies to free, which can wait for other mail
         self.client_mail: dict[Session, None] = {}
         self.history = History()  # as mail, but for the state folder

@@ -126,6 +126,11 @@ class History:
     def after_disk(self, callback: Callable[[], object]) -> None:
         self._next.callbacks.append(callback)
 
+    def after_write(self, number: int, callback: Callable[[], object]) -> None:
+        """That write is not on disk yet. If it has not begun, it does so now."""
+        self.urgent |= number > self.taken
+        [*self._in_flight, self._next][number - self.written - 1].callbacks.append(callback)
+
     def drop_answers(self, session: Session) -> None:
         for waiting in (*self._in_flight, self._next):
             waiting.replies = [

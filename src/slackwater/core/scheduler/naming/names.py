@@ -188,7 +188,6 @@ class Names:
         if cluster.history.written < self._work_write:
             early = filter(self._may_get_new_work, workers) if cluster.linger else workers
             self._mailed_early.update(dict.fromkeys(early))
-        cluster.sent_early.clear()
         if self._work is not None:
             for worker in workers:
                 if worker not in self._told_of_work:
@@ -196,8 +195,8 @@ class Names:
                     worker.outbox.append(self._work)
 
     def _may_get_new_work(self, worker: Worker) -> bool:
-        is_routine = _ROUTINE.issuperset(map(type, worker.outbox))
-        return not is_routine or worker in self._cluster.sent_early
+        """A literal may be copied before it is on disk, though no task is sent."""
+        return not _ROUTINE.issuperset(map(type, worker.outbox))
 
     def _work_stored(self, news: Stamps) -> None:
         self._work, self._told_of_work = news, set()

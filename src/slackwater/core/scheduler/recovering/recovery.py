@@ -197,7 +197,7 @@ class Recovery:
             yield page
 
     def resent(self, submit: Submit) -> None:
-        """The journal may lack a batch whose tasks an earlier scheduler had already sent out."""
+        """A backup may lack a batch that was sent out, but never acknowledged to its client."""
         if self._strays.leases.are_any_inherited and not self._cluster.recovering:
             self._cluster.inherited.update(Specs(submit).keys)
 

@@ -74,6 +74,7 @@ class Lifecycle:
         self._cancelled: set[Job] = set()  # graphs that were, after they had failed
         self._holding: dict[Result, dict[Result, None]] = {}  # the futures in needed results
         self._lingering: dict[int, list[Result]] = {}  # by the write that they wait for
+        self._unrecorded: dict[int, list[Task]] = {}  # likewise
         self.chores = states.chores
 
     @property
@@ -87,7 +88,7 @@ class Lifecycle:
 
     @property
     def is_settled(self) -> bool:
-        return not (self.busy or self._forgetting.candidates)
+        return not (self.busy or self._forgetting.candidates or self._unrecorded)
 
     @property
     def activating(self) -> bool:
@@ -314,6 +315,17 @@ class Lifecycle:
     @native
     def _check(self, unchecked: deque[Task], /) -> None:
         """Moves on the waiting tasks whose inputs are all ready."""
+
+    def _await_journal(self, task: Task) -> None:
+        """No task starts before it is on record, or a restart could not tell that it had run."""
+        history, write = self._cluster.history, task.batch.stored_in
+        if write not in self._unrecorded:
+            self._unrecorded[write] = []
+            history.after_write(write, lambda: self._recorded(write))
+        self._unrecorded[write].append(task)
+
+    def _recorded(self, write: int) -> None:
+        self._states.unchecked.extend(self._unrecorded.pop(write))
 
     def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:
         if task.key in self._cluster.waits:

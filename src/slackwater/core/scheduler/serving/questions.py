@@ -289,6 +289,7 @@ class Questions:
             while result.refs and result.task.active:  # until its size is known
                 yield
         count, deadline = min(question.n or pool, pool), cluster.now + cluster.settings.full_timeout
+        self._engine.capacity.quota.forget_counted()  # which may lack those very results
         take = self._engine.capacity.quota.take_copies
         while objection := take(user, results := cluster.results(question.keys), count):
             if cluster.now > deadline:

@@ -63,6 +63,7 @@ NATIVE(Task_reserves, 0) { return boolean(reserves(as_task(self))); }
 
 NATIVE(Lifecycle__check, 1) {
     Any ready = new_list();
+    i64 written = INT(GET(GET(self, _cluster), history), written);
     for (Slice slice = slice_of(args[0]);;) {
         SCOPE;
         Task *task = next_in(&slice);
@@ -78,6 +79,8 @@ NATIVE(Lifecycle__check, 1) {
             CALL(GET(self, _failures), inherit, task, pin(awaited->task->rare[FAILURE]));
         else if (awaited)
             add_task(&awaited->waiters, task);
+        else if (INT(task->batch, stored_in) > written)
+            CALL(self, _await_journal, task);
         else if (RARE(task, EXCHANGE))
             CALL(self, _start_exchange, task, args[0]);
         else if (reserves(task))

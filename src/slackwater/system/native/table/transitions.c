@@ -82,8 +82,7 @@ void queue_task(Any states, Task *task) {
 }
 
 void begin_run(Any states, Task *task, Any number, Any stage) {
-    Any worker = task->worker, cluster = GET(states, _cluster);
-    if (INT(task->batch, stored_in) > INT(GET(cluster, history), written)) put(GET(cluster, sent_early), worker, None);
+    Any worker = task->worker;
     move(task, RUNNING), store(&task->sent_to, GET(worker, process));
     enlist(GET(worker, runs), task->key, APPLY(FROM(RECORDS, Attempt), number, stage, task));
     if (task->made) CALL(GET(states, reruns), sent, task);
