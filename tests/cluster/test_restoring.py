@@ -39,6 +39,20 @@ def test_a_state_folder_that_is_a_link(fleet):
     assert read(fleet) == "saved"
 
 
+def test_with_no_worker_left_tokens_wait_for_an_operator(fleet):
+    fleet.scheduler("--recovery-wait=1")
+    ann, bob = (fleet.command("user", "add", name).stdout.strip() for name in ("ann", "bob"))
+    back_up(fleet, "backup")
+    fleet.command("user", "revoke", "ann")
+    restore(fleet, "backup")
+    fleet.client()
+    with pytest.raises(OSError, match="slackwater user trust"):
+        fleet.client(token=ann, timeout=2)
+    fleet.command("user", "revoke", "ann")
+    assert fleet.command("user", "trust").stdout == "Trusted bob\n"
+    assert not fleet.client(token=bob).list_datasets()
+
+
 def test_a_second_try_after_an_interrupted_one(fleet):
     fleet.scheduler("--recovery-wait=1")
     save(fleet, "old")

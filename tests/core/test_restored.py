@@ -146,11 +146,6 @@ def test_a_late_witness_of_a_known_restore_casts_no_doubt_on_later_work(has_rest
     assert sorted(sent(desk)) == [(key, False) for key in keys]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/restore-without-workers-revives-tokens.md",
-)
 def test_a_revocation_outlasts_a_restore_with_no_worker_left():
     desk = Desk()
     operator = desk.client(1, "operator")
@@ -183,3 +178,28 @@ def test_a_store_that_knew_nothing_of_one_restore_still_shows_the_next():
     desk = Desk(desk.journal, desk.now + 1, store="s3://bucket")
     desk.handle(StoreAnswered(compare, "it is later", True))
     assert not sent(served(desk))
+
+
+@pytest.mark.parametrize("by_worker", [False, True])
+def test_tokens_stay_suspended_until_a_former_worker_or_an_operator_vouches(by_worker):
+    def memory(desk):
+        stamps = Stamps()
+        for each in desk.heard("a", Stamps):
+            stamps.merge(each)
+        return stamps
+
+    desk = Desk()
+    desk.client(1, "operator").ask("set_user", name="ann", ticket=5)
+    former = memory(served(desk, 1))
+    desk = served(desk.restored(), 1)
+    desk = served(desk.restarted(), 2, stamps=memory(desk))  # it joined only after the restore
+    (rejection,) = desk.client(2, ticket=5).heard(Rejected)
+    assert "user trust" in rejection.reason and not (rejection.final or desk.machine.accepts(5))
+    (operator := desk.client(3, "operator")).ask("set_user", name="bob", ticket=6)
+    assert not desk.client(4, ticket=6).heard(Rejected)
+    if by_worker:
+        desk.worker("b", stamps=former)
+    else:
+        assert operator.ask("trust_tokens").value == ["ann"]
+    desk.wait(1)
+    assert not desk.restarted().client(5, ticket=5).heard(Rejected)

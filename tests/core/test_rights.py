@@ -56,6 +56,7 @@ QUESTIONS = {
     "unclaimed": ({}, EVERYONE),
     "delete_unclaimed": ({}, OPERATORS),
     "set_user": ({"name": "ann", "weight": 9}, OPERATORS),
+    "trust_tokens": ({}, OPERATORS),
 }
 CHANGES = {
     "publish over": (clients.Publish, "table", [], b"other", True),

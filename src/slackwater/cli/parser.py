@@ -140,7 +140,9 @@ def build_parser() -> Parser:
     meaning = "issue, change, revoke or list users' tokens"
     user = question("user", meaning)
     user.add_argument(
-        "action", choices=["add", "set", "revoke", "list"], help="`add` prints a token"
+        "action",
+        choices=["add", "set", "revoke", "list", "trust"],
+        help="`add` prints a token; `trust` ends their suspension after a restore",
     )
     user.add_argument("name", metavar="NAME", nargs="?")
     user.add_argument("--weight", type=float, help="its share beside other users' (default: 1)")

@@ -85,6 +85,8 @@ def user(options: argparse.Namespace) -> None:
         if not printed_as_json(options, answer):
             tables.show_users(msgspec.convert(answer, list[UserView]))
         return
+    if options.action == "trust":
+        return _trust_tokens(options)
     name, changes = (options.name or "").strip(), _user_changes(options)
     with connected(options) as client:
         had_token = client.ask("set_user", name=name, **changes)
@@ -95,6 +97,15 @@ def user(options: argparse.Namespace) -> None:
         raise CommandError(f"no user named {name!r} has a token; see `slackwater user list`")
     if not printed_as_json(options, {"name": name, "token": token}):
         print(token or f"{'Changed' if options.action == 'set' else 'Revoked'} {printable(name)}")
+
+
+def _trust_tokens(options: argparse.Namespace) -> None:
+    if options.name is not None:
+        raise SettingError("`user trust` is for all users, so give no name: revoke others first")
+    with connected(options) as client:
+        names = client.ask("trust_tokens")
+    if not printed_as_json(options, names):
+        print("\n".join(f"Trusted {printable(name)}" for name in names) or "No token is suspended.")
 
 
 def _user_changes(options: argparse.Namespace) -> dict[str, Any]:

@@ -144,6 +144,10 @@ class Users(Question):
     pass
 
 
+class TrustTokens(Question):
+    """Those that a restore has suspended."""
+
+
 class SetUser(Question):
     """Changes the fields that are given."""
 
@@ -182,6 +186,7 @@ VERBS: dict[str, type[Question]] = {
     "script": Script,
     "users": Users,
     "set_user": SetUser,
+    "trust_tokens": TrustTokens,
 }
 
 

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Lead, Link, Ready
 from slackwater.core.scheduler.naming.coordination import Coordination
-from slackwater.core.scheduler.naming.names import Names
+from slackwater.core.scheduler.naming.names import SUSPENDED, Names
 from slackwater.core.scheduler.naming.plugins import left_behind
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
@@ -118,6 +118,9 @@ class Links:
             if newcomer.hello is not None:
                 newcomer.waited += elapsed
                 self._consider(link, newcomer)
+        for session in self._clients.suspended():
+            self._reject(self._link_of[session], Rejected(SUSPENDED, final=False))
+            self._clients.leave(session)
         for session in self._clients.revoked():
             if session in self._link_of:
                 self._reject(self._link_of[session], Rejected(REVOKED))
@@ -220,6 +223,8 @@ class Links:
     def _welcome_client(self, link: Link, hello: clients.ClientHello, ticket: int) -> None:
         if self._is_fenced(link, hello.superseded):
             return
+        if self._clients.is_suspended(ticket):
+            return self._reject(link, Rejected(SUSPENDED, final=False))
         if not self._clients.accepts(ticket):
             if hello.met and self._names.strangers([hello.met]):
                 return self._reject(link, Rejected(UNKNOWN_TOKEN, final=False))

@@ -228,6 +228,7 @@ class StoredFolder(Struct, array_like=True):
     instances: list[int] = field(default_factory=list)  # the latest whose work is all here
     stamps: Stamps = field(default_factory=Stamps)
     doubted: list[int] = field(default_factory=list)  # instances from before a known restore
+    suspended: frozenset[int] = frozenset()  # tickets that may have been revoked since its backup
 
 
 class StoredAccount(Struct, array_like=True):

@@ -35,6 +35,11 @@ FIRST_WITNESSES = 4
 RETELL_SECONDS = 2.0
 _ROUTINE = frozenset({PackedRun, Free, Source, Lease})
 OLD_FOLDER = "the scheduler was started from an older copy of its state folder"
+SUSPENDED = (
+    f"users' tokens are suspended, as {OLD_FOLDER}, and no worker is back that knows which were "
+    "revoked since. If none is left, an operator must revoke those again, and then run "
+    "`slackwater user trust`"
+)
 _NO_VALUE = "one of its futures was refused or released, so the name stays as it was"
 
 
@@ -54,6 +59,8 @@ class Names:
         self._mailed_early: dict[Worker, None] = {}
         self._cut_short: set[int] = set()  # instances whose last changes a worker shows to be gone
         self._found = 0  # the newest stamp in the folder at this start
+        self._inherited_tickets: frozenset[int] = frozenset()
+        self._witnessed: set[int] = set()  # instances that some worker knows the sequel to
         self._is_restart = self._has_witness = self._lacks_leases = False
 
     @property
@@ -96,14 +103,26 @@ class Names:
         for each in [instance] if folder.stamps.starts else [*folder.instances, instance]:
             self._on_disk.started(each)  # formats before 4 kept only the instances
         self._current = self._versions()
+        self._inherited_tickets = frozenset(self._durable.tickets)
         self._last_inherited = max(self._durable.shared.items, default=0)
         instances = [*folder.instances[-REMEMBERED_INSTANCES:], instance]
         self._change_folder(instances=instances, stamps=self._on_disk)
 
     def note_restore(self) -> None:
-        """All the earlier schedulers' unfinished work has been put in doubt."""
-        starts = self._durable.folder.stamps.starts
-        self._change_folder(doubted=[each for each, _ in starts if each != self._instance])
+        """All the earlier schedulers' unfinished work has been put in doubt. So are their tokens,
+        until a worker can tell which were revoked."""
+        doubted = [each for each, _ in self._durable.folder.stamps.starts[:-1]]
+        suspended = self._inherited_tickets if self._witnessed.isdisjoint(doubted[-1:]) else ()
+        self._change_folder(doubted=doubted, suspended=frozenset(suspended))
+        if suspended:
+            self._cluster.warnings.append(SUSPENDED)
+
+    def trust_tokens(self) -> list[str]:
+        """Returns the users whose tokens work again."""
+        tickets, suspended = self._durable.tickets, self._durable.folder.suspended
+        if suspended:
+            self._change_folder(suspended=frozenset())
+        return sorted(tickets[each].name for each in suspended if each in tickets)
 
     def take_findings(self) -> tuple[bool, bool]:
         """Whether the latest comparisons show an old folder, and whether by an unknown restore."""
@@ -223,13 +242,17 @@ class Names:
 
     def compare(self, remembered: Stamps, plugins: list[tuple[str, str]]) -> None:
         """Withdraws whatever a worker knows to have changed since this folder last did."""
-        ours = self._durable.folder.stamps
+        ends = (ours := self._durable.folder.stamps).ends()
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
+            last_shared = [each for each in stamps.ends() if each in ends][-1:]
+            self._witnessed.update(last_shared)
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
-                ends = ours.ends()
-                self._cut_short.add([each for each in stamps.ends() if each in ends][-1])
+                self._cut_short.update(last_shared)
+                self._witnessed.update(ends)
                 self._withdraw(news, stamps.current, plugins)
+        if not self._witnessed.isdisjoint(self._durable.folder.doubted[-1:]):
+            self.trust_tokens()
 
     def compare_newest(self, heard: dict[int, int]) -> None:
         """A worker that has restarted can't say what changed, but its copies must still be kept."""

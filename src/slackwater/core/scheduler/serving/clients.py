@@ -75,7 +75,14 @@ class Clients:
     def accepts(self, ticket: int) -> bool:
         if parent := self._parent(ticket):
             return not parent.is_revoked or bool(parent.tasks)  # which others still want
-        return not ticket or ticket in self._durable.tickets
+        return not ticket or (ticket in self._durable.tickets and not self.is_suspended(ticket))
+
+    def is_suspended(self, ticket: int) -> bool:
+        return ticket in self._durable.folder.suspended and ticket in self._durable.tickets
+
+    def suspended(self) -> list[Session]:
+        """They joined before the state folder was known to be old."""
+        return [each for each, its in self._connections.items() if self.is_suspended(its.ticket)]
 
     def turned_away(self, hello: link.ClientHello) -> None:
         """It calls to give back the locks that it held when its token stopped working."""

@@ -37,10 +37,11 @@ _FOR_OPERATORS = {
     q.Retire: "retire workers",
     q.GiveUp: "retire workers",
     q.SetUser: "change users",
+    q.TrustTokens: "change users",
     q.DeleteUnclaimed: "delete unclaimed results",
 }
 CLOSING_SECONDS = 3.0  # for which a cancellation waits for its job's client to answer
-_JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.ResumeJob, q.SetUser)
+_JOURNALLED = (q.Replicate, q.GiveUp, q.CancelJob, q.ResumeJob, q.SetUser, q.TrustTokens)
 _ABOUT_NAMES = (q.Dataset, q.Datasets)
 
 
@@ -232,6 +233,8 @@ class Questions:
                 return self.scripts.answer(asker, step)
             case q.Users():
                 return reports.users()
+            case q.TrustTokens():
+                return self._names.trust_tokens()
             case q.SetUser():
                 return self._set_user(question)
         raise NotImplementedError(question)
