@@ -336,16 +336,14 @@ def test_a_job_that_ends_on_a_nearly_full_disk_is_in_the_history_after_a_restart
     assert listed(desk.restarted(), "state") == [("finished",)]
 
 
-def test_a_full_disk_gets_no_further_history_until_it_has_room_again(monkeypatch):
-    monkeypatch.setattr("slackwater.core.state.past_jobs.SHORTAGE_BYTES", 0)
-    desk = with_worker(Desk())
-    desk.handle(events.DiskState(MIB, ""))
-    run(ann := desk.client(1), "billing"), run(ann, "scoring", job=2)
-    desk.wait(3)
-    assert listed(desk, "state") == [("finished",)] * 2 and len(history_rows(desk)) == 1
-    desk.handle(events.DiskState(GIB, ""))
-    desk.wait(0.5)
-    assert listed(desk.restarted(), "state") == [("finished",)] * 2
+def test_the_history_grows_little_on_a_disk_that_fills_suddenly_until_it_has_room_again():
+    kept = Kept(64 * MIB)
+    for kept.room, growth in (GIB, 2 * MIB), (0, SHORTAGE_BYTES), (GIB, 2 * MIB):
+        before = kept.past.size
+        for _ in range(1_000):
+            kept.add("ann", "tiny", size=KIB)
+        assert 0.8 * growth < kept.past.size - before < growth + 4 * KIB
+        assert kept.journal == kept.past.rows
 
 
 def test_old_records_go():
@@ -411,28 +409,21 @@ def test_a_flood_of_tiny_jobs_evicts_no_large_one_and_still_counts(monkeypatch):
     assert not kept.search(since=NOW + HOUR).users
 
 
-def test_it_gives_way_as_the_disk_fills_and_owes_a_failing_one_little():
+def test_it_gives_way_as_the_disk_fills_and_owes_a_full_one_nothing():
     kept = Kept(64 * MIB)
     kept.add("night", "large", seconds=HOUR)
     for _ in range(300):
         kept.add("ann", "tiny", size=20 * KIB)
-    kept.room = MIB
+    kept.room, before = MIB, dict(kept.journal)
     kept.write()
+    assert 0 < len(kept.journal.keys() ^ before.keys()) <= 16  # which is all that is sure to fit
     assert kept.past.size <= LEAST_BYTES and kept.names(user="night") == ["large"]
     for _ in range(100):
         kept.write()
     kept.room = 0
-    for _ in range(SHORTAGE_BYTES // (20 * KIB) + 1):
-        kept.add("ann", "tiny", size=20 * KIB)
-    before = dict(kept.journal)
     for _ in range(2_000):
         kept.add("ann", "tiny", size=20 * KIB)
-    assert kept.journal == before and len(kept.past._unwritten) < 120
-    kept.room = MIB
-    kept.write()
-    assert 0 < len(kept.journal.keys() ^ before.keys()) <= 16  # which is all that is sure to fit
-    for _ in range(100):
-        kept.write()
+    assert kept.past.size <= LEAST_BYTES and kept.names(user="night") == ["large"]
     assert kept.journal == kept.past.rows
 
 
@@ -451,12 +442,10 @@ def test_searches():
     assert kept.search(limit=0).matched == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/long-shortage-loses-jobs-records.md"
-)
 def test_every_record_of_a_long_shortage_would_outlast_a_restart():
     kept = Kept(64 * MIB)
     kept.room = 0
     for _ in range(2 * SHORTAGE_BYTES // KIB):
         kept.add("ann", "tiny")
-    assert len(kept.journal) == len(kept.past.rows)
+    assert kept.journal == kept.past.rows
+    assert sum(each.jobs for each in kept.search().users) == kept.count

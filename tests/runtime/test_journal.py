@@ -178,6 +178,20 @@ def test_history_that_does_not_fit_holds_up_no_other_row(journal):
     assert sorted(journal.load()) == sorted(rows(1, 4 * MIB) + rows(2, 10) + rows(3, 10))
 
 
+def test_history_is_written_however_long_a_shortage_lasts(journal, monkeypatch):
+    def over_quota(*_):
+        raise OSError("Disk quota exceeded")
+
+    async def main():
+        for name in range(20):
+            await write(journal, [(Shelf.PAST_JOB, name, bytes(MIB // 10))])
+
+    monkeypatch.setattr("os.posix_fallocate", over_quota)
+    journal._shortage.begin()
+    uvloop.run(main())
+    assert len(list(journal.load())) == 20 and journal.free <= 4 * MIB
+
+
 def test_a_row_of_history_stays_until_its_replacement_fits(journal):
     def replacing(blob):
         return [(Shelf.PAST_JOB, 1, None), (Shelf.PAST_JOB, 1, blob)]

@@ -259,11 +259,11 @@ def test_all_is_listed_unless_the_cap_has_shrunk(arena, tmp_path):
         assert listed == expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/upgrade-leaves-spilled-results-unlisted.md")
 def test_all_is_listed_from_a_folder_that_notes_no_cap(tmp_path):
     catalogue = Catalogue(path := tmp_path / "catalogue")
     catalogue.load()
     for key in range(10):
         catalogue.add(Copy(key, PAGE, 7), key * PAGE, scheduler=1)
     catalogue.close(keep=True)
-    assert len(Catalogue(path).load_within(256 * MIB, most=9)) == 10
+    assert len(Catalogue(path).load_within(128 * MIB, most=5, most_held=9)) == 5
+    assert len(Catalogue(path).load_within(256 * MIB, most=9, most_held=10)) == 10

@@ -100,11 +100,14 @@ class Catalogue:
     def _has_news(self) -> bool:
         return bool(self) and self.recorders is not self._noted
 
-    def load_within(self, cap: int, most: int) -> list[Copy]:
-        """All that one cap has held fits it again. Otherwise, as `load`."""
-        with contextlib.suppress(OSError, ValueError):
-            most = sys.maxsize if cap >= int(self._cap.read_text()) else most
-        copies = self.load(most)
+    def load_within(self, cap: int, most: int, most_held: int) -> list[Copy]:
+        """All that one cap has held fits it again. Otherwise, as `load`. Where none was noted, it
+        is taken to have been this one, unless there is more than this one can hold."""
+        try:
+            fits = cap >= int(self._cap.read_text())
+        except (OSError, ValueError):
+            fits = sum(1 for _ in self._read()) <= most_held
+        copies = self.load(sys.maxsize if fits else most)
         if self.unlisted:
             text = "%s has more results than the %d that fit: raise the memory limit for the rest"
             log.warning(text, self._path, len(copies))

@@ -135,7 +135,7 @@ class Journal:
 
     @property
     def free(self) -> int:
-        return self.disk.free
+        return self._shortage.limit(self.disk.free)
 
     def watch(self, failed: Callable[[Exception], None]) -> None:
         """`failed` is called on this loop if no write can ever succeed again."""
@@ -348,7 +348,7 @@ class Journal:
                     calls.append(self._calls.get(timeout=RETRY_SECONDS))
                 except queue.Empty:
                     self._tidy(idle=True)
-                    if not self._shortage.put_off:
+                    if not self._shortage.is_on:
                         continue
                     calls.append(_Call())
             last_turn = self._closing.is_set()

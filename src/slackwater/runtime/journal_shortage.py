@@ -19,18 +19,21 @@ class Shortage:
     """Lasts from a failed write until the disk takes the ballast twice over. Free space says
     nothing of a user's quota, so only trying can tell.
 
-    History that would use up the ballast's room is put off meanwhile, and its older rows stay.
+    The scheduler is told that the disk is short, and so limits its history. No commit has more than
+    SHORTAGE_BYTES of that. The rest is put off until the next, and its older rows stay meanwhile.
     """
 
     def __init__(self, ballast: Path) -> None:
         self.put_off: dict[tuple[int, int], bytes] = {}
+        self.is_on = False
         self._ballast = ballast
-        self._is_on = False
-        self._spent = self._trying = 0  # bytes of history, in earlier writes and in this one
 
     def begin(self) -> None:
-        self._is_on, self._trying = True, 0
+        self.is_on = True
         self._ballast.unlink(missing_ok=True)
+
+    def limit(self, free: int) -> int:
+        return min(free, BALLAST_BYTES) if self.is_on else free
 
     def prepare(self, free: int) -> None:
         if free > 4 * BALLAST_BYTES and not self._ballast.exists():
@@ -38,28 +41,25 @@ class Shortage:
 
     def adjust(self, writes: list[list[Entry]], is_failing: bool) -> None:
         """Takes history out of these, which are about to be committed together, or puts it back."""
-        if not self._is_on:
+        if not self.is_on:
             return
-        size = sum(len(e[2] or b"") for entries in writes for e in entries if e[0] in _HISTORY)
-        if (size or self.put_off) and not is_failing:
-            with contextlib.suppress(OSError):
-                self._make_ballast(2 * (BALLAST_BYTES + sum(map(len, self.put_off.values()))))
-                return self._end(writes[0])
-        self._spent += self._trying
-        fits = self._spent + size <= SHORTAGE_BYTES
-        self._trying = size * fits
         for entries in writes:
-            latest = {(shelf, name): blob for shelf, name, blob in entries if shelf in _HISTORY}
-            for place, blob in latest.items():
-                if fits or blob is None:
-                    self.put_off.pop(place, None)
-                else:
-                    self.put_off[place] = blob
+            for shelf, name, blob in entries:
+                if blob is None:
+                    self.put_off.pop((shelf, name), None)
+                elif shelf in _HISTORY:
+                    self.put_off[shelf, name] = blob
             entries[:] = [entry for entry in entries if entry[:2] not in self.put_off]
-
-    def _end(self, entries: list[Entry]) -> None:
-        entries[:0] = [(*at, each) for at, blob in self.put_off.items() for each in (None, blob)]
-        self._is_on, self._spent, self._trying, self.put_off = False, 0, 0, {}
+        room = SHORTAGE_BYTES
+        if not is_failing:
+            with contextlib.suppress(OSError):
+                waiting = sum(map(len, self.put_off.values()))
+                self._make_ballast(2 * (BALLAST_BYTES + waiting))
+                self.is_on, room = False, waiting
+        for place, blob in list(self.put_off.items()):
+            if len(blob) <= room:
+                room -= len(self.put_off.pop(place))
+                writes[-1] += [(*place, None), (*place, blob)]
 
     def _make_ballast(self, trial_size: int) -> None:
         with open(self._ballast, "wb") as file:

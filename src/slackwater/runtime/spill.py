@@ -192,11 +192,11 @@ class SpillFile:
         space = os.fstatvfs(self.descriptor)
         return space.f_blocks * space.f_frsize
 
-    def find_leftovers(self, most: int = sys.maxsize) -> Found:
+    def find_leftovers(self, most: int = sys.maxsize, most_held: int = 0) -> Found:
         """What an earlier worker left here. If its cap was larger, at most this many copies."""
         size = os.fstat(self.descriptor).st_size
         try:
-            copies = self.catalogue.load_within(self._cap, most)
+            copies = self.catalogue.load_within(self._cap, most, most_held)
             if not self.catalogue:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:

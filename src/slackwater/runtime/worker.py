@@ -21,7 +21,7 @@ from slackwater.config.limits import MIB, MIN_MEMORY_LIMIT
 from slackwater.config.settings import WorkerSettings
 from slackwater.config.versions import versions
 from slackwater.core.worker import effects, events
-from slackwater.core.worker.enrolment import most_listed
+from slackwater.core.worker.enrolment import most_held, most_listed
 from slackwater.core.worker.machine import LEAST_LINGER, WorkerMachine
 from slackwater.core.worker.processes.pool import MOST_FRESH
 from slackwater.core.worker.processes.tree import FRESH_PROCESS
@@ -163,7 +163,8 @@ class Worker:
         self._has_served = self._is_stopping = self._has_written_out = False
         self._ending: Exception | None = None
         self.left = 0  # see Exit
-        self._report(spill.find_leftovers(most_listed(machine.ledger)))
+        ledger = machine.ledger
+        self._report(spill.find_leftovers(most_listed(ledger), most_held(ledger, settings)))
 
     async def run(self) -> None:
         settings, loop = self._settings, self._loop

@@ -1,6 +1,6 @@
 """The history of jobs that have no tasks left, within an age and a size. See journal/history.md.
 
-It is kept in memory, and its changes join the journal's writes whenever the disk has room.
+It is kept in memory, and its changes join the journal's writes.
 """
 
 from __future__ import annotations
@@ -29,7 +29,7 @@ SCALES = (1, 60, 3_600)
 DAYS_SCALE = 2  # whose claim the totals of evicted records have
 DISK_SHARE = 1 / 8  # the most that it takes of the room that it shares with jobs,
 LEAST_BYTES = MIB  # unless that is less than this
-SHORTAGE_BYTES = 512 * KIB  # of records, that are written even while the disk is short of room
+SHORTAGE_BYTES = 512 * KIB  # by which it may still grow while the disk is short of room
 CHANGE_BYTES = 8 * KIB  # of the journal's log, for any change: a page of its table and its index
 ROWS_AT_ONCE = 500  # written, evicted or expired in one turn
 EVICTED_TOGETHER = 32  # of one user's, at most
@@ -64,7 +64,7 @@ class PastJobs:
         self._sizes = Counter[Kind]()
         self._unwritten = OrderedDict[Place, bool]()  # with whether the journal has an older row
         self._next_expiry = -inf
-        self._overdrawn = 0  # bytes, since the disk last had room
+        self._is_short = False  # the disk, of room
 
     def job(self, name: int) -> StoredJob | None:
         found = self.rows.get((Shelf.PAST_JOB, name))
@@ -120,7 +120,10 @@ class PastJobs:
         """
         if room > 0:
             share = max(int(DISK_SHARE * (room + self.size)), LEAST_BYTES)
-            self._allowed, self._overdrawn = min(self._settings.history_size, share), 0
+            self._allowed = min(self._settings.history_size, share)
+        elif not self._is_short:
+            self._allowed = min(self._allowed, max(self.size + SHORTAGE_BYTES, LEAST_BYTES))
+        self._is_short = room <= 0
         self._expire(now)
         evicted = 0
         while self.size > self._allowed and evicted < ROWS_AT_ONCE:
@@ -129,10 +132,9 @@ class PastJobs:
         for place in list(islice(self._unwritten, ROWS_AT_ONCE)):
             row = self.rows.get(place)
             size = 0 if row is None else _size_of(row)
-            if spent + CHANGE_BYTES + size > most or self._overdrawn > SHORTAGE_BYTES:
+            if spent + CHANGE_BYTES + size > most:
                 break
             spent += CHANGE_BYTES + size
-            self._overdrawn += size * (room <= 0)
             del self._unwritten[place]
             replace(*place, row)
         return spent

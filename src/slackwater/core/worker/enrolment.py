@@ -12,6 +12,7 @@ from slackwater.core.worker.extents import MOST_PACKED, whole_pages
 from slackwater.core.worker.files import Files
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.ledger import Ledger
+from slackwater.core.worker.processes.tree import FRESH_PROCESS
 from slackwater.core.worker.recorders import Recorders
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
@@ -28,6 +29,11 @@ BEQUEST_PAGE = 256
 def most_listed(ledger: Ledger) -> int:
     """Of the copies that it finds on disk, if its cap is smaller than it was."""
     return ledger.usable // 2 // COPY_BOOKKEEPING
+
+
+def most_held(ledger: Ledger, settings: WorkerSettings) -> int:
+    """With more copies than this beside one task process, it would be paused."""
+    return int(ledger.usable * settings.pause_at - FRESH_PROCESS) // COPY_BOOKKEEPING
 
 
 class Enrolment:

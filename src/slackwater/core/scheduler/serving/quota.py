@@ -51,9 +51,8 @@ class Quota:
 
     def spare(self) -> int:
         """The disk's room for what no job depends on."""
-        history = self._cluster.history
         # A row is written twice, first to the journal's log.
-        return 0 if history.error else self.free - RESERVED_BYTES - 2 * history.unwritten_bytes
+        return self.free - RESERVED_BYTES - 2 * self._cluster.history.unwritten_bytes
 
     @native
     def is_short(self, user: User, /) -> bool:
