@@ -9,7 +9,17 @@ from collections.abc import Callable
 from functools import partial
 from multiprocessing import Pool
 
-from simulator import chaos, stalls, takeovers, teams, weathers, webs
+from simulator import (
+    chaos,
+    restores,
+    safety,
+    second_thoughts,
+    stalls,
+    takeovers,
+    teams,
+    weathers,
+    webs,
+)
 from simulator.clock import Violation
 from simulator.world import World
 
@@ -58,6 +68,9 @@ def main(arguments: list[str] | None = None) -> int:
     for flag, scenario, text in (
         ("--standbys", takeovers, "run several schedulers on etcd"),
         ("--stalls", stalls, "a journal that stalls, under small tasks"),
+        ("--safety", safety, "what `status` and `replicate` call safe"),
+        ("--restores", restores, "a backup of the state folder is restored"),
+        ("--retries", second_thoughts, "users retry and cancel"),
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
         ("--teams", teams, "several environments, and submitted scripts"),

@@ -8,7 +8,7 @@ from typing import Any
 from simulator.clock import Action
 from simulator.network import ANYONE
 from simulator.peer import Peer
-from simulator.scheduler import Scheduler
+from simulator.scheduler import Journal, Scheduler
 from simulator.worker import Worker
 from simulator.world import World
 from slackwater.protocol.base import Cause
@@ -31,6 +31,11 @@ class Faults:
             del world.addresses[process.address]
         restarts = isinstance(process, Worker | Scheduler)
         self._begin(f"{name} crashes", seconds if restarts else None, world.restart, name)
+
+    def restore(self, backup: Journal, seconds: float) -> None:
+        """The scheduler stops, and starts again from an earlier copy of its journal."""
+        self.crash(self._world.scheduler.name, seconds)
+        self._world.journal, backup.is_restored = backup, True
 
     def freeze(self, name: str, seconds: float | None = None) -> None:
         process = self._process(name)

@@ -47,6 +47,7 @@ class Journal:
         self.stalled_until, self.error = 0.0, ""  # with no error, it just hangs
         self.shelves: dict[tuple[int, int], list[tuple[int, bytes]]] = {}
         self.recent: deque[workers.Made] = deque(maxlen=1 << 15)  # lost only with the power
+        self.is_restored = False  # until a scheduler has started from it
         self._position = 0
 
     def commit(self, rows: list[Row]) -> None:
@@ -92,7 +93,8 @@ class Scheduler(Process):
         self.after(0.0, self._tick)
         self.after(0.0, self._beat)
         instance = round(world.clock.now * 1e9) + world.random.getrandbits(62) % 1000
-        self._lead(events.Lead(instance, list(self.journal.recent)))
+        is_restored, self.journal.is_restored = self.journal.is_restored, False
+        self._lead(events.Lead(instance, list(self.journal.recent), is_restored=is_restored))
 
     def _lead(self, lead: events.Lead) -> None:
         self._handle(lead)

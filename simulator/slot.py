@@ -170,7 +170,7 @@ class Slot:
             raise Violation(f"{task} is tied to {tied}, and ran on {settings.name}")
         if any(each.offer for each in order.inputs or ()):
             yield from self._ask(Loaded(costly=[], fresh=False, forkable=False))
-        task.runs += 1
+        task.runs, task.was_fenced = task.runs + 1, order.fenced
         world.began(task)
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False

@@ -48,6 +48,10 @@ class Store:
     def stands_in(self, stored: Object | None) -> bool:
         return stored is not None and (self.objects.get(stored.name) or stored.name in self._harmed)
 
+    def has_bytes(self, key: int, checksum: int) -> bool:
+        start = f"{key:016x}-{checksum:016x}-"
+        return any(is_whole for name, is_whole in self.objects.items() if name.startswith(start))
+
     def run(self, process: Process, errand: Errand, answer: Answer) -> None:
         """It takes effect at its end, so that of a frozen process does so late."""
         size = errand.object.size if errand.object and errand.verb != "delete" else 0

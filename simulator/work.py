@@ -53,6 +53,7 @@ class Task(Struct, gc=False, eq=False):
     first_draw: int | None = None  # of the runs that have returned
     has_differed: bool = False  # a later one had another
     has_overreached: bool = False  # a second run was killed before it removed a file
+    was_fenced: bool = False  # its latest run
     runs: int = 0
     finishes: int = 0
     sections: Sequence[int] = ()  # if it is an exchange

@@ -140,6 +140,19 @@ class Worker(Peer):
     def is_intact_on_disk(self, copy: Copy) -> bool:
         return self._read(*self.spilled_at(copy), copy)
 
+    def has_bytes(self, key: int, checksum: int) -> bool:
+        contents = [*self.arena.contents.values(), *self.spill_file.contents.values()]
+        is_there = any((each.key, each.checksum) == (key, checksum) for each in contents)
+        return is_there and key in self.machine.store.copies
+
+    def _check_spill_folder(self) -> None:
+        """It exits, saying that it has lost nothing."""
+        rows = self.catalogue.items()
+        saved = {row.key for at, row in rows if self.spill_file.holds(at, row.key, row.checksum)}
+        for copy in self.machine.store.copies.values():
+            if copy.number and not copy.stays and copy.true_key not in saved:
+                raise Violation(f"safety: key {copy.key} of {self.name} is not in its spill folder")
+
     def _packed_size(self, copy: Copy) -> int:
         """0 for one that does not shrink."""
         shrinks = copy.size >= PIECE_BYTES and copy.checksum % 100 < 100 * self.world.shrinking
@@ -312,6 +325,8 @@ class Worker(Peer):
                 self.after(MESSAGE_SECONDS, measure, self, effect)
             case effects.Exit():
                 self.retired = True
+                if not effect.unsaved:
+                    self._check_spill_folder()
         self.watch.check_memory()
 
     def _read(self, space: Space, offset: int, copy: Copy) -> bool:

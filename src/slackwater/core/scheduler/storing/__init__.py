@@ -64,6 +64,9 @@ class Storing:
     def lead(self, instance: int) -> None:
         self.rows.lead(instance)
         self._witness.lead()
+        rows = self._objects.rows.values()
+        stored = {each.object.key for each in rows if each.is_whole and not each.is_unchecked}
+        self._unstored = sum(key not in stored for key in self._published_keys())
 
     def answered(self, errand: Errand, error: str, differs: bool) -> None:
         self.upkeep.answered(errand, error, differs)

@@ -1,0 +1,60 @@
+"""What is called safe is safe, a restore repeats nothing, and `retry` and `cancel` do what they
+say. The simulator sees it if any of those rules is switched off."""
+
+import re
+
+import pytest
+
+from simulator import Violation, chaos, restores, safety, second_thoughts
+from slackwater.core.replicas.orders import Orders
+from slackwater.core.scheduler.again.once import Once
+from slackwater.core.scheduler.again.restored import Restored
+from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.outcomes import Outcomes
+from slackwater.core.scheduler.serving.clients import Clients
+from slackwater.core.scheduler.storing import Storing
+from slackwater.core.state.facts import Begun, Fact
+
+
+def nothing(*_):
+    return ()
+
+
+def unfence(self, task, hold_back=Restored.hold_back):
+    if self._cluster.begun.get(task.key) == Begun.RESUMED:
+        self._facts.record(task.result, Fact.BEGUN, Begun.NOT)
+    hold_back(self, task)
+
+
+@pytest.mark.parametrize("scenario", [safety, restores, second_thoughts])
+@pytest.mark.parametrize("seed", range(12))
+def test_the_rules_hold(scenario, seed):
+    chaos.run(scenario.build(seed))
+
+
+@pytest.mark.parametrize(
+    ("scenario", "owner", "name", "replacement", "expected"),
+    [
+        (safety, Storing, "_published_keys", nothing, "says that all is stored"),
+        (safety, Orders, "_gather", nothing, "copies when `replicate` returned"),
+        (safety, Orders, "tick", nothing, "copies long after a loss"),
+        (restores, Restored, "hold_back", nothing, "though nobody asked"),
+        (restores, Restored, "hold_back", unfence, "with no fence"),
+        (restores, Once, "folder_is_old", nothing, "is marked once, and began again"),
+        (restores, Clients, "is_suspended", nothing, "a revoked token works"),
+        (second_thoughts, Failures, "retrying", nothing, "not its value, after a retry"),
+        (second_thoughts, Lifecycle, "cancel", nothing, "began though cancelled"),
+        (second_thoughts, Failures, "cancel_failed", nothing, "began though cancelled"),
+        (second_thoughts, Outcomes, "_may_retry", lambda *_: True, "began again unasked"),
+    ],
+)
+def test_a_missing_rule_is_found(scenario, owner, name, replacement, expected, monkeypatch):
+    monkeypatch.setattr(owner, name, replacement)
+    for seed in range(30):
+        try:
+            chaos.run(scenario.build(seed))
+        except Violation as violation:
+            if re.search(expected, str(violation)):
+                return
+    pytest.fail("no seed showed it")
