@@ -4,6 +4,7 @@ import atexit
 import ctypes
 import decimal
 import gzip
+import itertools
 import multiprocessing
 import os
 import shutil
@@ -205,6 +206,14 @@ def test_a_forks_thread_id_works_and_unbinds_nothing_of_set_ups(tmp_path, monkey
     with Rig(1) as rig:
         rig.client.run(set_up)
         assert rig.client.submit(task).result() == (0, True)
+
+
+def test_tasks_draw_different_numbers_from_a_counter_that_set_up_made(tmp_path):
+    def set_up():
+        chores.numbers = itertools.count(10, 2)
+
+    drawn = in_two_slots(set_up, lambda: [next(chores.numbers) for _ in range(50)], tmp_path)
+    assert sorted(drawn[0] + drawn[1]) == list(range(10, 210, 2))
 
 
 @pytest.mark.xfail(strict=True, reason="forks copy the globals of modules that set-up imported")

@@ -12,7 +12,7 @@ import importlib.util
 import sys
 from collections import ChainMap
 from collections.abc import Callable, Sequence
-from importlib.machinery import ExtensionFileLoader, ModuleSpec, PathFinder
+from importlib.machinery import ExtensionFileLoader, ModuleSpec
 from types import ModuleType
 from typing import Any, NamedTuple
 
@@ -134,7 +134,11 @@ class _InPlace:
 
     def find_spec(self, name: str, path: Sequence[str] | None, *_: object) -> ModuleSpec | None:
         loader: Any = self
-        spec = PathFinder.find_spec(name, path) if name in self._old else None
+        others = (
+            each for each in sys.meta_path if each is not loader and hasattr(each, "find_spec")
+        )
+        found = (each.find_spec(name, path) for each in others if name in self._old)
+        spec = next(filter(None, found), None)
         return spec and ModuleSpec(name, loader, origin=spec.origin, loader_state=spec)
 
     def create_module(self, spec: ModuleSpec) -> None:

@@ -29,6 +29,7 @@ from slackwater.task import (
 )
 from slackwater.task import worker as current_worker
 from slackwater.task.arrow_datasets import claim_datasets
+from slackwater.task.belongings import users_modules
 from slackwater.task.code import Code
 from slackwater.task.loops import awaited
 from slackwater.task.plugins import Plugins, attempt, current, errors
@@ -193,7 +194,7 @@ class SetUp:
         program.keep_class_attributes()
         self.seeds.after_set_up()
         inherited_files.note_streams()
-        worker_locks.share([self._worker, *worker_locks.users_modules()])
+        worker_locks.share([self._worker, *self._worker.plugins.values(), *users_modules()])
         now = descriptors.connections() - file_systems.connections()
         of_plugins = self.plugins.opened
         opened = now - self._connected_before - of_plugins if self._worker.nthreads > 1 else set()
