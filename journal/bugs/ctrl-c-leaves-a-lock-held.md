@@ -11,6 +11,6 @@ Status: fixed
 - **Fix:** The receipt is known before the request is posted, and one `try` covers each whole call.
   The client's conditions are locked and unlocked by built-in code (`client/replies.py`).
   An interrupt just before `release` begins leaves the lock held, and `release()` frees it.
-  Python 3.14 can still leave a condition locked: see `ctrl-c-stops-a-client-on-3-14.md`.
+  That was not enough on Python 3.14: see `ctrl-c-stops-a-client-on-3-14.md`.
 - **Cost:** none
 - **Test:** `tests/client/test_interrupted_locks.py`

@@ -1,6 +1,6 @@
 # On Python 3.14, Ctrl-C can stop a client for good
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fix to `ctrl-c-leaves-a-lock-held.md`
 - **Showed as:** A script caught `KeyboardInterrupt` in a loop of `submit(...).result()` and went on.
@@ -10,9 +10,9 @@ Status: open
   stays held, as in `Session.send`, and the link's thread blocks on it.
   On any version, an interrupt just after `Condition.wait` has let go of its lock comes out as
   `RuntimeError: cannot release un-acquired lock`. The client goes on after that.
-- **Fix:** None yet. The link's thread could take no lock that a user's thread takes, and hand
-  replies over through `queue.SimpleQueue`.
-- **Cost:** none
-- **Test:** In `tests/client/test_interrupted_locks.py`, the two tests that no reply is left locked
-  are expected to fail on Python 3.14. `test_an_interrupt_strands_no_lease[release]` hangs there
-  of this bug, so it runs only on the other versions.
+- **Fix:** Replies and waits take no lock: a waiter has a `queue.SimpleQueue` of its own. The locks that
+  the link's thread shares with users' threads are taken inside a `try`, by one built-in call that
+  also notes that they were (`client/replies.py`). No private attribute of the standard library is used.
+  The new test also found that an interrupt as `submit` ended could make an equal call wait for good.
+- **Cost:** One more Python call for each use of such a lock.
+- **Test:** `tests/client/test_interrupted_locks.py`, on Python 3.14

@@ -1,4 +1,4 @@
-"""Wherever Ctrl-C lands in a lock's own code, the lock is free, or `release()` frees it."""
+"""Wherever Ctrl-C lands, the client goes on, and a lock is free or `release()` frees it."""
 
 import contextlib
 import itertools
@@ -8,12 +8,7 @@ import sys
 import pytest
 
 from slackwater import Client, Lock
-from slackwater.client.replies import new_reply
 from slackwater.system.collector import collector_paused
-
-open_on_3_14 = pytest.mark.xfail(
-    sys.version_info >= (3, 14), reason="ctrl-c-stops-a-client-on-3-14"
-)
 
 
 @contextlib.contextmanager
@@ -29,15 +24,12 @@ def interrupt_at(number, modules="slackwater.client"):
 
     sys.setprofile(watch)
     try:
-        yield
+        yield points
     finally:
         sys.setprofile(None)
 
 
-@pytest.mark.parametrize(
-    "method",
-    ["acquire", pytest.param("release", marks=open_on_3_14(run=False))],  # it would hang
-)
+@pytest.mark.parametrize("method", ["acquire", "release"])
 def test_an_interrupt_strands_no_lease(cluster, method):
     with Client(cluster) as client:
         for number in itertools.count():
@@ -53,35 +45,44 @@ def test_an_interrupt_strands_no_lease(cluster, method):
     assert number > 10
 
 
-@open_on_3_14(raises=AssertionError)
-def test_an_interrupt_leaves_no_reply_locked():
-    for number in itertools.count():
-        (reply := new_reply()).set_result(1)
-        interrupt = interrupt_at(number, ("concurrent", "threading"))
-        with contextlib.suppress(KeyboardInterrupt), collector_paused(), interrupt:
-            reply.result()
-            break
-        assert not reply._condition._is_owned(), number
-    assert number
+INTERRUPTED = """
+import contextlib, faulthandler, itertools, signal, sys
+from slackwater import Client, as_completed
+from slackwater.system.collector import collector_paused
+from tests.client.test_interrupted_locks import interrupt_at
 
+faulthandler.dump_traceback_later(100, exit=True)
+client = Client(sys.argv[1])
+
+def use():
+    return next(as_completed([client.submit(bytes, 200_000)])).result()
+"""
+
+EVERYWHERE = """
+use()
+for number in itertools.count():
+    interrupt = interrupt_at(number, ("slackwater.client", "concurrent", "threading"))
+    with contextlib.suppress(KeyboardInterrupt), collector_paused(), interrupt as points:
+        use()
+    if next(points) <= number:
+        break
+assert number > 100 and use()
+"""
 
 SIGNALLED = """
-import signal
-from slackwater.client.replies import new_reply
-
 signal.signal(signal.SIGALRM, signal.default_int_handler)
-(reply := new_reply()).set_result(1)
-for _ in range(200):
+for _ in range(500):
     try:
         signal.setitimer(signal.ITIMER_REAL, 0.0001)
         while True:
-            reply.result()
+            client.session.holds.keys()
     except KeyboardInterrupt:
         pass
-print(reply._condition._is_owned())
+assert use()
 """
 
 
-@open_on_3_14(raises=AssertionError)
-def test_a_real_signal_leaves_no_reply_locked():
-    assert subprocess.check_output([sys.executable, "-c", SIGNALLED], timeout=120) == b"False\n"
+@pytest.mark.parametrize("script", [EVERYWHERE, SIGNALLED], ids=["everywhere", "a real signal"])
+def test_an_interrupt_does_not_stop_the_client(cluster, script, pytestconfig):
+    command = [sys.executable, "-c", INTERRUPTED + script, cluster.scheduler_address]
+    subprocess.run(command, cwd=pytestconfig.rootpath, check=True)

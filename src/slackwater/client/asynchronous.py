@@ -12,13 +12,13 @@ import inspect
 import os
 import threading
 from collections.abc import Callable, Iterable
-from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
-from concurrent.futures import Future as Reply
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from functools import cache, partial, wraps
 from typing import Any, TypeVar
 
 from slackwater.client.arguments import Timeout, seconds
+from slackwater.client.replies import Reply, wait_for_either
 from slackwater.program import in_coroutine
 
 T = TypeVar("T")
@@ -83,7 +83,6 @@ class MaybeAsynchronous:
 def start_thread(call: Callable[[], T]) -> Reply[T]:
     """Not a pool's: calls may wait for each other, and must not keep the program from ending."""
     reply: Reply[T] = Reply()
-    reply.set_running_or_notify_cancel()
 
     def run() -> None:
         try:
@@ -101,7 +100,7 @@ def soon(loop: asyncio.AbstractEventLoop, callback: Callable[..., object], *args
         loop.call_soon_threadsafe(callback, *args)
 
 
-async def outcome(reply: Reply[T]) -> T:
+async def outcome(reply: Reply[T] | Future[T]) -> T:
     """Unlike asyncio's wrapping, this keeps a cancelled task's error from cancelling the caller."""
     ended = asyncio.Event()
     loop = asyncio.get_running_loop()
@@ -135,8 +134,7 @@ def unless_abandoned(reply: Reply[T], timeout: float | None) -> T:
     """`reply.result(timeout)`, cut short if the coroutine that made this call is cancelled."""
     if (claimed := _claimed.get()) is None:
         return reply.result(timeout)
-    either: list[Reply[Any]] = [reply, claimed]
-    wait(either, timeout, FIRST_COMPLETED)
+    wait_for_either(reply, claimed, timeout)
     return reply.result(0)
 
 

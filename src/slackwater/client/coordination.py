@@ -10,7 +10,6 @@ import threading
 import uuid
 from collections import deque
 from collections.abc import Generator, Hashable, Iterable
-from concurrent.futures import Future as Reply
 from contextlib import suppress
 from functools import partial
 from typing import Any, ClassVar, Self
@@ -29,6 +28,7 @@ from slackwater.client.datasets import describe, revive
 from slackwater.client.errors import ClusterError, SessionLost
 from slackwater.client.labels import label_of
 from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.replies import Reply
 from slackwater.client.results import Deadline
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle

@@ -39,8 +39,7 @@ os.register_at_fork(after_in_child=_renew_lock)
 
 
 def current() -> Any:
-    with _lock:
-        return _in_use.get() or (_clients[-1] if _clients else None)
+    return _in_use.get() or next(iter(_clients[-1:]), None)
 
 
 def require() -> Any:

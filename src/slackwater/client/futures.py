@@ -7,9 +7,8 @@ import builtins
 import itertools
 import logging
 from collections.abc import Callable, Generator, Hashable, Iterator, Mapping, Sequence, ValuesView
-from concurrent.futures import CancelledError, InvalidStateError
-from concurrent.futures import Future as Reply
-from contextlib import contextmanager, suppress
+from concurrent.futures import CancelledError
+from contextlib import contextmanager
 from functools import partial
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
@@ -25,7 +24,7 @@ from slackwater.client.errors import as_exception
 from slackwater.client.holds import Lease
 from slackwater.client.kits import in_open_blocks
 from slackwater.client.outgoing import UNNUMBERED
-from slackwater.client.replies import new_reply
+from slackwater.client.replies import Reply
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import Session
 from slackwater.dask_compat.diverting import StandIn
@@ -194,7 +193,7 @@ class Future(Handle, StandIn, Remote, Generic[T]):
 
     def _outlive_task(self, lease: Lease | None, result: int) -> Reply[None]:
         """The lease keeps it until the scheduler has heard that it is in that task's result."""
-        heard: Reply[None] = new_reply()
+        heard: Reply[None] = Reply()
         if self.session.error is None:
             self.session.send(Contain(UNNUMBERED, result, [self.id]), reply=heard)
         else:  # its client has been closed, so there is nothing left to keep
@@ -239,14 +238,13 @@ def _watching(
     futures: Sequence[Future[Any]], timeout: float | None, until: str
 ) -> Iterator[Reply[None]]:
     """Gives a reply that is set once enough of the futures have ended."""
-    enough: Reply[None] = new_reply()
+    enough: Reply[None] = Reply()
     count = itertools.count(1)
 
     def ended(future: Future[Any]) -> None:
         failed = until == "FIRST_EXCEPTION" and future.status != "finished"
         if next(count) == len(futures) or until == "FIRST_COMPLETED" or failed:
-            with suppress(InvalidStateError):
-                enough.set_result(None)
+            enough.set_result(None)
 
     watchers = [(future, partial(ended, future)) for future in futures]
     try:

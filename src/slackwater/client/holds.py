@@ -8,11 +8,12 @@ from collections.abc import Callable, Collection, Container, Hashable, Iterable
 from concurrent.futures import CancelledError
 
 from slackwater.client.errors import as_exception
-from slackwater.client.replies import Condition
+from slackwater.client.replies import Bell, locked, wait_until
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Value
 
 Watcher = Callable[[], object]
+Watchers = list[tuple[object, Watcher]]  # each with the future that it watches
 
 
 class Lease:
@@ -49,7 +50,7 @@ class Hold(weakref.ref[Lease]):
     is_seen: bool  # the user's program may know of its end
     has_finished: bool  # at some time, whatever became of it
     may_return: bool  # it failed after it had finished, so a holder may yet bring it back
-    watchers: list[tuple[object, Watcher]] | None  # each with the future that it watches
+    watchers: Watchers | None
 
     def check(self) -> None:
         """Raises a failure that is final."""
@@ -79,24 +80,24 @@ class Holds:
         self._by_id: dict[int, Hold] = {}
         self._by_key: dict[Hashable, list[Hold]] = {}  # each computation of a key, oldest first
         self._being_named: dict[int, Collection[Hashable]] = {}
-        self._named = Condition(self._lock)
+        self._named = Bell()
 
+    @locked
     def lease(self, ids: Iterable[int]) -> list[Lease]:
         """Comes before a key is sent, so that news of its end is never missed."""
         leases = []
         by_id, dropped = self._by_id, self._dropped
-        with self._lock:
-            for id in ids:
-                hold = by_id.get(id)
-                lease = None if hold is None else hold()
-                if lease is None:
-                    lease = Lease()
-                    by_id[id] = lease.hold = hold = Hold(lease, dropped)
-                    hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
-                    hold.failure = hold.watchers = None
-                    hold.is_seen = False
-                    hold.may_return = hold.is_tiny = hold.has_finished = hold.is_reported = False
-                leases.append(lease)
+        for id in ids:
+            hold = by_id.get(id)
+            lease = None if hold is None else hold()
+            if lease is None:
+                lease = Lease()
+                by_id[id] = lease.hold = hold = Hold(lease, dropped)
+                hold.id, hold.keys, hold.status, hold.checksum = id, (), "pending", 0
+                hold.failure = hold.watchers = None
+                hold.is_seen = False
+                hold.may_return = hold.is_tiny = hold.has_finished = hold.is_reported = False
+            leases.append(lease)
         return leases
 
     def begin_naming(self, keys: Collection[Hashable]) -> None:
@@ -104,24 +105,28 @@ class Holds:
 
         `keys` is a set or a dict, and must be given to `end_naming`, even if this raises.
         """
-        with self._lock:
-            while any(_meet(keys, each) for each in self._being_named.values()):
-                self._named.wait()
-            self._being_named[id(keys)] = keys
+        wait_until(lambda: self._try_naming(keys), [self._named], None)
 
+    @locked
+    def _try_naming(self, keys: Collection[Hashable]) -> bool:
+        if any(_meet(keys, each) for each in self._being_named.values()):
+            return False
+        self._being_named[id(keys)] = keys
+        return True
+
+    @locked
     def end_naming(self, keys: Collection[Hashable]) -> None:
-        with self._lock:
-            self._being_named.pop(id(keys), None)
-            self._named.notify_all()
+        self._being_named.pop(id(keys), None)
+        self._named.ring()
 
+    @locked
     def name(self, keys: Iterable[Hashable], leases: Iterable[Lease]) -> None:
         """Comes after a key is sent, so that no other call shares one that never will be."""
         by_key = self._by_key
-        with self._lock:
-            for key, lease in zip(keys, leases, strict=True):
-                if key not in (hold := lease.hold).keys:
-                    hold.keys += (key,)
-                    by_key.setdefault(key, []).append(hold)
+        for key, lease in zip(keys, leases, strict=True):
+            if key not in (hold := lease.hold).keys:
+                hold.keys += (key,)
+                by_key.setdefault(key, []).append(hold)
 
     def with_id(self, id: int) -> Lease | None:
         hold = self._by_id.get(id)
@@ -129,12 +134,14 @@ class Holds:
 
     def with_key(self, key: Hashable) -> Lease | None:
         """The newest live computation of a user's key, unless it was cancelled or refused."""
-        if key in self._by_key:
-            with self._lock:
-                for hold in reversed(self._by_key.get(key, ())):
-                    is_void = hold.status == "cancelled" or hold.id in self._refused
-                    if not is_void and (lease := hold()) is not None:
-                        return lease
+        return self._newest(key) if key in self._by_key else None
+
+    @locked
+    def _newest(self, key: Hashable) -> Lease | None:
+        for hold in reversed(self._by_key.get(key, ())):
+            is_void = hold.status == "cancelled" or hold.id in self._refused
+            if not is_void and (lease := hold()) is not None:
+                return lease
         return None
 
     def with_keys(self, keys: Iterable[Hashable]) -> dict[Hashable, Lease]:
@@ -142,50 +149,53 @@ class Holds:
         known = filter(self._by_key.__contains__, keys)
         return {key: lease for key in known if (lease := self.with_key(key)) is not None}
 
+    @locked
     def keys(self) -> list[Hashable]:
-        with self._lock:
-            return list(self._by_key)
+        return list(self._by_key)
 
     def __len__(self) -> int:
         return len(self._by_key)
 
+    @locked
     def keys_by_id(self) -> dict[int, tuple[Hashable, ...]]:
-        with self._lock:
-            return {id: hold.keys for id, hold in self._by_id.items() if hold.keys and hold()}
+        return {id: hold.keys for id, hold in self._by_id.items() if hold.keys and hold()}
 
+    @locked
     def forget(self, holds: Iterable[Hold]) -> list[int]:
         """Returns the ids to release: those that have not been leased again since."""
         ids = []
-        with self._lock:
-            for hold in holds:
-                for key in hold.keys:
-                    if len(self._by_key[key]) == 1:
-                        del self._by_key[key]
-                    else:
-                        self._by_key[key] = [h for h in self._by_key[key] if h is not hold]
-                if self._by_id.get(hold.id) is hold:
-                    del self._by_id[hold.id]
-                    ids.append(hold.id)
+        for hold in holds:
+            for key in hold.keys:
+                if len(self._by_key[key]) == 1:
+                    del self._by_key[key]
+                else:
+                    self._by_key[key] = [h for h in self._by_key[key] if h is not hold]
+            if self._by_id.get(hold.id) is hold:
+                del self._by_id[hold.id]
+                ids.append(hold.id)
         return ids
 
     def end(self, ids: Iterable[int], failure: Failure | Exception | None = None) -> None:
         """A finished key can still fail, as when it is cancelled or lost."""
+        for _, watcher in self._note_ends(ids, failure):
+            watcher()
+
+    @locked
+    def _note_ends(self, ids: Iterable[int], failure: Failure | Exception | None) -> Watchers:
         status = _status_of(failure)
         is_loss = status == "error" and isinstance(failure, Failure)
         watchers = []
-        with self._lock:
-            for id in ids:
-                hold = self._by_id.get(id)
-                if hold is not None and (hold.failure is None or hold.may_return):
-                    had_finished = hold.status == "finished" or hold.may_return
-                    hold.may_return = had_finished and is_loss
-                    hold.failure, hold.status = failure, status
-                    hold.has_finished |= failure is None
-                    if hold.watchers:
-                        watchers += hold.watchers
-                        hold.watchers = None
-        for _, watcher in watchers:
-            watcher()
+        for id in ids:
+            hold = self._by_id.get(id)
+            if hold is not None and (hold.failure is None or hold.may_return):
+                had_finished = hold.status == "finished" or hold.may_return
+                hold.may_return = had_finished and is_loss
+                hold.failure, hold.status = failure, status
+                hold.has_finished |= failure is None
+                if hold.watchers:
+                    watchers += hold.watchers
+                    hold.watchers = None
+        return watchers
 
     def report_finished(self, ids: list[int]) -> None:
         """This may be the first news of a retry, if a connection has broken."""
@@ -200,33 +210,34 @@ class Holds:
                 hold.is_reported = True
         self.end(ids, failure)
 
+    @locked
     def reported(self) -> list[int]:
-        with self._lock:
-            return [id for id, hold in self._by_id.items() if hold.is_reported]
+        return [id for id, hold in self._by_id.items() if hold.is_reported]
 
+    @locked
     def revive(self, ids: Iterable[int]) -> None:
         """These keys had failed, and are being tried again."""
-        with self._lock:
-            for hold in filter(None, map(self._by_id.get, ids)):
-                if hold.status == "error":
-                    hold.failure, hold.status, hold.may_return = None, "pending", False
-                    hold.is_reported = False
+        for hold in filter(None, map(self._by_id.get, ids)):
+            if hold.status == "error":
+                hold.failure, hold.status, hold.may_return = None, "pending", False
+                hold.is_reported = False
 
     def look(self, hold: Hold) -> str:
         """Its status, for the user's program."""
-        if hold.is_seen:
-            return hold.status
-        with self._lock:
-            hold.is_seen = hold.is_seen or hold.status == "finished"
-            return hold.status
+        return hold.status if hold.is_seen else self._see(hold)
 
+    @locked
+    def _see(self, hold: Hold) -> str:
+        hold.is_seen = hold.is_seen or hold.status == "finished"
+        return hold.status
+
+    @locked
     def take_back(self, ids: list[int]) -> list[int]:
         """Those of these lost results that no program has seen finish. They are pending again."""
-        with self._lock:
-            holds = filter(None, map(self._by_id.get, ids))
-            unseen = [each for each in holds if not (each.is_seen or each.checksum or each.failure)]
-            for hold in unseen:
-                hold.status = "pending"
+        holds = filter(None, map(self._by_id.get, ids))
+        unseen = [each for each in holds if not (each.is_seen or each.checksum or each.failure)]
+        for hold in unseen:
+            hold.status = "pending"
         return [hold.id for hold in unseen]
 
     def deliver(self, values: list[Value]) -> list[int]:
@@ -243,53 +254,62 @@ class Holds:
             self.end(unfinished)
         return others
 
+    @locked
     def delivered(self) -> list[tuple[int, int]]:
-        with self._lock:
-            return [(id, hold.checksum) for id, hold in self._by_id.items() if hold.checksum]
+        return [(id, hold.checksum) for id, hold in self._by_id.items() if hold.checksum]
 
+    @locked
     def finished(self) -> list[int]:
-        with self._lock:
-            return [id for id, hold in self._by_id.items() if hold.has_finished]
+        return [id for id, hold in self._by_id.items() if hold.has_finished]
 
     def end_all(self, failure: Exception) -> None:
-        with self._lock:
-            ids = list(self._by_id)
-        self.end(ids, failure)
+        self.end(self._ids(), failure)
 
     def cancel_all(self, reason: CancelledError) -> None:
         """Even the keys that had failed, so that an equal call runs again. None is held after."""
-        with self._lock:
-            ids = list(self._by_id)
-        self.revive(ids)
+        self.revive(ids := self._ids())
         self.end(ids, reason)
-        with self._lock:
-            for id in ids:
-                self._by_id.pop(id, None)
+        self._drop(ids)
+
+    @locked
+    def _ids(self) -> list[int]:
+        return list(self._by_id)
+
+    @locked
+    def _drop(self, ids: list[int]) -> None:
+        for id in ids:
+            self._by_id.pop(id, None)
 
     def watch(self, hold: Hold, future: object, watcher: Watcher, tells: bool = True) -> None:
         """Calls `watcher` once, when the key has ended. It must be quick, and must not raise.
 
         Unless it `tells` the user's program, the key may be pending again afterwards.
         """
-        with self._lock:
-            hold.is_seen |= tells
-            if hold.status == "pending":
-                if hold.watchers is None:
-                    hold.watchers = []
-                hold.watchers.append((future, watcher))
-                return
-        watcher()
+        if not self._add_watcher(hold, future, watcher, tells):
+            watcher()
 
+    @locked
+    def _add_watcher(self, hold: Hold, future: object, watcher: Watcher, tells: bool) -> bool:
+        hold.is_seen |= tells
+        if hold.status != "pending":
+            return False
+        if hold.watchers is None:
+            hold.watchers = []
+        hold.watchers.append((future, watcher))
+        return True
+
+    @locked
     def unwatch(self, hold: Hold, watcher: Watcher) -> None:
-        with self._lock:
-            if hold.watchers:
-                hold.watchers = [each for each in hold.watchers if each[1] is not watcher]
+        if hold.watchers:
+            hold.watchers = [each for each in hold.watchers if each[1] is not watcher]
 
     def end_watches(self, hold: Hold, future: object) -> None:
         """One future of a key has been released, so it is done though the key may not be."""
-        with self._lock:
-            watchers = hold.watchers or []
-            hold.watchers = [each for each in watchers if each[0] is not future] or None
-        for watched, watcher in watchers:
-            if watched is future:
-                watcher()
+        for watcher in self._take_watchers(hold, future):
+            watcher()
+
+    @locked
+    def _take_watchers(self, hold: Hold, future: object) -> list[Watcher]:
+        watchers = hold.watchers or []
+        hold.watchers = [each for each in watchers if each[0] is not future] or None
+        return [watcher for watched, watcher in watchers if watched is future]

@@ -6,10 +6,9 @@ import itertools
 import math
 import time
 from collections.abc import Iterator
-from concurrent.futures import Future as Reply
 from contextlib import contextmanager
 
-from slackwater.client.replies import new_reply
+from slackwater.client.replies import Reply
 from slackwater.protocol.base import Failure
 
 CALLS_GAP_SECONDS = 2.0
@@ -27,7 +26,7 @@ class JobNumbers:
     def new(self) -> Iterator[tuple[int, Reply[Failure]]]:
         """Gives a new job's number, and a reply that is set if any of its tasks fails."""
         number = next(self._numbers)
-        self._failures[number] = new_reply()
+        self._failures[number] = Reply()
         try:
             yield number, self._failures[number]
         finally:

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import os
 import threading
 from collections.abc import Coroutine
 from concurrent.futures import CancelledError
-from concurrent.futures import Future as Reply
 from itertools import count
 from typing import Any, TypeVar
 from weakref import WeakSet
@@ -16,9 +16,11 @@ from weakref import WeakSet
 import msgspec
 import uvloop
 
+from slackwater.client.asynchronous import outcome, soon
 from slackwater.client.errors import ClusterError, SessionLost, SidecarEnded
 from slackwater.client.outgoing import Outgoing
 from slackwater.client.output import Printer
+from slackwater.client.replies import Reply
 from slackwater.client.session import Session
 from slackwater.client.transfers import Transfers
 from slackwater.config.limits import STALL_SECONDS
@@ -130,11 +132,23 @@ class Link:
 
     def run(self, work: Coroutine[Any, Any, T], timeout: float | None) -> T:
         """Runs a coroutine on the link's thread, for a user's thread."""
-        reply = asyncio.run_coroutine_threadsafe(work, self._loop)
+        reply: Reply[T] = Reply()
+        running: list[asyncio.Task[T]] = []
+
+        def start() -> None:
+            running.append(task := self._loop.create_task(work))
+            task.add_done_callback(functools.partial(_pass_on, reply))
+
+        def cancel() -> None:
+            while running:
+                running.pop().cancel()
+
         try:
+            self._loop.call_soon_threadsafe(start)
             return reply.result(timeout)
         finally:
-            reply.cancel()
+            if not reply.done():
+                soon(self._loop, cancel)
 
     async def call_sidecar(self, pickled: bytes, shared: bool) -> bytes:
         """Sends it again if the connection breaks, for as long as the scheduler is the same."""
@@ -162,7 +176,7 @@ class Link:
 
     async def _instance_for(self, session: Session) -> int:
         """Waits for a scheduler, if there is none just now."""
-        await asyncio.shield(asyncio.wrap_future(session.pose("datasets", {})))
+        await outcome(session.pose("datasets", {}))
         return self.welcome.instance
 
     async def _send_to_sidecar(self, call: SidecarCall) -> bytes | None:
@@ -435,3 +449,10 @@ class Link:
         self._flush()
         if not self._uploading:
             self._full_until = 0.0
+
+
+def _pass_on(reply: Reply[T], task: asyncio.Task[T]) -> None:
+    if (error := CancelledError() if task.cancelled() else task.exception()) is not None:
+        reply.set_exception(error)
+    else:
+        reply.set_result(task.result())

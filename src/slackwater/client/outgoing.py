@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future as Reply
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
 
 from slackwater.client.errors import LimitExceeded
+from slackwater.client.replies import Reply
 from slackwater.config.limits import MAX_FRAME_BYTES, MIB
 from slackwater.protocol.base import Message
 from slackwater.protocol.clients import (

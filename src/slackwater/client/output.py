@@ -13,6 +13,7 @@ import traceback
 import warnings
 from typing import Any
 
+from slackwater.client.replies import Bell, wait_until
 from slackwater.protocol.base import Output
 
 BACKLOG = 10_000  # messages; past this, output that nobody is reading is dropped
@@ -23,7 +24,9 @@ class Printer:
     """Writes on a thread of its own, so that a blocked terminal or pipe can't stall the link."""
 
     def __init__(self) -> None:
-        self._queue: queue.Queue[Output | None] = queue.Queue()
+        self._queue: queue.SimpleQueue[Output | None] = queue.SimpleQueue()
+        self._queued = self._written = 0
+        self._progress = Bell()
         self._thread = threading.Thread(target=self._run, name="slackwater-output", daemon=True)
         self._warned: dict[Any, Any] = {}
         self._shown: dict[int, int] = {}  # the latest number, by worker's process
@@ -35,15 +38,12 @@ class Printer:
         if self._thread.ident is None:
             self._thread.start()
         if self._queue.qsize() < BACKLOG:
+            self._queued += 1
             self._queue.put(output)
 
     def settle(self) -> None:
         """Lets what a task printed appear before its result does."""
-        if self._queue.unfinished_tasks:
-            with self._queue.all_tasks_done:
-                self._queue.all_tasks_done.wait_for(
-                    lambda: not self._queue.unfinished_tasks, SETTLE_SECONDS
-                )
+        wait_until(lambda: self._written == self._queued, [self._progress], SETTLE_SECONDS)
 
     def close(self) -> None:
         if self._thread.is_alive():
@@ -54,8 +54,8 @@ class Printer:
         while (output := self._queue.get()) is not None:
             with contextlib.suppress(Exception):  # the stream is closed, or a log filter is broken
                 self._write(output)
-            self._queue.task_done()
-        self._queue.task_done()
+            self._written += 1
+            self._progress.ring()
 
     def _write(self, output: Output) -> None:
         if output.stream == "warning":

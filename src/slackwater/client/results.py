@@ -2,10 +2,8 @@
 
 from __future__ import annotations
 
-import concurrent.futures
 import time
 from bisect import bisect
-from concurrent.futures import Future as Reply
 from itertools import accumulate
 from math import inf
 from typing import Any
@@ -14,6 +12,7 @@ from slackwater.client import lenders
 from slackwater.client.defaults import fetched_through
 from slackwater.client.errors import ClusterError, as_exception
 from slackwater.client.link import Link
+from slackwater.client.replies import Reply, wait_for_either
 from slackwater.client.session import Session
 from slackwater.client.transfers import Fetched
 from slackwater.protocol.base import Failure, basis_of
@@ -118,8 +117,7 @@ def _locate(
     request, reply = session.collect(ids, in_hand)
     try:
         if job_failed is not None:
-            either: list[Reply[Any]] = [reply, job_failed]
-            concurrent.futures.wait(either, deadline.left(), concurrent.futures.FIRST_COMPLETED)
+            wait_for_either(reply, job_failed, deadline.left())
             if job_failed.done() and not reply.done():
                 return Collected(request, [], failure=job_failed.result())
         return reply.result(deadline.left())

@@ -17,7 +17,6 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import CancelledError
-from concurrent.futures import Future as Reply
 from contextlib import suppress
 from itertools import islice
 from typing import Any, ClassVar
@@ -28,7 +27,7 @@ from slackwater.client.job_numbers import JobNumbers
 from slackwater.client.outgoing import UNNUMBERED, Outgoing, Uploads, pieces, size_of
 from slackwater.client.refusals import Refusals
 from slackwater.client.repeats import Repeats
-from slackwater.client.replies import Condition, new_reply
+from slackwater.client.replies import Bell, Reply, locked, wait_until
 from slackwater.config.limits import KIB, MIB
 from slackwater.protocol.base import COUNTER_BITS, SESSION_BITS, Failure, Message, Ping
 from slackwater.protocol.clients import (
@@ -89,8 +88,8 @@ class Session:
         self._wake, self._pid = wake, os.getpid()
         self._posted: deque[Outgoing | Hold] = deque()
         self.lingering: deque[Hold] = deque()  # dropped, and not yet posted
-        self._numbering = threading.Lock()
-        self._room = Condition()
+        self._lock = threading.Lock()
+        self._room = Bell()
         self._unacknowledged_bytes = 0
         self._stall = ""  # why the scheduler can acknowledge nothing, while it can't
         self._numbers = itertools.count(1)
@@ -108,12 +107,12 @@ class Session:
         if self.error is not None:
             raise as_exception(self.error)
 
+    @locked
     def reserve(self, count: int) -> int:
-        with self._numbering:
-            first = self.next_id
-            if first + count > self.last_id:
-                raise LimitExceeded(f"one client can number {1 << COUNTER_BITS:,} tasks in all")
-            self.next_id += count
+        first = self.next_id
+        if first + count > self.last_id:
+            raise LimitExceeded(f"one client can number {1 << COUNTER_BITS:,} tasks in all")
+        self.next_id += count
         return first
 
     def send(
@@ -128,16 +127,26 @@ class Session:
         `copied` counts the bytes of its uploads that nothing else keeps alive.
         """
         size = size_of(change) + copied
-        with self._room:
-            while self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
-                if self._stall:
-                    raise ClusterFull(self._stall)
-                self._room.wait()
-            self._unacknowledged_bytes += size
+        wait_until(lambda: self._take_room(size), [self._room], None)
         self._post(Outgoing(change, size, reply, uploads))
 
+    @locked
+    def _take_room(self, size: int) -> bool:
+        if self._unacknowledged_bytes > WINDOW_BYTES and self.error is None:
+            if self._stall:
+                raise ClusterFull(self._stall)
+            return False
+        self._unacknowledged_bytes += size
+        return True
+
+    @locked
+    def _give_room(self, size: int, stall: str = "") -> None:
+        self._unacknowledged_bytes -= size
+        self._stall = stall
+        self._room.ring()
+
     def commit(self, change: Change, uploads: Uploads = ()) -> None:
-        reply: Reply[None] = new_reply()
+        reply: Reply[None] = Reply()
         self.send(change, uploads, reply)
         reply.result()
 
@@ -169,7 +178,7 @@ class Session:
 
     def pose(self, verb: str, arguments: dict[str, Any]) -> Reply[Any]:
         question = Ask(next(self._numbers), verb, arguments)
-        reply: Reply[Any] = new_reply()
+        reply: Reply[Any] = Reply()
         self._post(Outgoing(question, size_of(question), reply))
         return reply
 
@@ -187,7 +196,7 @@ class Session:
         request = Coordinate(next(self._numbers), step, seconds)
         note(receipt := receipt_number(self.number, request.request))
         self.unsettled.add(receipt)
-        reply: Reply[Any] = new_reply()
+        reply: Reply[Any] = Reply()
         deadline = None if seconds is None else time.monotonic() + seconds
         self._post(Outgoing(request, size_of(request), reply, deadline=deadline))
         return request.request, reply
@@ -199,7 +208,7 @@ class Session:
 
     def collect(self, ids: list[int], fetched: int) -> tuple[int, Reply[Collected]]:
         request = Collect(next(self._numbers), ids, fetched)
-        reply: Reply[Collected] = new_reply()
+        reply: Reply[Collected] = Reply()
         self._post(Outgoing(request, size_of(request), reply))
         return request.request, reply
 
@@ -336,9 +345,8 @@ class Session:
 
     def end(self, error: Exception) -> None:
         """Fails every future, and everything that is waiting or will be posted."""
-        with self._room:
-            self.error = error
-            self._room.notify_all()
+        self.error = error
+        self._room.ring()
         self._admit()
         for item in [*self._unacknowledged, *self._requests.values()]:
             if item.reply is not None:
@@ -400,10 +408,7 @@ class Session:
             size += item.size
             if item.reply is not None:
                 item.reply.set_result(None)
-        with self._room:
-            self._unacknowledged_bytes -= size
-            self._stall = ""
-            self._room.notify_all()
+        self._give_room(size)
 
     def _on_refused(self, refusal: Refused) -> None:
         if refusal.seq > self._acknowledged:
@@ -439,9 +444,7 @@ class Session:
             if item is not None and item.reply is not None:
                 item.reply.set_exception(ClusterFull(text))
                 item.reply = None
-        with self._room:
-            self._stall = text
-            self._room.notify_all()
+        self._give_room(0, stall=text)
 
     def _on_collected(self, message: Collected) -> None:
         item = self._requests.get(message.request)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import CancelledError
@@ -16,7 +17,7 @@ from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import in_thread, in_turn
 from slackwater.client.futures import Future, futures_of, once_ended
 from slackwater.client.outgoing import UNNUMBERED, pieces
-from slackwater.client.replies import Condition
+from slackwater.client.replies import Bell, locked, wait_until
 from slackwater.client.results import Deadline, collect
 from slackwater.client.session import Session
 from slackwater.config.limits import MIB
@@ -81,7 +82,7 @@ class as_completed:
         self.with_results = with_results
         self.raise_errors = raise_errors
         self._deadline = Deadline(seconds(timeout))
-        self._changed = Condition()
+        self._lock, self._changed = threading.RLock(), Bell()
         self._ready: deque[Future[Any]] = deque()
         self._pending = 0
         self._fetched: dict[int, Any] = {}  # results that came along with an earlier one
@@ -94,28 +95,30 @@ class as_completed:
         for future in futures:
             if not isinstance(future, Future):
                 raise TypeError(f"as_completed takes futures, not {future!r}")
-            with self._changed:
-                self._pending += 1
-                ready = self._ready
-            future.watch(partial(self._ended, ready, future), tells=False)
+            future.watch(partial(self._ended, self._expect(), future), tells=False)
+
+    @locked
+    def _expect(self) -> deque[Future[Any]]:
+        self._pending += 1
+        return self._ready
 
     def is_empty(self) -> bool:
         return not self.count()
 
+    @locked
     def has_ready(self) -> bool:
-        with self._changed:
-            return self._has_next()
+        return self._has_next()
 
+    @locked
     def count(self) -> int:
         """How many futures are still to be yielded."""
-        with self._changed:
-            return self._pending + len(self._ready)
+        return self._pending + len(self._ready)
 
+    @locked
     def clear(self) -> None:
-        with self._changed:
-            self._ready, self._pending = deque(), 0
-            self._fetched.clear()
-            self._changed.notify_all()
+        self._ready, self._pending = deque(), 0
+        self._fetched.clear()
+        self._changed.ring()
 
     def __iter__(self) -> Self:
         return self
@@ -158,21 +161,23 @@ class as_completed:
     def __repr__(self) -> str:
         return f"<as_completed: waiting={self._pending} done={len(self._ready)}>"
 
+    @locked
     def _ended(self, ready: deque[Future[Any]], future: Future[Any]) -> None:
-        with self._changed:
-            if ready is self._ready:  # or else it has been cleared since
-                ready.append(future)
-                self._pending -= 1
-                self._changed.notify_all()
+        if ready is self._ready:  # or else it has been cleared since
+            ready.append(future)
+            self._pending -= 1
+            self._changed.ring()
 
     def _await_ready(self) -> bool:
         """False if there is nothing left to wait for."""
-        with seceded(not self._ready and self._pending > 0), self._changed:
-            if not self._changed.wait_for(
-                lambda: self._ready or not self._pending, self._deadline.left()
-            ):
+        with seceded(not self._is_settled()):
+            if not wait_until(self._is_settled, [self._changed], self._deadline.left()):
                 raise TimeoutError(f"the futures were not done after {self._deadline.seconds} s")
-            return bool(self._ready)
+        return not self.is_empty()
+
+    @locked
+    def _is_settled(self) -> bool:
+        return bool(self._ready) or not self._pending
 
     def _has_next(self) -> bool:
         """One that is pending again, having been lost unseen or retried, is waited for again."""
@@ -182,12 +187,16 @@ class as_completed:
 
     def _take(self, block: bool, most: int | None = None) -> list[Future[Any]]:
         while True:
-            with self._changed:
-                taken: list[Future[Any]] = []
-                while len(taken) != most and self._has_next():
-                    taken.append(self._ready.popleft())
+            taken = self._take_ready(most)
             if taken or not (block and self._await_ready()):
                 return taken
+
+    @locked
+    def _take_ready(self, most: int | None) -> list[Future[Any]]:
+        taken: list[Future[Any]] = []
+        while len(taken) != most and self._has_next():
+            taken.append(self._ready.popleft())
+        return taken
 
     def _present_all(self, futures: list[Future[Any]]) -> list[Any]:
         """A batch ends before a future that raises. Those after it are still to come."""
@@ -202,15 +211,18 @@ class as_completed:
                 raise
         return batch
 
+    @locked
     def _put_back(self, ready: deque[Future[Any]], futures: list[Future[Any]]) -> None:
-        with self._changed:
-            ready.extendleft(reversed(futures))
-            self._changed.notify_all()
+        ready.extendleft(reversed(futures))
+        self._changed.ring()
+
+    @locked
+    def _first_of(self, following: deque[Future[Any]]) -> list[Future[Any]]:
+        return list(islice(following, AHEAD_RESULTS))
 
     def _fetch_ahead(self, first: Future[Any], following: deque[Future[Any]]) -> None:
         """Each result alone would cost a round trip."""
-        with self._changed:
-            futures = [first, *islice(following, AHEAD_RESULTS)]
+        futures = [first, *self._first_of(following)]
         ids = {f.id: f for f in futures if f.session is first.session and f.status == "finished"}
         if len(ids) > 1:
             with suppress(Exception):  # whichever one fails says so in its turn

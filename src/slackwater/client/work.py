@@ -6,7 +6,6 @@ import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError
-from concurrent.futures import Future as Reply
 from contextlib import contextmanager, suppress
 from copy import copy
 from functools import cache, partial
@@ -25,7 +24,7 @@ from slackwater.client.errors import as_exception
 from slackwater.client.futures import Future
 from slackwater.client.holds import Lease
 from slackwater.client.outgoing import UNNUMBERED, pieces
-from slackwater.client.replies import new_reply
+from slackwater.client.replies import Reply
 from slackwater.client.results import collect
 from slackwater.client.session import Session
 from slackwater.client.spans import checked_name, span_name
@@ -139,7 +138,7 @@ class Job:
         size = sum([value.size for _, value in batch.uploads])
         if size > self.may_copy:
             self._await_uploads(UPLOAD_WINDOW_BYTES)
-            self._uploading.append((new_reply(), size))
+            self._uploading.append((Reply(), size))
             session.send(submit, batch.uploads, self._uploading[-1][0])
         else:
             self.may_copy -= size
@@ -246,6 +245,7 @@ def _submit_in(
             share = job.share if len(calls) == 1 and job.name != SET_UP else None
             batches = compile_calls(function, new, session.reserve, options, share) if new else ()
             made = job.want(batches, client)
+        session.holds.end_naming(distinct)  # here too, as Ctrl-C may skip the one below
     finally:
         session.holds.end_naming(distinct)
     if len(made) == len(calls):

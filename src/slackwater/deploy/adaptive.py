@@ -6,7 +6,6 @@ import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Collection
-from concurrent.futures import Future as Reply
 from math import inf
 from typing import Any, Protocol
 
@@ -68,7 +67,7 @@ class Adaptive:
         self.minimum, self.maximum, self.interval = minimum, maximum, interval
         self._client, self._launcher = client, launcher
         self._targets: deque[int] = deque(maxlen=wait_count)
-        self._retirement: Reply[Any] | None = None  # which may last as long as a task
+        self._retirement: Any = None  # its reply, which may last as long as a task
         self._environments: set[str] = set()  # of its own workers, once some have joined
         self._stopped = threading.Event()
         threading.Thread(target=self._run, name="slackwater-adaptive", daemon=True).start()
