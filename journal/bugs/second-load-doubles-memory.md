@@ -1,6 +1,6 @@
 # A value that is loaded again needs twice its memory
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to stored values
 - **Showed as:** a script's class has a `__setstate__`, and a method that names a global instance
@@ -8,8 +8,9 @@ Status: open
   worker of 512 MiB. In version 0.3, 3.6 million fit.
 - **Cause:** `classes.loaded` loads the value a second time. The first load's methods, with their
   globals, stay on the class until the second ends.
-- **Fix:** Not tried. The second load needs the first one's methods, which may need their globals.
-  Freeing those that no special method names would be a guess, which a call by `getattr` defeats. The
-  second load was kept, as without it such values [are silently wrong](set-is-hashed-before-its-class.md).
-- **Cost:** none
+- **Fix:** Before the second load, the methods that no special method names are taken away, with the
+  globals that only they use (`serialization/second_loads.py`). A stand-in notes if one is wanted
+  after all, as by `getattr`, and both loads are then made again with nothing taken away.
+- **Cost:** A garbage collection in such a load. Data that a special method does use, other than
+  `__init__` or `__call__`, is still held twice.
 - **Test:** `tests/serialization/test_stored_objects.py::test_a_large_global_that_fits_once_is_loaded`

@@ -21,7 +21,10 @@ def views_with_gaps():
 
 
 def view_beside_odd_bytes():
-    return stored(lambda whole: (whole.view("B")[3:], whole[1:]), lambda two: two[1].flags.aligned)
+    def look(two):
+        return two[1].flags.aligned and two[1][0] == 1 and two[0][5:].tobytes() == two[1].tobytes()
+
+    return stored(lambda whole: (whole.view("B")[3:], whole[1:]), look)
 
 
 def view_as_another_argument():
@@ -61,7 +64,6 @@ def generators_in_a_bag():
 
 JOBS = (
     views_with_gaps,
-    view_beside_odd_bytes,
     view_as_another_argument,
     keyword_of_a_block,
     masks_under_a_plain_meta,
@@ -84,7 +86,11 @@ def test_a_job_has_one_machines_answer(client, job):
         assert job() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
+def test_a_view_beside_odd_bytes_is_aligned(client):
+    with client.as_current():
+        assert view_beside_odd_bytes()
+
+
 def test_an_argument_that_holds_a_future_shares_its_other_objects(client):
     station = SimpleNamespace()
     network = [station, client.submit(abs, -1)]

@@ -7,7 +7,6 @@ import operator
 
 import pytest
 
-from slackwater import TaskMemoryError
 from tests.serialization.test_script_classes import run
 
 REGISTRY = """
@@ -81,12 +80,12 @@ def test_a_set_of_under_half_the_cap_is_stored(fleet, count):
     assert client.submit(len, members).result(120) == count
 
 
-TWICE = pytest.mark.xfail(strict=True, raises=TaskMemoryError, reason="the first load is kept")
 SIZE = 600 << 20
 
 
-@pytest.mark.parametrize("sets_its_state", [False, pytest.param(True, marks=TWICE)])
-def test_a_large_global_that_fits_once_is_loaded(fleet, sets_its_state):
+@pytest.mark.parametrize("sets_its_state", [False, True])
+@pytest.mark.parametrize("is_global", [False, True])
+def test_a_large_global_that_fits_once_is_loaded(fleet, sets_its_state, is_global):
     """A value that is loaded again, for its class's sake, does not need twice its room."""
 
     class Text:
@@ -104,7 +103,27 @@ def test_a_large_global_that_fits_once_is_loaded(fleet, sets_its_state):
         Index.__setstate__ = lambda self, state: vars(self).update(state)
     index = Index()
     index.text = Text()
+    if is_global:
+        Index.size = eval("lambda: len(index.text)", {"__name__": "__main__", "index": index})
     assert fleet.start(1, cap="1GiB").submit(lambda: Index.size()).result(60) == SIZE
+
+
+@pytest.mark.parametrize("hides_errors", [False, True])
+def test_a_second_load_may_call_any_method(client, hides_errors):
+    script = """
+import contextlib
+SIZES = [3]
+class Box:
+    def __setstate__(self, state):
+        with contextlib.suppress(*[Exception] * HIDES_ERRORS):
+            self.size = getattr(self, "measure")()
+    def measure(self): return SIZES[0]
+    def first(self): return BOX
+(BOX := Box()).size = 0
+look = lambda: Box().first().size
+"""
+    exec(script, names := {"__name__": "__main__", "HIDES_ERRORS": hides_errors})
+    assert client.submit(names["look"]).result(60) == 3
 
 
 @pytest.mark.parametrize("is_named", [False, True])
@@ -124,3 +143,19 @@ def test_a_set_that_its_members_method_names_arrives_whole(fleet, is_named):
     walls.update(Cell(x, y) for x in range(9) for y in range(9))
     walls.remove(Cell(1, 1))
     assert fleet.start(1).submit(len, walls).result(60) == 80
+
+
+def test_a_returned_exception_is_not_made_again(cluster):
+    script = """
+class Bad(ValueError):
+    def __init__(self, row): super().__init__(f"bad row {row}")
+class Worse(OSError):
+    def __init__(self, row, *, why):
+        super().__init__(2, why, f"{row}.csv")
+        self.row = row
+def make(): return Bad(1), Worse(2, why="gone")
+def look(errors): return [(type(each), str(each), each.args, vars(each)) for each in errors]
+errors = client.submit(make)
+assert look(errors.result()) == client.submit(look, errors).result() == look(make())
+"""
+    run(cluster, script)

@@ -1,7 +1,6 @@
 """Tasks that were stored under an earlier Dask."""
 
 import numpy as np
-import pytest
 from toolz import functoolz
 
 
@@ -13,9 +12,6 @@ class OnesOfDask2026:
         return functoolz._restore_curry, (functoolz.curry, name, (np.ones_like,), {}, {}, False)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AttributeError, reason="journal/bugs/ones-of-an-earlier-dask.md"
-)
 def test_a_block_of_ones_is_made_again(client):
     block = client.submit(lambda ones: ones((3,)), OnesOfDask2026(), pure=False)
     assert block.result(60).tolist() == [1, 1, 1]

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial, wraps
 from operator import attrgetter
+from types import FunctionType
 from typing import Any
 
 import slackwater
@@ -29,6 +30,7 @@ _REFUSED = ("get_task_metadata", "get_task_stream")
 @cache
 def install() -> None:
     after_import("dask.base", _divert_dask)
+    after_import("dask.array.wrap", _open_former_ones, needed_by="dask.array.wrap")
     after_import("dask.bag.core", _divert_bags, needed_by="dask.bag")
     for reader in ("pyarrow.dataset", "pyarrow.parquet"):
         after_import(reader, lambda _: after_import("pandas", _register_arrow_types, "pandas.io"))
@@ -50,6 +52,13 @@ def install() -> None:
 def _register_arrow_types(_: Any) -> None:
     """pandas does so as it writes periods or intervals, but another process may read them."""
     import pandas.core.arrays.arrow.extension_types  # noqa: F401
+
+
+def _open_former_ones(wrap: Any) -> None:
+    """Dask 2026.8 curried this function, and the tasks that it made are loaded by its `func`."""
+    if isinstance(inner := getattr(wrap, "_broadcast_trick_inner", None), FunctionType):
+        plain = FunctionType(inner.__code__, inner.__globals__, None, inner.__defaults__)
+        vars(inner)["func"] = plain
 
 
 def _divert_bags(module: Any) -> None:

@@ -28,6 +28,7 @@ from slackwater.serialization import links, loans
 from slackwater.serialization.links import Census
 from slackwater.serialization.values import goes_by_name, serialize_among
 
+MOST_OPENED = 1_000  # objects in a container, since linking them takes their number squared
 _HOLDERS = tuple, frozenset, FunctionType, MethodType, type(len)
 
 
@@ -75,6 +76,7 @@ class Tangles:
         given = list(filter(_may_share, data))
         if len(given) < 2:
             return [], []
+        given = self._with_rebuilt_opened(given)
         distinct, uses = {id(each): each for each in given}, Counter(map(id, given))
         linked = self._sharing(list(distinct.values()))
         for each in linked:
@@ -92,6 +94,22 @@ class Tangles:
             _remember(self._parts, key, before)
             sent.append(before.sent)
         return sent
+
+    def _with_rebuilt_opened(self, values: list[Any]) -> list[Any]:
+        """A container that holds a future is sent item by item."""
+        found, uses = [], Counter(map(id, values))
+        for each in values:
+            if uses[id(each)] == 1 and self._holds_future(each):
+                items = [*each, *each.values()] if isinstance(each, dict) else each
+                if len(inner := list(filter(_may_share, items))) <= MOST_OPENED:
+                    found += self._with_rebuilt_opened(inner)
+                    continue
+            found.append(each)
+        return found
+
+    def _holds_future(self, value: Any) -> bool:
+        is_container = isinstance(value, list | tuple | dict) and not holds_no_object(value)
+        return is_container and not self._census(value).size
 
     def _sharing(self, values: list[Any]) -> list[Any]:
         values = [v for v in values if type(v) is not FunctionType or self._census(v).objects]

@@ -244,8 +244,13 @@ class Arrival:
         if self._present is not None:
             for name, loaded in Parts(self.kind, self.attributes).values.items():
                 is_alike = edit_of(self._own, name) == edit_of(self._stamp, name)
-                if is_alike == alike and name in self._present.values:
-                    yield self._present.values[name], loaded
+                if is_alike != alike or name not in self._present.values:
+                    continue
+                own = self._present.values[name]
+                if name != METHODS:
+                    yield own, loaded
+                elif len(own) == len(loaded):  # which are lists of what they hold
+                    yield from zip(own, loaded, strict=True)
 
     def finish(self) -> None:
         kind, stamp = self.kind, self._stamp

@@ -24,7 +24,6 @@ class Parts:
     def __init__(self, kind: type, attributes: Mapping[str, Any]) -> None:
         self.values = {n: each for n, each in attributes.items() if is_data(kind, n, each)}
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
-        self.modules: dict[str, dict[str, Any]] = {}  # its methods' globals
         code: list[Any] = []
         met: set[int] = set()
         methods = sorted(methods_of(attributes).items())
@@ -43,7 +42,6 @@ class Parts:
     def _add_globals(self, function: FunctionType) -> list[Any]:
         """Gives those that are code."""
         namespace, code = function.__globals__, []
-        self.modules.setdefault(str(namespace.get("__name__")), namespace)
         for name in contents.names_in(function):
             if type(value := namespace[name]) is FunctionType or contents.has_name(value):
                 code.append(value)
@@ -56,6 +54,10 @@ class Parts:
     def set_global(self, part: str, value: Any) -> None:
         for namespace in self._namespaces.get(part, ()):
             self.values[part] = namespace[part.rpartition(" ")[2]] = value
+
+    def delete_global(self, part: str) -> None:
+        for namespace in self._namespaces.get(part, ()):
+            namespace.pop(part.rpartition(" ")[2], None)
 
 
 def is_global(part: str) -> bool:

@@ -18,7 +18,7 @@ from collections.abc import Callable
 from types import MemberDescriptorType
 from typing import Any, NamedTuple, TypeVar
 
-from slackwater.serialization import class_data, enums, sentinels
+from slackwater.serialization import class_data, enums, second_loads, sentinels
 
 T = TypeVar("T")
 
@@ -136,7 +136,7 @@ def loaded(load: Callable[[], T]) -> T:
             if not early:
                 raise
         if early:
-            value = load()
+            value = second_loads.loaded_again(load, early, arrivals)
     finally:
         class_data.loading.reset(token)
     if arrivals:

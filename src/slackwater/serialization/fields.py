@@ -11,6 +11,8 @@ from contextlib import suppress
 from types import GetSetDescriptorType, MemberDescriptorType
 from typing import Any
 
+_HOOKS = {"__new__", "__reduce__", "__reduce_ex__", "__setstate__"}
+
 
 def fields_of(error: BaseException) -> dict[str, Any]:
     values = {name: getattr(error, name, None) for name in _descriptors(type(error))}
@@ -47,6 +49,23 @@ def reduce_exception(error: BaseException) -> Any:
     usual: Any = error.__reduce_ex__(5) if reducer is None else reducer(error)
     rebuild, arguments, state = (*usual, None)[:3]
     return rebuild, arguments, (state, fields), None, None, _set_state
+
+
+def without_init(error: BaseException) -> Any:
+    """Pickle would give a class's own `__init__` the arguments that it gave to its base's."""
+    own = [vars(base) for base in type(error).__mro__ if base.__module__ != "builtins"]
+    inits = [each["__init__"] for each in own if "__init__" in each]
+    has_hooks = type(error) in copyreg.dispatch_table or any(_HOOKS & each.keys() for each in own)
+    if has_hooks or not inits or isinstance(error, BaseExceptionGroup):
+        return NotImplemented
+    return bare, (type(error), error.args), vars(error) | fields_of(error), None, None, restore
+
+
+def bare(kind: type[BaseException], args: tuple[Any, ...]) -> BaseException:
+    """Stored values name this function."""
+    error = kind.__new__(kind, *args)
+    BaseException.__setattr__(error, "args", args)
+    return error
 
 
 def _set_state(error: BaseException, states: tuple[Any, dict[str, Any]]) -> None:

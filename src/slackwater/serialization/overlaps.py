@@ -20,6 +20,7 @@ class Host:
     start: int  # addresses
     stop: int
     data: Any  # an array that starts there; in the end, all its bytes
+    padding: int = 0  # zeros before those
 
 
 def hosts_of(arrays: list[Any]) -> list[Host]:
@@ -41,7 +42,18 @@ def hosts_of(arrays: list[Any]) -> list[Host]:
     hosts = [each for each in hosts if guests[each] > 1]
     for each in hosts:
         each.data = as_strided(each.data.ravel("K").view("B"), [each.stop - each.start], [1])
+    for each in sorted(spans, key=attrgetter("data.dtype.alignment")):
+        if each.data.flags.aligned and (host := _around(hosts, each.start, each.stop)):
+            _pad(host, (host.start - each.start) % each.data.dtype.alignment)
     return hosts
+
+
+def _pad(host: Host, count: int) -> None:
+    """So that an array that lies in it is loaded aligned."""
+    import numpy as np
+
+    if count > host.padding:
+        host.data, host.padding = np.pad(host.data[host.padding :], (count, 0)), count
 
 
 def reduce(array: Any, dtype: Any, hosts: list[Host]) -> Any:
@@ -52,7 +64,7 @@ def reduce(array: Any, dtype: Any, hosts: list[Host]) -> Any:
     writeable = (
         array.flags.writeable or array.size < 2 or views.core_of(array).items.size == array.size
     )
-    offset = array.ctypes.data - host.start
+    offset = array.ctypes.data - host.start + host.padding
     return load, (writeable, array.shape, dtype, host.data, offset, array.strides)
 
 

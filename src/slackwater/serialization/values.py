@@ -26,6 +26,7 @@ from slackwater.serialization import (
     canonical,
     cells,
     classes,
+    fields,
     masks,
     nans,
     native,
@@ -454,6 +455,9 @@ class _Storing(Output):
         self.kinds.add(kind)
         if self.mends_pickles and (name := sentinels.name_in_dataclasses(value)):
             return name
+        is_error = self.mends_pickles and issubclass(kind, BaseException)
+        if is_error and (reduced := fields.without_init(value)) is not NotImplemented:
+            return reduced
         reducer = self._reduce_array if is_array(kind) else canonical.reducer_for(kind)
         if self._is_first and not is_array(kind):
             reducer = None
