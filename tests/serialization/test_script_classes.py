@@ -524,8 +524,9 @@ assert {each.id for each in client.gather(client.map(Node, range(8)))} == {0}
 Node.ids = itertools.count()
 with distributed.Client(n_workers=2, host="127.0.0.1", dashboard_address=None) as other:
     other.gather(other.map(note, range(4)))
-    futures = [other.submit(Node, at, workers=[each]) for at, each in enumerate(other.nthreads())]
-    assert [each.id for each in other.gather(futures)] == [0, 0]
+    # Not instances: its client loads a result's type at some moment, which moves its own counter.
+    futures = [other.submit(lambda at: Node(at).id, e, workers=[e]) for e in other.nthreads()]
+    assert other.gather(futures) == [0, 0]
 assert Log.rows == []
 """
     pytest.importorskip("distributed")
