@@ -1,19 +1,23 @@
-# A task that has written a line can fail for memory, though it fits its worker alone
+# Tasks that have written a line can fail for memory, though each fits its worker alone
 
 Status: open
 
 - **Found by:** an independent test of the fixes to what is on record
 - **Showed as:** On a worker of 512 MiB, each task appends a line to a log and then takes memory. In the last release all of them finished, and some wrote their line twice.
 
-  | Tasks | Now |
-  |---|---|
-  | One of 300 MiB, after an earlier task cached 220 MiB in its process | `TaskMemoryError` |
-  | Eight of 180 or 270 MiB, in four slots | One usually fails, with `ClusterFull` |
-  | Eight of 60 MiB, which each wait for a child of 150 MiB | Two to four fail |
-
-  A file in a `TemporaryDirectory` that is still there counts as the line does. So does `platform.processor()`, which starts a program.
+  | Tasks | Failed with | Now |
+  |---|---|---|
+  | One of 300 MiB, after an earlier task cached 220 MiB in its process | `TaskMemoryError` | Fixed |
+  | Several that each leave a program of 60 MiB running, on 256 MiB | The same, now and then | Fixed |
+  | Eight of 180 or 270 MiB, in four slots | `ClusterFull` | Fails in 1 of 20 runs, or if the first rests for over 6 s before it grows |
+  | Eight of 60 MiB, which each wait for a child of 150 MiB | The same | Open |
 - **Cause:** Memory that others hold is freed by starting a task again, and [a task with side effects no longer may](growing-task-repeats-side-effects.md). Its need is not known until after the effect.
-- **Fix:** None yet. That change stays, since it fails aloud and a repeated effect can't be undone. A group whose tasks have had effects could start only beside its known need, and in a clean process. That would not save its first tasks.
+- **Fix:** Partly done.
+  - The first task of a kind gets a new process, if earlier tasks have left over a quarter of the memory in its own.
+  - It is lent half as much unasked.
+  - Of tasks with effects, the largest goes first, and each leaves room for all that larger ones may yet take (`core/worker/acting.py`). That is learnt from the first to finish, leaks included.
+
+  What is left are tasks that already hold their memory when another's need becomes known. No order of granting helps those: their pages would have to go to disk, and [the attempt at that](growing-task-repeats-side-effects.md) gave wrong answers. They fail with an error that names the cause.
+- **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often.
 - **Way round:** `retries` or `repeatable` if the effect may be repeated, and `resources` if not. Keep temporary files in `local_directory`.
-- **Test:** `tests/cluster/test_effects_and_memory.py`, for the first row
-- **Also shown by:** `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker[leak_a_process]`, now and then
+- **Test:** `tests/cluster/test_effects_and_memory.py`. For the parts that are done, also `tests/core/test_unfinished_effects.py` and `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker`

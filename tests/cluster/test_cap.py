@@ -88,15 +88,7 @@ def test_a_task_that_crashes_fails_after_a_few_tries(full, call, how):
         full.on("0", *call, key="crasher").result()
 
 
-LEAKED_PROCESS = pytest.param(
-    chores.leak_a_process,
-    marks=pytest.mark.xfail(
-        raises=TaskMemoryError, reason="journal/bugs/task-that-has-written-fails-though-it-fits.md"
-    ),
-)
-
-
-@pytest.mark.parametrize("leak", [chores.leak, chores.leak_shared_memory, LEAKED_PROCESS])
+@pytest.mark.parametrize("leak", [chores.leak, chores.leak_shared_memory, chores.leak_a_process])
 def test_leaks_do_not_strand_the_worker(full, leak):
     for _ in range(5):
         assert full.on("0", leak, 60).result() == 60

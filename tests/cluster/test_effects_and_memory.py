@@ -5,18 +5,18 @@ import builtins
 import dask
 import pytest
 
-from slackwater import TaskMemoryError
+from slackwater import ClusterFull, Event, TaskMemoryError, worker_client
 from tests.cluster.rig import MIB, Rig
 
 OPEN = pytest.mark.xfail(
     strict=True,
-    raises=TaskMemoryError,
+    raises=(ClusterFull, TaskMemoryError),
     reason="journal/bugs/task-that-has-written-fails-though-it-fits.md",
 )
 
 
 @pytest.mark.filterwarnings("ignore:a task was stopped")
-@pytest.mark.parametrize("repeatable", [True, pytest.param(False, marks=OPEN)])
+@pytest.mark.parametrize("repeatable", [True, False])
 def test_a_task_that_logs_fits_whatever_earlier_tasks_have_left(tmp_path, repeatable):
     def fill_a_cache():
         builtins.cache = b"x" * (110 * MIB)
@@ -28,3 +28,17 @@ def test_a_task_that_logs_fits_whatever_earlier_tasks_have_left(tmp_path, repeat
     with Rig(1, slots=1) as rig, dask.annotate(repeatable=repeatable):
         rig.client.submit(fill_a_cache).result(120)
         assert rig.client.submit(log_and_grow).result(120) == 140 * MIB
+
+
+@OPEN
+def test_children_fit_beside_parents_that_have_logged(tmp_path):
+    def parent(own, other):
+        (tmp_path / own).write_text("begun")
+        rows = b"x" * (40 * MIB)
+        with worker_client() as client:
+            Event(own).set()
+            Event(other).wait()
+            return client.submit(lambda size: len(b"x" * size), 3 * len(rows), pure=False).result()
+
+    with Rig(1, slots=2) as rig:
+        assert rig.client.gather(rig.client.map(parent, "ab", "ba")) == [120 * MIB] * 2

@@ -7,10 +7,11 @@ from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.core.worker import events
 from slackwater.protocol.base import Cause, Failure, Output
 from slackwater.protocol.clients import Failed
-from slackwater.protocol.memory import NeedMemory
+from slackwater.protocol.memory import Holding, NeedMemory
+from slackwater.protocol.slots import Result
 from slackwater.protocol.tasks import Erred, Run
 from tests.core.desk import Desk
-from tests.core.test_admission import Busy
+from tests.core.test_admission import CHECKSUM, FRESH, Busy
 
 
 def acts_and_grows(node, slot, size):
@@ -19,12 +20,34 @@ def acts_and_grows(node, slot, size):
     return node.has(slot, size)
 
 
-def test_only_the_older_of_two_grows_far():
+@pytest.mark.parametrize(("first", "second"), [(0, 1), (1, 0)])
+def test_of_two_only_the_first_to_grow_goes_far(first, second):
     node = Busy(slots=2)
     node.run(1), node.run(2)
-    assert acts_and_grows(node, 0, 300) and not acts_and_grows(node, 1, 300)
-    node.finishes(0)
-    assert acts_and_grows(node, 1, 300)
+    assert acts_and_grows(node, first, 300) and not acts_and_grows(node, second, 300)
+    node.finishes(first)
+    assert acts_and_grows(node, second, 300)
+
+
+def test_room_is_left_for_the_first_of_a_kind_that_rests_between_two_steps():
+    node = Busy(slots=2)
+    node.run(1), node.run(2)
+    assert acts_and_grows(node, 0, 300)
+    node.now += 2
+    assert not acts_and_grows(node, 1, 300)
+    assert acts_and_grows(node, 0, 700)
+
+
+def test_tasks_that_were_sent_together_learn_from_the_first_to_finish():
+    node = Busy(slots=2)
+    node.run(1), node.run(2), node.run(3)
+    assert acts_and_grows(node, 0, 600)
+    done = Result(1, CHECKSUM, 0.1, b"x", had_effect=True)
+    node.says(0, Holding(FRESH * MIB, 600 * MIB), done)
+    assert node.machine.slots.at(0).expected >= 600 * MIB
+    assert acts_and_grows(node, 0, 400)
+    node.now += 60
+    assert not acts_and_grows(node, 1, 399)
 
 
 @pytest.mark.parametrize("may_start_again", [False, True])

@@ -199,15 +199,6 @@ class Admission:
         self.blocked = waiting
         return not waiting and self._start(task, slot, may_reclaim=True)
 
-    def _needed_to_finish(self, task: Task) -> int:
-        """One that will have an effect can't move later. So with no disk to spill to, it starts
-        only beside all that it and its like may still take."""
-        acting, disk = self._tasks.acting, self._store.disk
-        if not (needed := acting.get(task.run.group, 0)):
-            return 0
-        needed += sum(acting.get(each.task.run.group, 0) for each in self._slots.all if each.task)
-        return needed + needed // 8 if disk.error or disk.room < needed else 0
-
     def _start(self, task: Task, slot: Process, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, task.run
         expected = task.expected_growth()
@@ -220,7 +211,7 @@ class Admission:
             least = max(least, ledger.usable * 15 // 16 - ledger.heap - inputs - slots.held)
         hint = run.size_hint
         output = task.output_size(slots.largest_output)
-        if (short := max(least, self._needed_to_finish(task)) - ledger.available) > 0:
+        if (short := max(least, self._tasks.acting.needed_to_finish(task)) - ledger.available) > 0:
             if may_reclaim:
                 return self._make_room(task, slot, short)
             self._make_way(short, slot)
@@ -233,7 +224,8 @@ class Admission:
         slot.output = None if offset is None else Copy(run.key, output, 0, offset=offset)
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
-        spare = 0 if run.overflow else spare // (2 * slots.count)
+        shares = 4 if task.is_untried else 2  # as it may come to keep what it is lent
+        spare = 0 if run.overflow else spare // (shares * slots.count)
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
         slots.deal(slot, task)

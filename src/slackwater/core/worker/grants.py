@@ -190,19 +190,19 @@ class Grants:
         If all such tasks grew at one pace they would fill memory together, and one would be ousted.
         """
         wanted, now = need.wanted - need.free_heap, self._store.now
-        if wanted <= slot.expected or need.wanted <= slot.allowance or need.stage is Stage.STORING:
+        if need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
         waited = now - (slot.stuck_since or now)
         if waited < MOST_WAIT_SECONDS and self._would_crowd(slot, wanted):
             return True
-        if waited > LEAST_WAIT_SECONDS / 2:
+        if wanted <= slot.expected or waited > LEAST_WAIT_SECONDS / 2:
             return False
         own = max(wanted, _foreseen(slot, slot.peak))
         claims, is_worth_waiting = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
         for each in self._slots.everyone:
             claim = max(each.held, each.expected) if each.task else each.held
             if each.task and _age(each) < _age(slot):
-                if is_growing := _is_growing(each, now):
+                if is_growing := each.is_growing(now):
                     grown = each.peak - each.base
                     claim = max(each.peak, _foreseen(each, each.grew_from))
                     if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
@@ -212,12 +212,21 @@ class Grants:
         return is_worth_waiting and claims > self._ledger.usable
 
     def _would_crowd(self, slot: Process, wanted: int) -> bool:
-        """Of two tasks that have had effects neither can give way, so only the older grows far."""
-        is_large = wanted - slot.base > self._ledger.usable // (4 * self._slots.count)
+        """A task that has had effects can't give way, so it leaves older ones room to finish."""
+        ledger, slots = self._ledger, self._slots
+        is_large = wanted - slot.base > ledger.usable // (4 * slots.count)
         if not (is_large and slot.task and slot.task.must_go_on):
             return False
-        older = (each for each in self._slots.working() if _age(each) < _age(slot))
-        return any(_is_growing(each, self._store.now) for each in older)
+        to_come, taken = 0, wanted + pinned_bytes(slots.all) + ledger.heap
+        for each in slots.everyone:
+            is_going = each.task and not (each.is_blocked or each.has_seceded)
+            if is_going and _age(each) < _age(slot):
+                to_come += self._tasks.acting.to_come(each)
+                taken += each.held
+            elif each is not slot:
+                taken += each.allowance
+        taken += max(slots.free_slots, 0) * ledger.usable // (2 * slots.count)  # as may be lent
+        return to_come > max(ledger.usable - taken, 0)
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -334,11 +343,6 @@ def _foreseen(slot: Process, size: int) -> int:
     return slot.base + min(most, (size - slot.base) * MOST_FORESEEN)
 
 
-def _is_growing(slot: Process, now: float) -> bool:
-    lately = now - slot.grew_at < max(slot.grew_at - slot.started, PATIENCE_SECONDS)
-    return lately and slot.started < slot.grew_at
-
-
 def _may_oust(slot: Process) -> bool:
     task = slot.task
     return task is not None and not (task.run.once or task.run.sets_up or task.must_go_on)
@@ -350,10 +354,12 @@ def _weight(slot: Process) -> int:
 
 
 def _age(slot: Process) -> tuple[bool, int, float, int]:
-    """The oldest is least. A task that can't start again counts as oldest, then an ousted one."""
+    """The oldest is least. Tasks that can't start again count as oldest, the largest first, as
+    only its end frees its memory. Then come ousted ones."""
     task = slot.task
-    may_start_again = bool(task and not (task.run.once or task.must_go_on))
-    return (may_start_again, -task.ousted if task else 0, slot.started, slot.index)
+    if task and (task.run.once or task.must_go_on):
+        return False, slot.base - max(slot.peak, slot.held), slot.started, slot.index
+    return task is not None, -task.ousted if task else 0, slot.started, slot.index
 
 
 def _rank(slot: Process) -> tuple[bool, bool, tuple[bool, int, float, int]]:

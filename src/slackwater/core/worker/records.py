@@ -88,6 +88,11 @@ class Task(Struct, gc=False, eq=False):
         """Whether starting it again would repeat an effect, which only a fault may lead to."""
         return self.had_effect and not (self.run.may_start_again or self.run.sets_up)
 
+    @property
+    def is_untried(self) -> bool:
+        """Whether it could come to `must_go_on`, with no similar task to tell what it needs."""
+        return not (self.run.size_hint or self.run.may_start_again or self.run.sets_up)
+
     def may_restart(self, reason: Reason) -> bool:
         return self.reasons.count(reason) < reason.limit
 

@@ -32,6 +32,7 @@ class Slots(Pool):
 
     def __init__(self, count: int, store: Store) -> None:
         super().__init__(count, store)
+        self.tried: deque[int] = deque(maxlen=64)  # new groups of which a task has ended here
         self._caching: deque[int] = deque(maxlen=64)  # sessions whose tasks have left much behind
         cards = min(MOST_OFFERS - 1, count * CARDS_A_SLOT, store.ledger.cap // CAP_A_CARD)
         self.spare_cards = list(range(cards, 0, -1))
@@ -236,9 +237,14 @@ class Slots(Pool):
             room = usable - self._ledger.heap - expected - sum(e.size for e in task.resident_inputs)
             if 0 <= room - sum(each.fresh_size for each in self.all) < slot.growth:
                 return True
+        if slot.growth < usable // 4:
+            return False
+        # The first of its kind may need all there is, and have an effect before it says so.
+        if task.is_untried and task.run.group not in self.tried:
+            return True
         # Other clients' caches must leave some to spare too. What is `expected` is a guess, and
         # the task would start again if it were too low.
-        if slot.growth < usable // 4 or session_of(task.run.key) in self._caching:
+        if session_of(task.run.key) in self._caching:
             return False
         need = expected + sum(each.size for each in task.stored)
         need += usable // (4 if task.run.size_hint else 2)
@@ -284,6 +290,8 @@ class Slots(Pool):
         slot.task, slot.exposed = None, 0
         if task is not None:
             slot.is_used = True
+            if task.is_untried and task.run.group not in self.tried:
+                self.tried.append(task.run.group)
         if slot.is_used and slot.held != slot.base:
             if task and slot.held - slot.base > max(LEAST_LEFT_BEHIND, self._ledger.usable // 4):
                 self._caching.append(session_of(task.run.key))

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from itertools import zip_longest
 
 from slackwater.config.limits import MIB
+from slackwater.core.worker.acting import Acting
 from slackwater.core.worker.board import Board, Cards
 from slackwater.core.worker.effects import Copy, Cull
 from slackwater.core.worker.events import SlotDied
@@ -40,7 +41,6 @@ from slackwater.protocol.workers import Source
 # or its process keeps results.
 BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
 REWRITING_SECONDS = 3_600.0  # for a deserted second run, which may have taken a whole file apart
-MOST_ACTING_GROUPS = 64
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -60,7 +60,7 @@ class Tasks:
         self.reports = Reports()
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
         self.printing = Printing(store)
-        self.acting: dict[int, int] = {}  # the memory that a task with an effect took, by group
+        self.acting = Acting(store, slots)
         self.lingering = Lingering()
         self.board = Board(store, slots, cards, self.finish)
         self.lending = Lending(store, slots)
@@ -272,9 +272,7 @@ class Tasks:
         # What the process keeps, such as a cached model, is not the task's.
         scratch = slot.peak - slot.held
         if result.had_effect and not run.may_start_again:
-            if len(self.acting) > MOST_ACTING_GROUPS:
-                self.acting.clear()
-            self.acting[run.group] = scratch + copy.size
+            scratch = self.acting.learn(slot, run.group, scratch, copy.size)
         if result.keeps:  # before its process is idle, when it could be replaced
             copy.stays = result.stays
             slot.kept.append(copy)

@@ -15,6 +15,8 @@ from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
 from slackwater.protocol.tasks import Input
 
+GROWING_SECONDS = 0.5  # the least for which a task that has grown is expected to go on
+
 
 class State(StrEnum):
     STARTING = "starting"
@@ -112,6 +114,11 @@ class Process(Account):
     def move(self, state: State) -> None:
         assert state in ALLOWED[self.state], (self.state, state)
         self.state = state
+
+    def is_growing(self, now: float) -> bool:
+        """Whether its task has lately taken more than was expected of it."""
+        lately = now - self.grew_at < max(self.grew_at - self.started, GROWING_SECONDS)
+        return lately and self.started < self.grew_at
 
     def lineage(self) -> list[Process]:
         """It and all whose pages it shares."""
