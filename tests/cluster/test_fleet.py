@@ -8,7 +8,7 @@ from tests.cluster.fleet import given_up, holders
 
 @pytest.mark.parametrize("fault", ["kill", "freeze", "cut"])
 def test_a_result_outlives_its_worker_and_then_the_scheduler(fleet, fault):
-    client = fleet.start(workers=2, wired=True)
+    client = fleet.start(2, "--policies=none", wired=True)  # so it has one copy
     result = client.submit(bytes, 100_000)
     wait(result, timeout=60)
     (holder,) = holders(client, result)
