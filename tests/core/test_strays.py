@@ -187,6 +187,30 @@ def test_a_second_run_may_be_made_good_beside_the_original():
     assert model.ready
 
 
+def test_an_original_that_reaches_the_worker_of_the_second_run_waits_for_that():
+    """The fetch of a second copy was under way when the holder froze."""
+    rig = Rig("a")
+    model = rig.made()
+    second = rig.join("other")
+    rig.freeze("a")
+    rig.say(second, workers.Fetched(model.key, 99, model.checksum, MIB))
+    assert state(model) == "running" and holders(model) == {"other"}
+    rig.say(second, workers.Returned([model.key], made=model.checksum))
+    assert model.ready
+
+
+def test_an_original_waits_for_a_second_run_beside_it_through_a_reconnection():
+    rig = Rig("a")
+    model, _ = overtaken_second_run(rig)
+    rig.kill("other")
+    rig.settle()
+    again = rig.join("a", [copy_of(model)], running=[model])
+    rig.pass_time(3)
+    assert not model.ready
+    rig.say(again, workers.Returned([model.key], made=model.checksum))
+    assert model.ready
+
+
 def needless_second_run(rig):
     """Nothing waits for it, as its task is repeatable."""
     model = rig.made(repeatable=True)

@@ -97,7 +97,7 @@ def overlook_pins(self, pinned, job, inputs, pin=Slots.pin, **more):
     return placed
 
 
-def ignore_inventories(self, worker, copies):
+def ignore_inventories(self, worker, copies, running):
     return ()
 
 

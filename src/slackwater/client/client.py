@@ -66,7 +66,8 @@ class Client(Calling, SettingUp, Shipping, Debugging, Sharing, RunningOnSchedule
     def retry(self, futures: Any) -> None:
         """Runs failed tasks again, with the failed tasks before and after them."""
         session = self.session
-        leases = [usable(f, session) for f in futures_of(futures) if f.status == "error"]
+        ended = ("error", "finished")  # no client is told when a finished result fails after all
+        leases = [usable(f, session) for f in futures_of(futures) if f.status in ended]
         for piece in pieces([lease.hold.id for lease in leases]):
             session.commit(Retry(UNNUMBERED, piece))
 

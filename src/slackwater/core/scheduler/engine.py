@@ -244,7 +244,7 @@ class Engine:
             self.gangs.returned(task, worker)
         self.keeping.note_missed(hello.reports, self.states.strays.was_given_up(hello.name))
         # The new inventory goes on record first, so that nothing it has is called lost.
-        for _ in self.claims.inventory(worker, hello.inventory):
+        for _ in self.claims.inventory(worker, hello.inventory, hello.running):
             self.keeping.keep_accepted()  # in the same write as their checksums
             yield
         self.membership.join(worker, hello)

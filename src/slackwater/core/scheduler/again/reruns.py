@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
@@ -40,6 +40,7 @@ class Reruns:
         self._originals: dict[Task, None] = {}  # that are back, and held up
         self._needless: set[Task] | None = None  # as of the last look
         self._put_off: list[Task] = []
+        self._older: dict[Worker, Container[int]] = {}  # see `older_than_runs`
 
     @contextmanager
     def restoring(self, running: set[int], copies: set[tuple[int, int]]) -> Iterator[None]:
@@ -57,6 +58,15 @@ class Reruns:
         self._is_restoring, self._behind = True, None
         yield
         self._is_restoring, self._behind = False, None
+
+    @contextmanager
+    def older_than_runs(self, worker: Worker, keys: Container[int]) -> Iterator[None]:
+        """Surrounds the judging of copies that don't come from the runs this worker was sent."""
+        self._older[worker] = keys
+        try:
+            yield
+        finally:
+            self._older.pop(worker, None)
 
     def needed(self, task: Task) -> None:
         if task.result.checksum and task.key not in self._cluster.remaking:
@@ -84,7 +94,8 @@ class Reruns:
 
     def holds_up(self, task: Task, worker: Worker) -> bool:
         """Whether a copy that this worker has come back with must wait for a later run."""
-        is_later = task in self._sent and task.sent_to != worker.process
+        is_its_own = task.sent_to == worker.process and task.key not in self._older.get(worker, ())
+        is_later = task in self._sent and not is_its_own
         if task.state in (MISSING, FAILED) or not (is_later or task in self._behind_runs()):
             return False
         self._originals[task], self._needless = None, None

@@ -73,15 +73,16 @@ class Claims:
         else:
             self._judge_all([worker], [held], True)
 
-    def inventory(self, worker: Worker, copies: list[link.Held]) -> Chore:
+    def inventory(self, worker: Worker, copies: list[link.Held], running: list[int]) -> Chore:
         """In the order of keys, so that each is checked against inputs that are already known."""
         if self._cluster.recovering:
             self._postponed += zip(repeat(worker), copies)
             return
         copies.sort(key=attrgetter("key"))
-        for piece in consume(copies):
-            yield from self._states.chores.spend(len(piece))
-            self._judge_all([worker] * len(piece), piece, True)
+        with self._states.reruns.older_than_runs(worker, set(running)):
+            for piece in consume(copies):
+                yield from self._states.chores.spend(len(piece))
+                self._judge_all([worker] * len(piece), piece, True)
 
     def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there.
@@ -140,7 +141,8 @@ class Claims:
             if key not in worker.asked:
                 cluster.note("add", result, worker, "a task there takes it")
         self._failures.absences.was_read(worker, key)
-        self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
+        with self._states.reruns.older_than_runs(worker, [key]):
+            self.holds(worker, link.Held(key, fetched.copy, size, fetched.checksum, -1, False))
 
     def spilled(self, worker: Worker, spilled: link.Spilled) -> None:
         cluster = self._cluster

@@ -218,7 +218,7 @@ class Failures:
         the end, or it would inherit the old failure again.
         """
         spend = self._states.chores.spend
-        stack, failed = [result.task for result in results], []
+        stack, failed = [result.task for result in results if not result.ready], []
         seen = KeyMap[Task]()
         while stack:
             if (task := stack.pop()).key in seen:
