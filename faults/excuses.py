@@ -9,8 +9,10 @@ from faults.generations import DESTROYING, could_return
 from faults.plan import FORGETTING, SICKNESSES, Fault
 from faults.record import Injected, Outcome, Record
 from slackwater.protocol.clients import Submit
+from slackwater.protocol.tasks import Run
 
 SILENT_SECONDS = 30.0  # from a lock's holder, after which those who wait are told
+AFTERMATH_SECONDS = 1.0  # after a fault, in which the link that it broke may not have closed yet
 UNREPEATABLE = {"ResultDiverged", "FileNotFoundError"}  # the second from `unseeded_once`
 _LOSING_NO_RUN = ("stall", "cut-client", "cut-peers", "corrupt-wire", "twin", "garbage", "retire")
 _LOCKING = ("locked", "serialised")
@@ -40,14 +42,37 @@ def excuses(record: Record, outcome: Outcome) -> set[str]:
         allowed.add("DataLost")  # a value that no worker had fetched yet
     if any(fault.kind == "fill-disk" and fault.manner != "standbys" for fault in met):
         allowed.add("ClusterFull")
-    if outcome.kind == "ranks" and faults:
+    if outcome.kind == "ranks" and _met_by_failed_task(record, outcome, before):
         allowed |= {"ClusterError", "DataLost", "KilledWorker"}  # they are never started again
     is_once = outcome.kind == "appended" and "marked once" in outcome.text
-    if is_once and any(fault.kind not in _LOSING_NO_RUN for fault in met):
+    if is_once and _met_by_failed_task(record, outcome, before).difference(_LOSING_NO_RUN):
         allowed.add("KilledWorker")
     if outcome.kind in _LOCKING and any(fault.seconds > SILENT_SECONDS for fault in faults):
         allowed.add("HolderSilent")
     return allowed
+
+
+def _met_by_failed_task(record: Record, outcome: Outcome, before: list[Injected]) -> set[str]:
+    """The kinds of fault during its job, but for those of workers that it or its gang was never
+    sent to. A run with no wire can't tell which those are."""
+    keys = _named(record, outcome, with_siblings=outcome.kind == "ranks")
+    used = {
+        said.link.peer
+        for said in record.said
+        if isinstance(said.message, Run) and said.message.key in keys
+    }
+    unused = {node.name for node in record.plan.nodes} - used if keys else set()
+    met = (each.fault for each in before if each.ended + AFTERMATH_SECONDS > outcome.began)
+    return {fault.kind for fault in met if fault.victim not in unused}
+
+
+def _named(record: Record, outcome: Outcome, with_siblings: bool = False) -> set[int]:
+    """The keys of the tasks that its error names."""
+    words, keys = set(re.findall(r"[\w-]+", outcome.cause)), set[int]()
+    for submit in (said.message for said in record.said if isinstance(said.message, Submit)):
+        if named := [task for task in submit.tasks if task.name in words]:
+            keys.update(task.key for task in (submit.tasks if with_siblings else named))
+    return keys
 
 
 def _empties(fault: Fault) -> bool:
@@ -65,7 +90,5 @@ def _may_have_no_original(record: Record, outcome: Outcome, before: list[Injecte
     damaged = {fault.victim for fault in losses if fault.kind == "damage-spill"}
     if (outcome.copies or 1) > len(damaged) + sum(f.kind != "damage-spill" for f in losses):
         return False
-    words = set(re.findall(r"[\w-]+", outcome.cause))
-    submits = (said.message for said in record.said if isinstance(said.message, Submit))
-    named = {task.key for each in submits for task in each.tasks if task.name in words}
-    return not any(could_return(record, key, outcome.ended or math.inf) for key in named)
+    ended = outcome.ended or math.inf
+    return not any(could_return(record, key, ended) for key in _named(record, outcome))

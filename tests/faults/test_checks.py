@@ -503,6 +503,20 @@ def test_a_sick_machine_is_not_lost_and_excuses_no_error(kind):
     assert story.broken() == ["error", "redone", "evicted"]
 
 
+@pytest.mark.parametrize("kind", ["ranks", "appended"])
+@pytest.mark.parametrize(
+    ("victim", "ended", "expected"), [("a", 11, []), ("b", 11, ["error"]), ("a", 5, ["error"])]
+)
+def test_a_lost_run_is_excused_only_by_a_fault_that_it_met(kind, victim, ended, expected):
+    story = Story()
+    story.record.plan.nodes.extend(NodePlan(name, name, 1 << 28) for name in "ab")
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.record.injected.append(Injected(Fault(0, "kill", victim, "old", 0), 0, ended))
+    text = "KilledWorker: answer: is marked once"
+    story.record.outcomes.append(Outcome("c0j0", kind, 0, 10, 12, error="KilledWorker", text=text))
+    assert story.broken() == expected
+
+
 def test_logs_are_quiet_in_a_calm_run_of_large_tasks_too():
     story = Story("calm")
     story.record.plan = replace(story.record.plan, work="wide")
