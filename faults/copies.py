@@ -165,6 +165,20 @@ def check_exchanges(record: Record) -> Iterator[Violation]:
         yield Violation("two-generations", f"{needs.tasks[key].name} ({key}) came out differently")
 
 
+def _overtaken(record: Record) -> set[tuple[Said, int]]:
+    """Reports of a task that had never been heard to finish, after it was sent elsewhere."""
+    last_sent, finished, found = dict[int, str](), set[int](), set[tuple[Said, int]]()
+    for said in sorted(record.said, key=lambda each: each.passed if each.up else each.at):
+        if isinstance(said.message, workers.Run):
+            last_sent[said.message.key] = said.link.peer
+        for key in {each.key for each in _reported(said.message)} - finished:
+            if last_sent.get(key, said.link.peer) == said.link.peer:
+                finished.add(key)
+            else:
+                found.add((said, key))
+    return found
+
+
 def check_copies(record: Record) -> Iterator[Violation]:
     needs, old_folders = Needs(record), OldFolders(record)
     copies: defaultdict[int, dict[Link, tuple[int, Said]]] = defaultdict(dict)
@@ -172,6 +186,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
     vouchers: defaultdict[int, list[tuple[Said, float]]] = defaultdict(list)
     used: dict[tuple[Said, int], float] = {}  # when each voucher first served for a key
     stranded = Stranded(record, needs.tasks)
+    overtaken = _overtaken(record)
 
     def describe(key: int, order: Said) -> str:
         return f"{needs.tasks[key].name} ({key}) on {order.link} at {record.when(order.at)}"
@@ -215,7 +230,9 @@ def check_copies(record: Record) -> Iterator[Violation]:
                         stranded.gone(link, key)
                         if not needs.is_needed(key, said):
                             continue
-                        if old_folders.may_free(key, report, said):
+                        if (report, key) in overtaken:
+                            record.exercised["results of overtaken first runs"] += 1
+                        elif old_folders.may_free(key, report, said):
                             record.exercised["copies that an old folder can't trace"] += 1
                         else:
                             yield from judge_drop(key, said, report.at)

@@ -62,6 +62,16 @@ def test_dropping_the_only_copy():
     assert story.broken() == ["last-copy"]
 
 
+@pytest.mark.parametrize(("is_late", "expected"), [(True, []), (False, ["last-copy"])])
+def test_a_first_result_may_be_freed_only_if_a_later_run_had_been_sent(is_late, expected):
+    story, done = Story(), workers.Done(ANSWER, 2, 10, 78, 77, 0.1)
+    story.say(story.b, *[done] * (not is_late))
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.say(story.b, *[done] * is_late)
+    story.tell(story.b, workers.Free([(ANSWER, 2)]))
+    assert story.broken() == expected
+
+
 @pytest.mark.parametrize(("again", "expected"), [(76, []), (77, ["last-copy"])])
 def test_what_came_through_an_exchange_may_be_freed_only_if_its_source_changed(again, expected):
     story, exchange, user = Story(), ANSWER + 1, ANSWER + 3
