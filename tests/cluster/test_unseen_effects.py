@@ -62,8 +62,9 @@ def test_a_second_run_that_lacks_a_download_names_the_way_out(fleet, is_repeatab
     with dask.annotate(repeatable=is_repeatable):
         downloaded = client.submit(download)
     wait(loaded := client.submit(load, downloaded), timeout=60)
+    key = downloaded.key
     del downloaded
-    client.has_what()  # so that the release has arrived
+    eventually(lambda: key not in str(client.has_what()))  # or the scheduler still has its value
     fleet.restart("w0")
     size = client.submit(lambda loaded: len(loaded[0]), loaded)
     if is_repeatable:
@@ -118,7 +119,8 @@ def test_a_second_run_removes_its_download_though_a_writer_has_followed_it(fleet
         downloaded = client.submit(path.write_bytes, bytes(500_000))
     loaded = client.submit(lambda _: (path.read_bytes(), path.unlink())[0], downloaded)
     wait(client.submit((fleet.folder / "output").write_bytes, loaded), timeout=60)
+    key = downloaded.key
     del downloaded
-    client.has_what()  # so that the release has arrived
+    eventually(lambda: key not in str(client.has_what()))  # or the scheduler still has its value
     fleet.restart("w0")
     assert client.submit(len, loaded).result(60) == 500_000
