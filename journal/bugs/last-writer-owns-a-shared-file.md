@@ -9,9 +9,9 @@ Status: fixed
 - **Cause:** A run stamped each file that it wrote to, even in part. A `repeatable` input that ran
   again took fresh stamps, which covered others' later work, and lent them to its takers.
 - **Fix:** A run owns, and lends, only a file that it created, emptied or found empty. A second run's
-  statements to SQLite are read in `sqlite3` itself, and no longer in SQLAlchemy.
+  statements to SQLite and DuckDB are read in their own drivers.
 - **Cost:** One `statx` for each file that is opened for writing. A task that changes an older file
-  in place, as with `to_hdf` or DuckDB, needs `repeatable`, and so does an upsert through `sqlite3`.
+  in place, as with `to_hdf`, needs `repeatable`, and so does an upsert through those drivers.
 - **Options that lost:** Forbidding every change in place would fail `to_hdf` on a task's own file.
   The rules for databases' logs and HDF5's flag stay, since they are for readers, which own nothing.
   They stay in C since programs need them too.

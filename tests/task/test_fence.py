@@ -441,6 +441,37 @@ def test_it_may_read_duckdb_but_not_empty_it(worker, tmp_path):
     assert run("select * from t") == [(1,)]
 
 
+@pytest.mark.parametrize("is_older", [False, True])
+@pytest.mark.parametrize("adds", [False, True])
+def test_it_may_replace_its_table_in_duckdb_but_not_add_to_it(worker, tmp_path, adds, is_older):
+    duckdb, pd = pytest.importorskip("duckdb"), pytest.importorskip("pandas")
+
+    def run(text):
+        frame = pd.DataFrame({"n": [1]})  # which DuckDB finds in its caller's frame
+        with duckdb.connect(tmp_path / "rows.db", config={"threads": 1}) as database:
+            return database.execute(text).fetchall(), len(frame)
+
+    if is_older:
+        run("create table other (n int)")
+    text = f"create or replace table t as from frame; copy t to '{tmp_path}/t.csv'; checkpoint"
+    if adds:
+        text = "create table if not exists t (n int); insert into t from frame"
+    deed = partial(run, text)
+    assert is_stopped(worker, deed, first_run(worker, deed)) == adds
+    assert run("from t") == ([(1,)], 1)
+
+
+def test_it_may_refill_a_temporary_table_that_an_earlier_task_made(worker, tmp_path):
+    sqlite(path := tmp_path / "rows.db", "create table t (n)")
+
+    def connect():
+        sys.kept_database = sqlite3.connect(path)
+        sys.kept_database.execute("create temp table Wanted (n)")
+
+    first_run(worker, connect)
+    assert not is_stopped(worker, lambda: sys.kept_database.execute("delete from wanted"))
+
+
 def test_a_bare_driver_changes_only_tables_that_it_has_made(worker):
     psycopg2 = pytest.importorskip("psycopg2")
     from tests.libraries.databases import execute, postgres

@@ -1,12 +1,14 @@
 """Shows `Effects` the statements that go through SQLAlchemy and some drivers.
 
 The gate sees the files of SQLite and DuckDB, but can't tell one table from another, nor a repeated
-insert from a refill. So a second run's statements to `sqlite3` are read too.
+insert from a refill. So a second run's statements to them are read too.
 """
 
 from __future__ import annotations
 
+import operator
 import os
+import sys
 from collections.abc import Callable
 from contextlib import closing
 from enum import IntEnum
@@ -20,10 +22,10 @@ from slackwater.task.statements import Tables, changes_of
 if TYPE_CHECKING:
     from slackwater.task.effects import Effects
 
-_LISTINGS = {
-    "postgresql": "select relname from pg_class where relpersistence <> 't'",
-    **dict.fromkeys(("mysql", "mariadb"), "select table_name from information_schema.tables"),
-}
+_LISTING = "select table_name from information_schema.tables"
+_LISTINGS = dict.fromkeys(("mysql", "mariadb", "duckdb"), _LISTING)
+_LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
+_DUCKDBS_FILE = "select path from duckdb_databases() where database_name = current_database()"
 
 
 class Rows(IntEnum):
@@ -42,11 +44,18 @@ class Databases:
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
 
-    def begin_task(self, is_fenced: bool) -> None:
+    def begin_task(self, is_fenced: bool, has_written: bool) -> None:
         self._has_marked = False
         if is_fenced:
             self._files.clear()
             after_import("sqlite3", self._watch_sqlite, needed_by="sqlite3")
+        if is_fenced and has_written:
+            after_import("duckdb", self._watch_duckdb, needed_by="duckdb")
+
+    def _rows_in(self, file: str) -> Rows:
+        if file and file not in self._files:
+            self._files[file] = self._effects.rows_in(file)
+        return self._files.get(file, Rows.OTHERS)
 
     def _check(
         self, database: object, text: str, dialect: str, tables: Tables | None, file: str = ""
@@ -62,9 +71,8 @@ class Databases:
             if not effects.is_fenced:
                 self._has_marked = True
                 break
-            if file and file not in self._files:
-                self._files[file] = effects.rows_in(file)
-            rows = self._files.get(file, Rows.OTHERS)
+            if (rows := self._rows_in(file)) == Rows.AS_LEFT and not table:
+                continue  # such as a checkpoint, which the gate judges
             is_new = is_new or rows == Rows.NEW
             if table and (is_new or (rows == Rows.AS_LEFT and empties)):
                 new.add((database, table))
@@ -92,13 +100,15 @@ class Databases:
         sqlalchemy.event.listen(sqlalchemy.engine.Engine, "before_cursor_execute", before)
         sqlalchemy.event.listen(sqlalchemy.engine.Engine, "after_cursor_execute", after)
 
-    def _watch(self, kind: type, name: str, check: Callable[..., set[object]]) -> None:
+    def _watch(
+        self, kind: type, name: str, check: Callable[..., set[object]], call: Any = operator.call
+    ) -> None:
         method = getattr(kind, name)
 
         @wraps(method)
         def check_and_call(sender: Any, *args: Any, **kwargs: Any) -> Any:
             new = check(sender, args, kwargs)
-            result = method(sender, *args, **kwargs)
+            result = call(method, sender, *args, **kwargs)
             self._effects.made.update(new)
             return result
 
@@ -125,6 +135,8 @@ class Databases:
                 files = {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
                 if not (file := files.get("main")):  # the gate guards any that is attached
                     return set()
+                for each in _names(execute(cursor, "select name from sqlite_temp_master")):
+                    self._effects.made.update((file, s + each.lower()) for s in ("", "temp."))
                 query = " union ".join(f'select name from "{each}".sqlite_master' for each in files)
                 return self._check(
                     file, text, "sqlite", lambda: _names(execute(cursor, query)), file
@@ -133,6 +145,29 @@ class Databases:
         for kind in (module.Cursor, module.Connection):
             for name in ("execute", "executemany", "executescript"):
                 self._watch(kind, name, check)
+
+    def _watch_duckdb(self, module: Any) -> None:
+        execute = module.DuckDBPyConnection.execute
+
+        def check(link: Any, args: Any, kwargs: Any) -> set[object]:
+            text = str(args[0] if args else kwargs.get("query", ""))
+            if not (self._effects.is_fenced and any(changes_of(text))):
+                return set()
+            (file,) = execute(link, _DUCKDBS_FILE).fetchone()
+            if self._rows_in(file) != Rows.AS_LEFT:  # it has calls that are not read
+                return set()
+            tables = partial(execute, link, _LISTINGS["duckdb"])
+            return self._check(file, text, "duckdb", lambda: _names(tables()), file)
+
+        for name in ("execute", "executemany", "sql", "query"):
+            self._watch(module.DuckDBPyConnection, name, check, _among_callers_names)
+
+
+def _among_callers_names(method: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Makes a call for a wrapper. DuckDB takes its caller's variables for tables."""
+    caller = sys._getframe(2)
+    names = {**caller.f_locals, "__call__": partial(method, *args, **kwargs)}
+    return eval("__call__()", caller.f_globals, names)
 
 
 def _lister(dialect: str, new_cursor: Callable[[], Any]) -> Tables | None:

@@ -89,7 +89,7 @@ class Effects:
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
         self._buckets.unstamped.clear()
-        self._databases.begin_task(is_fenced)
+        self._databases.begin_task(is_fenced, bool(own_files))
 
     def _inherit(self, row: array[int]) -> None:
         page, end = self._allowance.page, row.index(LENT) if LENT in row else len(row)

@@ -34,7 +34,8 @@ _CREATE = re.compile(
     r"(?P<may_exist>if not exists )?(?P<name>\S+)"
 )
 _CHANGE = re.compile(
-    r"(?:(?:insert|merge|replace)(?: or \w+| ignore)? into|update|delete from|copy"
+    r"(?:(?:insert|merge|replace)(?: or \w+| ignore)? into|update|delete from"
+    r"|copy(?= \S+ (?:\( [^)]* \) )?from\b)"
     r"|truncate(?: table)?|(?:drop|alter) (?:table|view|index)(?: if exists)?)"
     r" (?:only )?(\S+(?: , \S+)*)"
 )
