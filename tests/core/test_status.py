@@ -1,6 +1,5 @@
 """What `status` says of results."""
 
-import pytest
 from core.desk import Desk
 
 from slackwater.core.scheduler.events import WorkerSpoke
@@ -8,7 +7,6 @@ from slackwater.protocol.clients import Release
 from slackwater.protocol.tasks import Done
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/untrue-reports.md")
 def test_the_largest_results_are_listed_once_larger_ones_have_gone():
     ann = (desk := Desk()).client(1)
     desk.worker("a")

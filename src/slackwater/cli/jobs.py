@@ -121,13 +121,14 @@ def _listed(client: Client, job: str | None) -> list[ScriptView]:
 
 def _row(view: ScriptView) -> list[str]:
     note = view.reason if view.exit_status is None else ""
+    notes = note, view.waits_for and f"waits for {view.waits_for}"
     return [
         *(view.job, view.id, view.name, view.user, view.state),
         "" if view.exit_status is None else str(view.exit_status),
         time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(view.submitted)),
         seconds_text(view.seconds) if view.started else "",
         view.worker,
-        "; ".join(filter(None, [f"run {view.runs}" if view.runs > 1 else "", note])),
+        "; ".join(filter(None, [f"run {view.runs}" if view.runs > 1 else "", *notes])),
     ]
 
 

@@ -107,9 +107,11 @@ def _drive(program: Program, home: Path) -> None:
             with _working_copy(program, home, backlog) as folder:
                 command = [sys.executable, str(home / os.fsdecode(program.path))]
                 command += map(os.fsdecode, program.arguments)
+                began = time.monotonic()
                 code = _run(command, folder, _environment(access, permit), backlog)
+                seconds = time.monotonic() - began
             if (rest := backlog.take_rest()) is not None:
-                worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest))
+                worker.task.leave_with_worker(ScriptEnded(access.key, runner, code, rest, seconds))
             else:
                 ctypes.PyDLL(None).slackwater_leave_lease()  # so that it outlasts any outage
         finally:
@@ -117,7 +119,7 @@ def _drive(program: Program, home: Path) -> None:
             if rest is None:
                 forwarding.join()
         if rest is None:
-            _insist(client, steps.Exit(access.key, runner, code))
+            _insist(client, steps.Exit(access.key, runner, code, seconds))
     forwarding.join()
     if code:
         raise ScriptFailed(f"the script {steps.exit_words(code)}")

@@ -282,7 +282,7 @@ CAUSES: dict[str, tuple[str, Callable[[Report], str]]] = {
     "dispatch": ("ready tasks that had not reached a slot", _dispatch),
     "recomputing": ("making results again that had been lost or released", _recomputing),
     "blocked": ("waiting for the results of another job", _no_more),
-    "client": ("waiting for its client to prepare and submit tasks", _no_more),
+    "client": ("waiting for its client to prepare, submit or retry tasks", _no_more),
     "unserved": ("waiting while the cluster had no workers, or no scheduler", _no_more),
 }
 OF_SCRIPTS = CAUSES | {"blocked": ("running as a script", _no_more)}

@@ -36,11 +36,7 @@ def notes_on(job: JobView) -> Notes:
         remarks.append(f"The cores {'are' if job.state == 'running' else 'were'} the limit.")
     elif job.in_io >= WAITING:
         remarks.append(f"{io_text(job)}.")
-    return Notes(state_text(job), progress_text(job), faults, remarks)
-
-
-def state_text(job: JobView) -> str:
-    return "stuck" if job.obstacle and job.obstacle.stops_job else job.state
+    return Notes(job.shown_state, progress_text(job), faults, remarks)
 
 
 def progress_text(job: JobView) -> str:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import asdict, astuple
 
 from slackwater.observe.causes import elapsed_by_cause, main_cause, total_of
-from slackwater.observe.job_notes import errors, failed_text, progress_text, state_text
+from slackwater.observe.job_notes import errors, failed_text, progress_text
 from slackwater.observe.text import (
     count_text,
     printable,
@@ -139,7 +139,7 @@ def _text(report: Report) -> str:
     job, groups = report.job, shown_groups(report)
     shares = ", ".join(f"{share:.0%} {USES[use]}" for use, share in slot_shares(report).items())
     lines = [
-        f"Job {job.id} ({job.name}) of {job.user}: {state_text(job)}, "
+        f"Job {job.id} ({job.name}) of {job.user}: {job.shown_state}, "
         f"{job.finished:,} of {count_text(job.tasks, 'task')} in {seconds_text(job.seconds)}"
         + f"; {progress_text(job)}"
         * (job.state == "running"),

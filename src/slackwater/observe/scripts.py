@@ -7,13 +7,15 @@ import time
 from collections.abc import Callable
 from heapq import nlargest
 from typing import Any
+from unicodedata import category
 
 from slackwater.observe.text import printable
 from slackwater.protocol.scripts import List, Read, ScriptView
 
 SHOWN_LIVE, SHOWN_ENDED = 100, 20  # the latter of the failed, and of the latest
 SECONDS_A_SCRIPT = 1e-3  # between listings: several hundred times what it adds to the cost of one
-SHOWN_BYTES, SHOWN_LINES = 16_384, 40
+SHOWN_BYTES, SHOWN_LINES = 262_144, 40
+SHOWN_CHARS = 16_384
 
 
 class Scripts:
@@ -39,6 +41,9 @@ class Scripts:
             found += nlargest(SHOWN_ENDED, kind, lambda each: each.ended or 0.0)
         return list({each.job: each for each in found}.values())
 
+    def count(self, viewer: str | None) -> int:
+        return sum(viewer in (None, each.user) for each in self._all)
+
     def find(self, job: str, viewer: str | None) -> tuple[ScriptView, str | None] | None:
         """With the end of its output, or None for that if the script is another user's.
 
@@ -54,5 +59,8 @@ class Scripts:
 
 
 def _last_lines(output: bytes) -> str:
-    lines = (each.decode(errors="backslashreplace") for each in output.splitlines()[-SHOWN_LINES:])
-    return "\n".join(printable(each.expandtabs()) for each in lines)
+    """As a terminal shows them, where a progress bar writes over its own line."""
+    lines = output.removesuffix(b"\n").split(b"\n")[-SHOWN_LINES:]
+    latest = b"\n".join(each.rstrip(b"\r").rpartition(b"\r")[2] for each in lines)
+    text = latest.decode(errors="backslashreplace")[-SHOWN_CHARS:].expandtabs()
+    return "".join(it if it == "\n" or category(it) == "Zs" else printable(it) for it in text)

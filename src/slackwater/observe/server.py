@@ -162,6 +162,7 @@ class Pages:
             "status": msgspec.Raw(snapshot.json),
             **snapshot.findings,
             "scripts": self._scripts.notable(self._viewer(request)),
+            "script_count": self._scripts.count(self._viewer(request)),
             "history": self._history.since(since),
         }
         return web.Response(body=msgspec.json.encode(overview), content_type="application/json")

@@ -95,6 +95,7 @@ class ScriptEnded(Message):
     runner: int
     code: int
     pieces: list[tuple[int, bytes]]  # of output that may not have arrived, each with its place
+    seconds: float = 0.0  # for which it ran
 
 
 class Ping(Message):

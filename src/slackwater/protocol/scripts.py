@@ -79,6 +79,7 @@ class Exit(_Step):
     key: Key
     runner: Key
     code: Annotated[int, Meta(ge=-127, le=255)]  # as in `Popen.returncode`
+    seconds: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # for which it ran
 
 
 Step = Adopt | Find | List | Read | Wait | Begin | Write | Exit
@@ -113,6 +114,7 @@ class ScriptView(Struct):
     exit_status: int | None  # as a shell gives it
     reason: str  # why it has failed or was cancelled, or why its last run was lost
     output_bytes: int
+    waits_for: str = ""  # while it is queued
 
 
 class ScriptNotStored(Exception):

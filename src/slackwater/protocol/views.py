@@ -142,6 +142,13 @@ class JobView(Struct):
     bytes_copied: int = 0
     bytes_refetched: int = 0
     max_slots: int = 0  # that its user may now hold, or 0 for all
+    is_queued: bool = False  # it is a script that waits for a worker
+
+    @property
+    def shown_state(self) -> str:
+        if self.is_queued:
+            return "queued"
+        return "stuck" if self.obstacle and self.obstacle.stops_job else self.state
 
 
 class ResultView(Struct):

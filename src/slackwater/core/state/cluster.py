@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter, OrderedDict, deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from heapq import nlargest
 from itertools import islice
 
@@ -112,7 +112,7 @@ class Cluster:
         self.history = History()  # as mail, but for the state folder
         self.plugins = PluginRecords(self.history)
         self.upgrades = Upgrades(self.history)
-        self._least_large = 0
+        self._least_large = self._untracked = 0  # the second is the most that the first has been
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
             *(self.progress, self.finishing_runs, self.erred_runs, self.begun),
@@ -272,6 +272,22 @@ class Cluster:
             kept = nlargest(TRACKED_LARGEST, self.largest.values(), key=lambda each: each.size)
             self.largest = {each.key: each for each in kept}
             self._least_large = kept[-1].size
+            self._untracked = max(self._untracked, self._least_large)
+
+    def knows_largest(self, count: int) -> bool:
+        return not self._untracked or count <= sum(
+            each.size >= self._untracked for each in self.largest.values()
+        )
+
+    def find_largest(self, at_once: int) -> Iterator[None]:
+        """Looks at every copy, so many in each step."""
+        self._least_large = self._untracked = 0
+        copies = (it for worker in list(self.workers.values()) for it in list(worker.held.values()))
+        for seen, result in enumerate(copies, 1):
+            if result.size > self._least_large and result.holders:
+                self._track_large(result)
+            if not seen % at_once:
+                yield
 
 
 def is_held_by_user(result: Result) -> bool:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Container, Generator
 from fnmatch import fnmatchcase
 from heapq import nlargest
 from math import inf
@@ -23,10 +23,14 @@ def search(
     now: float,
     current: list[Job],
     describe: Callable[[Job], JobRecord],
+    named: Container[str] = (),
 ) -> Generator[None, None, FoundJobs]:
-    """The `current` jobs are described afresh, in place of any record that they have."""
+    """The `current` jobs are described afresh, in place of any record that they have.
+
+    The `named` ones match the name that is asked for, whatever their own.
+    """
     rows, horizon = list(past.rows.values()), past.horizon(now)
-    tally, fresh = _Tally(question), {job.id for job in current}
+    tally, fresh = _Tally(question, named), {job.id for job in current}
     for start in range(0, len(current), JOBS_AT_ONCE):
         if start:
             yield
@@ -46,11 +50,11 @@ def search(
 
 
 class _Tally:
-    def __init__(self, question: History) -> None:
+    def __init__(self, question: History, named: Container[str]) -> None:
         self.latest: list[JobRecord] = []
         self.matched = 0
         self.users: dict[str, UserTotal] = {}
-        self._question = question
+        self._question, self._named = question, named
         self._name = question.name.strip().casefold()
         self._user = question.user.strip().casefold()
         self._since = -inf if question.since is None else question.since
@@ -86,7 +90,7 @@ class _Tally:
             and job.started < self._until
             and self._question.state in (None, job.state)
             and self._is_wanted(job.user)
-            and (not self._name or self._is_named(job))
+            and (not self._name or job.id in self._named or self._is_named(job))
         )
 
     def _is_wanted(self, user: str) -> bool:

@@ -172,6 +172,8 @@ class StoredScript(Struct, array_like=True):
     is_cancelled: bool = False
     ended: float = 0.0
     output_bytes: int = 0  # once it has ended
+    seconds: float | None = None  # of the runs that are over. Folders before format 6 lack it
+    running_since: float = 0.0
 
 
 class StoredOutput(Struct, array_like=True, gc=False):

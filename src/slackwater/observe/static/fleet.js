@@ -7,7 +7,7 @@ import { byId, count, duration, size } from "./text.js";
 const FEW_MACHINES = 8;
 const FEW_WORKERS = 6;
 const MOST_FOUND = 50;
-const RATE_SECONDS = 10;
+const RATE_SECONDS = 2;
 const SEARCHED = ["name", "address", "host", "state", "environment"];
 
 const map = new MemoryMap(byId("map"), byId("pointed"));
@@ -15,11 +15,14 @@ let counts = []; // of each machine's spilled bytes, oldest first
 
 // Gives a machine's bytes a second, or nothing until there are two counts to go by.
 function spillRates(machines, time) {
-  const spilled = new Map(machines.map((each) => [each.host, each.spilled]));
-  counts = [...counts.filter((each) => each.time < time && each.time > time - RATE_SECONDS), { time, spilled }];
-  const [first] = counts;
-  const since = ({ host, spilled }) => Math.max(spilled - (first.spilled.get(host) ?? spilled), 0);
-  return (machine) => (first.time < time ? `${size(since(machine) / (time - first.time))}/s` : []);
+  const kind = ({ host, workers }) => `${workers} ${host}`; // a worker that joins brings its total
+  const earlier = counts.filter((each) => each.time < time);
+  const recent = earlier.filter((each) => each === earlier.at(-1) || each.time > time - RATE_SECONDS);
+  counts = [...recent, { time, spilled: new Map(machines.map((each) => [kind(each), each.spilled])) }];
+  return (machine) => {
+    const first = recent.find((each) => each.spilled.has(kind(machine)));
+    return first ? `${size(Math.max(machine.spilled - first.spilled.get(kind(machine)), 0) / (time - first.time))}/s` : [];
+  };
 }
 
 export function drawMachines(machines, time) {

@@ -43,7 +43,9 @@ export function drawJobs(jobs, notes) {
   ]);
 }
 
-export function drawScripts(scripts, notes) {
+export function drawScripts(scripts, total, notes) {
+  const unlisted = total - scripts.length;
+  byId("unlisted-scripts").textContent = unlisted ? `${count(unlisted)} more are in the history.` : "";
   byId("scripts").closest("section").hidden = !scripts.length;
   const kinds = {
     running: scripts.filter((script) => !script.ended),
@@ -54,8 +56,9 @@ export function drawScripts(scripts, notes) {
     ...(reason && exit_status === null ? [ended ? reason : `An earlier run ended: ${reason}`] : []),
     ...((!ended && notes[job]?.faults) || []),
   ];
+  const waits = ({ waits_for }) => lines(waits_for ? [`It waits for ${waits_for}.`] : [], "remark-line");
   drawTable("scripts", notable("scripts", kinds, "submitted"), (script) => script.job, [
-    ["name", (script) => [link("job", script.job, script.name || script.job), ...lines(faults(script), "error")], "name"],
+    ["name", (script) => [link("job", script.job, script.name || script.job), ...lines(faults(script), "error"), ...waits(script)], "name"],
     ["state", (script) => pill(script.state)],
     ["user", (script) => script.user],
     ["job", (script) => script.job, "id"],

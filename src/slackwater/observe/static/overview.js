@@ -5,7 +5,7 @@ import { drawEnvironments, drawMachines, drawWorkers } from "./fleet.js";
 import { drawJobs, drawScripts } from "./jobs.js";
 import { used } from "./map.js";
 import { drawTable, fewOrAll, keyLink, update } from "./tables.js";
-import { byId, clock, count, element, size, sum } from "./text.js";
+import { byId, clock, count, element, moment, size, sum } from "./text.js";
 
 const FEW_ROWS = 6;
 const MOST_DECISIONS = 8;
@@ -18,7 +18,7 @@ export function drawOverview(overview, samples) {
   const { status, notes, scripts, machines } = overview;
   const asScripts = new Set(scripts.map((script) => script.job));
   drawFigures(status);
-  drawScripts(scripts, notes);
+  drawScripts(scripts, overview.script_count, notes);
   drawJobs(status.jobs.filter((job) => !asScripts.has(job.id)), notes);
   drawMachines(machines, status.time);
   drawWorkers(status);
@@ -37,7 +37,8 @@ export function drawOverview(overview, samples) {
   ]);
 }
 
-function drawFigures({ workers, users, totals }) {
+function drawFigures({ workers, users, totals, started }) {
+  byId("period").textContent = `Totals and reads are counted since the scheduler started, at ${moment(started)}.`;
   const busy = sum(users, (user) => user.slots);
   const figures = {
     workers: count(workers.length),

@@ -112,14 +112,16 @@ class Accounts:
         news, self._closing.news = self._closing.news, []
         return news
 
-    def search(self, question: questions.History) -> Generator[None, None, FoundJobs]:
+    def search(
+        self, question: questions.History, named: set[str]
+    ) -> Generator[None, None, FoundJobs]:
         self._resume()
         self._book()
         cluster, recent = self._cluster, self._closing.recent
         jobs = [job for job in cluster.jobs.values() if job.live or job in cluster.turned]
         jobs += [job for job in recent if not (job.live or job in cluster.turned)]
         describe = partial(job_record, cluster=cluster)
-        return search(question, cluster.past, cluster.now, jobs, describe)
+        return search(question, cluster.past, cluster.now, jobs, describe, named)
 
     def recall(self, id: str) -> None:
         """Brings a job back from the history, if it is only there, so that it has a report."""

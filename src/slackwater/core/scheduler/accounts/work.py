@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from slackwater.core.scheduler.accounts.account import AT_WORK
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Group, Job
+from slackwater.core.state.records import Group, Job, Task
 
 MOST_INPUTS = 8  # of a task, that are looked at for an exchange's
 MOST_LONGER = 8  # times the usual, for a guess: a lone task may read only an exchange's summaries
@@ -59,6 +59,17 @@ def _guess(group: Group, cluster: Cluster, usual: float, costliest: float) -> fl
     task = cluster.tasks.get(group.last_key)
     if task and task.exchange:
         return 0.0  # it takes no slot
-    read = {dep.task.key for dep in task.deps[:MOST_INPUTS] if dep.task.exchange} if task else ()
-    as_stage = min(len(read) * costliest / group.active, MOST_LONGER * usual)
+    read = {dep.task for dep in task.deps[:MOST_INPUTS] if dep.task.exchange} if task else ()
+    as_stage = min(fsum(map(_bulk, read)) * costliest / group.active, MOST_LONGER * usual)
     return max(usual, as_stage, 2 * _slot_seconds(group) / group.active)
+
+
+def _bulk(exchange: Task) -> float:
+    """Its bytes, as a share of the most that a group of its job makes. 1 until they are known."""
+
+    def made(group: Group) -> int:
+        return group.size * (group.report.runs + group.active)
+
+    if not (exchange.deps and (source := exchange.deps[0].group).report.runs):
+        return 1.0
+    return made(source) / max(1, *map(made, source.job.groups.values()))

@@ -56,6 +56,17 @@ class Places:
         total, held = self._count(task.group.session.environment)
         return not held or self.needed(task, sum(held.values()) + wanted) <= total
 
+    def awaited(self, task: Task) -> str:
+        """What a queued script waits for, in words, if that is a place."""
+        total, held = self._count(task.group.session.environment)
+        if sum(held.values()) + places_of(task) > total:
+            return "a worker with room for another script"
+        if not self.admits(task):
+            return "more room for scripts, as the last is kept for other users"
+        if max(self._closed.values(), default=-inf) > self._cluster.now:
+            return "a worker whose spill disk has room for it"
+        return ""
+
     def needed(self, task: Task, taken: float) -> float:
         """How many there must be for this task to start, if so many are then taken."""
         session, users = task.group.session, self._cluster.users.values()

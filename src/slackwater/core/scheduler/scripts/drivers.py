@@ -45,6 +45,12 @@ class Drivers:
     def change(self, key: int, **fields: Any) -> None:
         self._durable.commit(Shelf.SCRIPT, key, replace(self._rows.all[key], **fields))
 
+    def stop_clock(self, key: int, seconds: float | None = None) -> None:
+        """A run is over. Only its driver knows how long it took, if the scheduler was away."""
+        if (script := self._rows.all[key]).running_since:
+            seconds = self._cluster.now - script.running_since if seconds is None else seconds
+            self.change(key, seconds=(script.seconds or 0.0) + seconds, running_since=0.0)
+
     def client_joined(self, session: Session, parent: Session) -> None:
         """A client in a driver is its script's, and so is one in a task of such a client."""
         cluster = self._cluster
@@ -82,6 +88,7 @@ class Drivers:
             self._end(key, reason=reason, is_cancelled=True)
         elif script.runner:
             self._stop_work(script)
+            self.stop_clock(key)
             self.change(key, runner=0, reason=self._why_lost(script, failure))
             self._review(key, self._rows.all[key], task)
         elif _was_not_stored(failure) and self._turn_elsewhere(task):
@@ -137,6 +144,7 @@ class Drivers:
 
     def _end(self, key: int, **fields: Any) -> None:
         self._stop_work(self._rows.all[key])
+        self.stop_clock(key)
         size, history = self._output.size(key), self._cluster.history
         self.ending[key], history.urgent = self._rows.all[key], True
         history.after_disk(partial(self.ending.pop, key))

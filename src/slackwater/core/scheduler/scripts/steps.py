@@ -9,7 +9,7 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.engine import Engine
 from slackwater.core.scheduler.scripts.drivers import Drivers
 from slackwater.core.scheduler.scripts.output import Output
-from slackwater.core.state.records import Session
+from slackwater.core.state.records import RESERVING, Session
 from slackwater.core.state.stored import Shelf, StoredScript
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import ScriptEnded, session_of
@@ -27,6 +27,7 @@ class Scripts:
         self._cluster = engine.cluster
         self._durable = durable
         self._rows = durable.scripts
+        self._places = engine.reservations.script_places
         self._output = Output(durable, engine.quota)
         self.drivers = Drivers(engine, durable, self._output)
         self._recorded: dict[int, int] = {}  # bytes, of each script that has output on its way
@@ -62,9 +63,10 @@ class Scripts:
             case steps.Write(key, runner, start, data):
                 self._check_runner(key, runner)
                 self._write(key, start, data)
-            case steps.Exit(key, runner, code):
+            case steps.Exit(key, runner, code, seconds):
                 self._check_runner(key, runner)
                 self.drivers.change(key, code=code)
+                self.drivers.stop_clock(key, seconds)
         return None
 
     def _ended(self, ended: ScriptEnded) -> None:
@@ -72,6 +74,7 @@ class Scripts:
             for start, data in ended.pieces:
                 self._write(ended.key, start, data)
             self.drivers.change(ended.key, code=ended.code)
+            self.drivers.stop_clock(ended.key, ended.seconds)
 
     def _write(self, key: int, start: int, data: bytes) -> None:
         self._recorded.setdefault(key, self._output.size(key))
@@ -132,6 +135,8 @@ class Scripts:
                 runs=script.runs + 1,
                 tries=0,
                 started=script.started or self._cluster.now,
+                seconds=script.seconds or 0.0,
+                running_since=self._cluster.now,
                 worker=step.worker,
                 host=worker.host if worker else "a lost machine",
                 process=worker.process if worker else 0,
@@ -173,14 +178,17 @@ class Scripts:
     def _view(self, key: int, recorded: StoredScript | None = None) -> ScriptView:
         script = recorded or self._rows.all[key]
         code, until = script.code if script.ended else None, script.ended or self._cluster.now
+        since = script.started if script.seconds is None else script.running_since
+        is_queued, task = _state(script) == "queued", self._cluster.tasks.get(key)
         return ScriptView(
             *(script.job, script.id, script.name, script.user, _state(script)),
             *(script.submitted, script.started or None, script.ended or None),
-            max(until - (script.started or until), 0.0),
-            *(script.worker, script.runs),
+            (script.seconds or 0.0) + max(until - (since or until), 0.0),
+            *("" if is_queued else script.worker, script.runs),
             128 - code if code and code < 0 else code,
             script.reason,
             self._output.size(key),
+            self._places.awaited(task) if is_queued and task and task.state == RESERVING else "",
         )
 
 

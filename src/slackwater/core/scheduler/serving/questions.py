@@ -198,7 +198,7 @@ class Questions:
             case q.History():
                 if not asker.operator:
                     question.only_user = asker.user
-                return self._engine.accounts.search(question)
+                return reports.history(question)
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
             case q.Probe(workers=names):

@@ -10,7 +10,7 @@ from itertools import chain, islice
 from operator import attrgetter
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from slackwater.config.limits import HEARTBEAT_SECONDS, SCRIPT_PLACES
 from slackwater.core.replicas.orders import Order, OrderFailed
@@ -26,8 +26,10 @@ from slackwater.core.state.objects import Objects
 from slackwater.core.state.records import STATE_NAMES, Job, Result, Session, Task, Worker
 from slackwater.core.state.stored import StoredWorker
 from slackwater.protocol import views
+from slackwater.protocol.questions import History
 
 LISTED_AT_ONCE = 50_000  # results in one turn: about 5 ms
+SEARCH_SECONDS_A_TASK = 2e-5  # between searches for the largest results: 100 times their cost
 SHOWN = 12
 SHOWN_RUNNING = 100  # jobs
 SHOWN_ENDED = 20  # of each kind: failed, holding the most, and latest
@@ -45,6 +47,7 @@ class Reports:
         self._engine = engine
         self._durable = durable
         self.demand = Demand(engine)
+        self._next_search = 0.0
 
     def report(self, job: str) -> views.Report:
         report = self._engine.accounts.report(self.job(job))
@@ -53,10 +56,7 @@ class Reports:
 
     def status(self) -> views.Status:
         cluster = self._cluster
-        largest = dict(cluster.largest)
-        for worker in islice(cluster.workers.values(), 32):
-            largest.update(islice(worker.held.items(), SHOWN))
-        outlook, account = Outlook(cluster), self._engine.accounts.account
+        outlook = Outlook(cluster)
         latest = list(islice(reversed(cluster.decisions), SHOWN_DECISIONS))[::-1]
         return views.Status(
             cluster.now,
@@ -67,8 +67,8 @@ class Reports:
             [type(policy).__name__ for policy in self._engine.manager.policies],
             cluster.totals,
             [self._worker_view(worker) for worker in cluster.workers.values()],
-            [outlook.view(account(job)) for job in self._notable_jobs()],
-            [self._result_view(t) for t in nlargest(SHOWN, largest.values(), lambda t: t.size)],
+            [self._job_view(job, outlook) for job in self._notable_jobs()],
+            list(map(self._result_view, self._largest())),
             list(map(self._result_view, self._hottest())),
             [views.Decision(*decision) for decision in latest],
             cluster.longest_cycle,
@@ -84,6 +84,32 @@ class Reports:
             environments=self._engine.environments.views(wanted),
             failing_policies=self._engine.manager.failing(),
         )
+
+    def _job_view(self, job: Job, outlook: Outlook) -> views.JobView:
+        view, scripts = outlook.view(self._engine.accounts.account(job)), self._durable.scripts
+        if (key := scripts.by_job.get(job.id)) is not None and key in scripts.live:
+            view.is_queued = not scripts.all[key].runner
+        return view
+
+    def history(self, question: History) -> Order:
+        """A name may be a script's id. Unfinished jobs have the states that `status` gives them."""
+        name, scripts = question.name.strip().casefold(), self._durable.scripts.all.values()
+        by_id = {each.job for each in scripts if name in each.id.casefold()} if name else set()
+        found = yield from self._engine.accounts.search(question, by_id)
+        outlook = Outlook(self._cluster)
+        for at, record in enumerate(found.jobs):
+            if record.state == "running" and (job := self._cluster.jobs.get(record.id)):
+                found.jobs[at] = replace(record, state=self._job_view(job, outlook).shown_state)
+        return found
+
+    def _largest(self) -> list[Result]:
+        """Only a few are tracked, so others must be looked for once those have gone."""
+        cluster = self._cluster
+        if cluster.now >= self._next_search and not cluster.knows_largest(SHOWN):
+            self._next_search = cluster.now + SEARCH_SECONDS_A_TASK * len(cluster.tasks)
+            for _ in islice(search := cluster.find_largest(LISTED_AT_ONCE), 1):
+                self._engine.lifecycle.chores.start(search)
+        return nlargest(SHOWN, cluster.largest.values(), attrgetter("size"))
 
     def _awaited(self) -> list[views.AwaitedWorker]:
         engine = self._engine
