@@ -16,6 +16,8 @@ import threading
 import weakref
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from slackwater import Client, get_worker
@@ -60,8 +62,8 @@ def test_a_process_that_ends_leaves_what_set_up_made(tmp_path):
         assert len(os.listdir(tmp_path)) == 1
 
 
-def end_after(task):
-    with Rig(1) as rig:
+def end_after(task, **settings):
+    with Rig(1, **settings) as rig:
         outcome, pid = rig.client.submit(lambda: (task(), os.getpid())).result()
         rig.client.run(int)
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
@@ -108,6 +110,16 @@ def test_an_exit_handler_removes_what_its_saving_replaces(tmp_path):
     end_after(lambda: bool(atexit.register(save)))
     left = {each.name: each.read_text() for each in tmp_path.rglob("*") if each.is_file()}
     assert left == {"scratch": "scratch", "new": "spool", "log": "new"}
+
+
+def test_a_native_writer_that_a_task_left_open_is_closed_with_its_process(tmp_path):
+    def write():
+        table = pa.table({"row": [1]})
+        sys.writer = pq.ParquetWriter(tmp_path / "rows", table.schema)
+        sys.writer.write_table(table)
+
+    end_after(write, cap=512 * MIB)
+    assert pq.read_table(tmp_path / "rows").num_rows == 1
 
 
 @pytest.mark.parametrize("puts_back", [False, True])
@@ -167,11 +179,11 @@ def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, ki
 
 def test_processes_that_repeat_a_set_up_share_its_lock(tmp_path):
     def set_up():
-        get_worker().lock, get_worker().maker = threading.Lock(), os.getpid()
+        get_worker().locks, get_worker().maker = [threading.Lock()], os.getpid()
         threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
 
     def take():
-        return get_worker().lock.acquire(False), get_worker().maker == os.getpid()
+        return get_worker().locks[0].acquire(False), get_worker().maker == os.getpid()
 
     assert sorted(in_two_slots(set_up, take, tmp_path)) == [(False, True), (True, True)]
 

@@ -11,10 +11,12 @@ import ctypes
 import gc
 import io
 import logging
+import os
 import sys
 import threading
 import weakref
 from collections.abc import Iterator
+from pathlib import PurePath
 from typing import Any
 
 from slackwater.task import descriptors, removals
@@ -53,7 +55,7 @@ class Ending:
         removals.spare_files()
         with time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s"):
             atexit._run_exitfuncs()
-        if own := {descriptor for descriptor, _ in _open_files() - self._inherited}:
+        if own := dict(_open_files() - self._inherited):
             _close_streams(own)
 
 
@@ -66,7 +68,7 @@ def _open_files() -> set[tuple[int, int]]:
     return {(at, status.st_ino) for at, status in descriptors.written().items()}
 
 
-def _close_streams(own: set[int]) -> None:
+def _close_streams(own: dict[int, int]) -> None:
     def depth(stream: io.IOBase) -> int:
         matches = [at for at, kind in enumerate(_INNERMOST_LAST) if isinstance(stream, kind)]
         return matches[0] and matches[-1]
@@ -77,10 +79,10 @@ def _close_streams(own: set[int]) -> None:
         return False
 
     gc.unfreeze()
-    mortal = [each for each in gc.get_objects() if hasattr(type(each), "__del__")]
+    mortal = _with_finalisers(gc.get_objects())
     native = io.IOBase.__mro__[1]  # which is quicker to ask than an abstract class
     streams = [each for each in mortal if issubclass(type(each), native) and is_own(each)]
-    for each in _owners(streams, mortal) + sorted(streams, key=depth):
+    for each in _owners(streams, set(own.values()), mortal) + sorted(streams, key=depth):
         try:
             with contextlib.suppress(ValueError):  # what lies under it is closed
                 each.close() if issubclass(type(each), native) else each.__del__()
@@ -89,16 +91,33 @@ def _close_streams(own: set[int]) -> None:
     ctypes.CDLL(None).fflush(None)
 
 
-def _owners(streams: list[Any], mortal: list[Any]) -> list[Any]:
-    """Those whose finalisers may yet write to the streams, such as archives. Outermost first."""
+def _with_finalisers(objects: list[Any]) -> list[Any]:
+    """Asks each class once, and runs no metaclass's code."""
+    kinds = {id(kind): kind for kind in map(type, objects)}
+    able = {at for at, kind in kinds.items() if any("__del__" in vars(it) for it in kind.__mro__)}
+    return [each for each in objects if id(type(each)) in able]
+
+
+def _owners(streams: list[Any], inodes: set[int], mortal: list[Any]) -> list[Any]:
+    """Those whose finalisers may yet write to the files, such as archives. Outermost first."""
+
+    def leads_to_file(value: Any) -> bool:
+        if issubclass(type(value), str | PurePath):  # a native writer shows only its path
+            with contextlib.suppress(OSError, ValueError):
+                return os.stat(value).st_ino in inodes
+        return id(value) in seen
+
+    def is_owner(each: object) -> bool:
+        return id(each) not in seen and any(map(leads_to_file, _held_by(each)))
+
     found, seen = list[Any](), set(map(id, streams))
     among = [each for each in mortal if not issubclass(type(each), io.IOBase)]
-    while layer := [e for e in among if id(e) not in seen and not seen.isdisjoint(_held_by(e))]:
+    while layer := list(filter(is_owner, among)):
         found, among = layer + found, mortal
         seen.update(map(id, layer))
     return found
 
 
-def _held_by(owner: object) -> Iterator[int]:
+def _held_by(owner: object) -> Iterator[Any]:
     for each in gc.get_referents(owner):
-        yield from map(id, list(each.values()) if type(each) is dict else [each])
+        yield from list(each.values()) if type(each) is dict else [each]

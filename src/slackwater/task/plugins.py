@@ -263,7 +263,7 @@ class Plugins:
             for name in earlier.attributes.keys() & attributes.keys():
                 if id(attributes[name]) != earlier.attributes[name]:
                     worker[name] = attributes[name]
-        if not (error or (self.serves_tasks and applied.scope == "process")):
+        if not error:
             worker_locks.share([applied.plugin, self._worker], source)
         applied.variables = dict(os.environb.items() - variables.items())
         applied.attributes = {n: id(v) for n, v in worker.items() if v is not attributes.get(n)}
