@@ -19,6 +19,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.protocol import workers as link
 from slackwater.protocol.exchanges import Assemble, Directory
+from slackwater.protocol.tasks import Done
 
 if TYPE_CHECKING:
     from simulator.worker import Worker
@@ -156,6 +157,8 @@ class _Deadline:
 
 
 class SchedulerWatch:
+    put_off: Iterable[tuple[records.Task, records.Worker, Done]] = ()
+
     def __init__(self, cluster: Cluster) -> None:
         self.processes: dict[records.Worker, Worker] = {}
         self._cluster = cluster
@@ -236,9 +239,15 @@ class SchedulerWatch:
                 held = record.held.get(key)
                 recorded = held.holders.get(record) if held and held.holders else None
                 heard = self._heard[record].get(key)
-                if recorded != heard and (key, heard) not in record.struck:
+                is_pending = (key, heard) in record.struck or self.is_put_off(record, key, heard)
+                if recorded != heard and not is_pending:
                     text = f"{record.name} has copy {heard} of key {key}, recorded as {recorded}"
                     raise Violation(f"promise 4: {text}")
+
+    def is_put_off(self, record: records.Worker, key: int, copy: int | None) -> bool:
+        """Its report waits while what came from the former generation is undone."""
+        reports = self.put_off
+        return any(w is record and (done.key, done.copy) == (key, copy) for _, w, done in reports)
 
     def _judge_strike(self, result: records.Result, worker: records.Worker) -> None:
         if self._cluster.recovering:

@@ -44,9 +44,10 @@ def _program(random: Random, client: Client) -> Wait[None]:
         yield from _publish(random, client, tasks)
     client.submit(late := [client.task("late", size=size) for size in sizes], late)
     yield from client.wait(late)  # so that these are only in memory
-    for name in world.workers:
-        faults.terminate(name)
-    yield from client.sleep(REPAIR_SECONDS)
+    for worker in (leaving := list(world.workers.values())):
+        faults.terminate(worker.name)
+    while any(worker.alive for worker in leaving):
+        yield from client.sleep(1)
     yield from client.collect(tasks + late)
 
 

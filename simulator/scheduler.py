@@ -81,6 +81,7 @@ class Scheduler(Process):
         self.journal = journal or world.journal
         self.machine = machine or replayed(world, self.journal.load())
         self.watch = SchedulerWatch(self.machine.cluster)
+        self.watch.put_off = self.machine.engine.outcomes.undoing.reports
         self._on_record = OnRecord(self.machine.cluster, self.journal)
         self._peers: dict[Socket, records.Worker | None] = {}  # with the record of a worker
         self._unheard: dict[Socket, list[Any]] = {}  # from workers that have yet to be let in

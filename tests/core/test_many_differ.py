@@ -4,7 +4,7 @@ Work is counted in lines of the scheduler's code, so the machine's speed plays n
 """
 
 import sys
-from itertools import count
+from itertools import count, pairwise
 
 import pytest
 from core.graph_rig import Rig, sent, state
@@ -112,7 +112,6 @@ def test_a_wide_task_does_not_start_again_for_each_input_that_is_replaced():
     assert [run.key for run in sent(other, Run)].count(top.key) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/undoing-is-one-turn.md")
 def test_undoing_is_done_in_slices(monkeypatch):
     rig = Rig("a", "b")
     rig.waits = False
@@ -124,3 +123,11 @@ def test_undoing_is_done_in_slices(monkeypatch):
     monkeypatch.setattr(chores, "TASKS_AT_ONCE", 4)
     rig.engine.worker_said(source.task.worker, [Done(source.key, 9, source.size, 99, 0, 0.1)])
     assert sum(not each.ready for each in derived) <= 8
+    undone = [0]
+    while rig.engine.busy:
+        assert source.checksum != 99 or not any(each.checksum for each in derived)
+        rig.engine.advance()
+        undone.append(sum(not each.ready for each in derived))
+    assert max(after - before for before, after in pairwise(undone)) <= 8
+    assert (source.checksum, undone[-1]) == (99, 40) and all(e.task.active for e in derived)
+    rig.engine.validate()

@@ -15,6 +15,7 @@ from slackwater.core.scheduler.running.outcomes import Outcomes
 from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.scheduler.storing import Storing
 from slackwater.core.state.facts import Begun, Fact
+from slackwater.core.worker.departure import Departure
 
 
 def nothing(*_):
@@ -39,6 +40,7 @@ def test_the_rules_hold(scenario, seed):
         (safety, Storing, "_published_keys", nothing, "says that all is stored"),
         (safety, Orders, "_gather", nothing, "copies when `replicate` returned"),
         (safety, Orders, "tick", nothing, "copies long after a loss"),
+        (safety, Departure, "_is_wanted", lambda *_: False, "is not in its spill folder"),
         (restores, Restored, "hold_back", nothing, "though nobody asked"),
         (restores, Restored, "hold_back", unfence, "with no fence"),
         (restores, Once, "folder_is_old", nothing, "is marked once, and began again"),

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
 from statistics import median
 from typing import Any
@@ -193,7 +194,7 @@ class Engine:
             Farewell: lambda worker, _: self.leases.surrendered(worker),
             Fenced: self.leases.juries.fenced,
             workers.Spilled: claims.spilled,
-            workers.Damaged: claims.damaged,
+            workers.Damaged: partial(outcomes.undoing.damaged, claims.damaged),
             workers.Declined: self._declined,
             workers.Bequest: bequests.listed,
             workers.Inherited: bequests.inherited,
@@ -342,6 +343,7 @@ class Engine:
         self.lifecycle.tick()
         self.second_runs.offspring.tick()
         self.second_runs.restored.tick()
+        self.second_runs.cycle()
         self.failures.tick(self.membership.listening - before)
         for task in self.reservations.tick():
             self.states.wait_again(task)

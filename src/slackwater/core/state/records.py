@@ -379,6 +379,7 @@ class Wait(Enum):
     REST = "it has just lost one of many inputs, or a worker is yet to fetch one of its blocks"
     USER = "it may have run since the backup that was restored, and its user is not back"
     JOURNAL = "the end of a writer that it follows is not yet on disk"
+    UNDOING = "its inputs are about to be undone"
 
 
 @laid_out("slots", "in_memory", "busy_since", "pace", "pace_lapses")

@@ -22,15 +22,19 @@ def diverged() -> Failure:
     )
 
 
+def has_made(task: Task) -> bool:
+    """Something from its inputs, or is making it."""
+    return bool((task.result.checksum or task.state == RUNNING) and task.deps)
+
+
 def derived_from(results: Iterable[Result], undisputed: bool = False) -> dict[Task, None]:
     """Every task that has made something, or is making something, from these generations."""
     derived: dict[Task, None] = {}
     stack = list(results)
     while stack:
         for task in stack.pop().dependents or ():
-            checksum = task.result.checksum
-            made = (checksum or task.state == RUNNING) and not (undisputed and checksum == DISPUTED)
-            if made and task.deps and task not in derived:
+            is_left_out = undisputed and task.result.checksum == DISPUTED
+            if task not in derived and has_made(task) and not is_left_out:
                 derived[task] = None
                 stack += task.results
     return derived
@@ -50,12 +54,15 @@ def too_late(results: Collection[Result]) -> set[Result]:
 
     What a walk finds is noted, so thousands of results with one large graph after them need one.
     """
-    late = {each for each in results if _is_users(each) and not each.stays}
-    undecided = [each for each in results if not (each in late or each.task.is_built_on)]
-    for task in derived_from(undecided):
-        if any(_must_stand(each) for each in task.results):
+    for task in derived_from(each for each in results if not is_known_too_late(each)):
+        if any(must_stand(each) for each in task.results):
             note_built_on(task)
-    return late | {each for each in results if each.task.is_built_on or each.delivered}
+    return {each for each in results if is_known_too_late(each) or each.delivered}
+
+
+def is_known_too_late(result: Result) -> bool:
+    """Without a walk."""
+    return result.task.is_built_on or (_is_users(result) and not result.stays)
 
 
 def _is_users(result: Result) -> bool:
@@ -68,7 +75,7 @@ def _is_users(result: Result) -> bool:
     return result.watched and not (task.is_repeatable or task.is_incidental or is_unseen(result))
 
 
-def _must_stand(result: Result) -> bool:
+def must_stand(result: Result) -> bool:
     """One that a user waited for and released would not run again, and may have left files.
     A task that returned nothing ran for its effect, whether or not that was seen."""
     is_released = result.watched and not (result.refs or result.task.is_incidental)

@@ -8,11 +8,14 @@ reason to delete a result that is held: see `Generations._dispute`.
 
 from __future__ import annotations
 
+from collections.abc import Collection
+
 from slackwater.core.scheduler.again.descent import (
     DISPUTED,
     derived_from,
     diverged,
     is_for_its_only_taker,
+    is_known_too_late,
     too_late,
 )
 from slackwater.core.scheduler.again.withheld import Withheld
@@ -57,6 +60,21 @@ class Generations:
         self._failures = failures
         self.withheld = Withheld(facts, states, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
+        self.undone_ahead = 0  # tasks, for the result that is being judged: see `Undoing`
+
+    def may_replace(self, task: Task, checksum: int, meaning: int) -> bool:
+        """Whether `accept` would have to look at all that was made from the former result."""
+        result = task.result
+        if result.checksum in (0, checksum) or (meaning and meaning == self._meaning(result)):
+            return False
+        return not (is_for_its_only_taker(result) or is_known_too_late(result))
+
+    def undo(self, tasks: Collection[Task]) -> None:
+        for result in (each for task in tasks for each in task.results):
+            if result.checksum:
+                self._facts.record(result, _CHECKSUM, 0)
+        for task in tasks:
+            self._lifecycle.undo(task)
 
     def accept(self, task: Task, checksum: int, meaning: int = 0, wrote: bool = False) -> bool:
         """Judges a result made from current inputs. If False, the task has been dealt with."""
@@ -204,15 +222,13 @@ class Generations:
     def _replace(self, result: Result) -> None:
         """Undoes all that came from a result's earlier bytes."""
         derived = derived_from([result])
-        reason = f"it came out differently, so {len(derived)} tasks made from it are redone"
+        count = len(derived) + self.undone_ahead
+        reason = f"it came out differently, so {count} tasks made from it are redone"
         self._cluster.note("recompute", result, None, reason)
         self._cluster.strike_all(result)
         self._keep_if_replaced_before(result)
-        for each in (result, *(made for task in derived for made in task.results)):
-            if each.checksum:
-                self._facts.record(each, _CHECKSUM, 0)
-        for task in derived:
-            self._lifecycle.undo(task)
+        self._facts.record(result, _CHECKSUM, 0)
+        self.undo(derived)
         for task in derived:
             self._lifecycle.activate(task.result)
 

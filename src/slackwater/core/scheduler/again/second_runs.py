@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.again.descent import is_for_its_only_taker, too_late
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.offspring import Offspring
 from slackwater.core.scheduler.again.rescue import calls_off
 from slackwater.core.scheduler.again.restored import Restored
+from slackwater.core.scheduler.placement.constraints import candidates
 from slackwater.core.scheduler.recovering.absences import THE_STORE
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
@@ -34,6 +36,18 @@ class SecondRuns:
         self._reruns = states.reruns
         self.restored = Restored(cluster, states.waits)
         self.offspring = Offspring(cluster, states, lifecycle)
+        self._unreviewed: list[int] = []
+
+    def cycle(self) -> None:
+        """A task that may not run again needs no free slot to be told so."""
+        cluster = self._cluster
+        self._unreviewed = keys = self._unreviewed or [*cluster.begun, *cluster.remaking]
+        some = [keys.pop() for _ in keys[: chores.TASKS_AT_ONCE]]
+        for task in filter(None, map(cluster.tasks.get, some)):
+            if task.state == QUEUED and task.is_once and self._objection(task):
+                worker = next((each for each in candidates(cluster, task) if each.open), None)
+                if worker is not None:
+                    self.admits(task, worker)
 
     def admits(self, task: Task, worker: Worker) -> bool:
         """Whether a queued task may be sent to this worker. If not, it has been dealt with."""

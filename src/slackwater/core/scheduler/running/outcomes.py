@@ -13,6 +13,7 @@ from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.rescue import drop_stranded, remake_inputs
 from slackwater.core.scheduler.again.retries import Retries
 from slackwater.core.scheduler.again.second_runs import SecondRuns
+from slackwater.core.scheduler.again.undoing import Undoing
 from slackwater.core.scheduler.placement import Assignment
 from slackwater.core.scheduler.placement.capacity import Capacity
 from slackwater.core.scheduler.placement.constraints import candidates, eligible
@@ -74,6 +75,7 @@ class Outcomes:
         self._second_runs = second_runs
         self._retries = retries
         self._offspring = second_runs.offspring
+        self.undoing = Undoing(states, lifecycle, generations, self.done)
 
     def start(self, assignments: list[Assignment]) -> None:
         if assignments:

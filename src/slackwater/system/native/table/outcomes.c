@@ -154,6 +154,9 @@ static void note_recent(Any history, Any done) {
 NATIVE(Outcomes_done, 2) {
     Any worker = args[0], done = args[1], key = GET(done, key);
     Any cluster = GET(self, _cluster), states = GET(self, _states);
+    Result *former = find_result(cluster, key);
+    if (former && former->checksum && truth(CALL(GET(self, undoing), puts_off, pin(former->task), worker, done)))
+        return None;
     Task *task = reported(GET(states, strays), worker, key, GET(done, run));
     if (!task) return CALL(self, _done_unasked, worker, done);
     if (has_key(GET(worker, seceded), task->key)) /* most of it took no slot */

@@ -1,0 +1,19 @@
+"""A task that is marked `once`, and whose worker is lost."""
+
+from slackwater.core.scheduler.events import Closed, ProcessEnded
+from slackwater.protocol.clients import Options
+from slackwater.protocol.coordination import Process
+from tests.core.desk import Desk
+
+
+def test_its_error_waits_for_no_free_slot():
+    desk, process = Desk(), Process("machine", 1, 0)
+    desk.worker("lost", identity=process)
+    key = (ann := desk.client(1)).submit(options=Options(once=True, workers=["lost", "busy"]))
+    desk.worker("busy", process=2)
+    ann.batch(*[ann.spec(options=Options(workers=["busy"], priority=9)) for _ in range(30)])
+    desk.handle(Closed("lost"))
+    desk.wait(5)
+    desk.handle(ProcessEnded(process))
+    desk.wait(30)
+    assert "may have begun on a worker that was lost" in desk.cluster.result(key).error.text
