@@ -6,6 +6,8 @@ import re
 import pytest
 
 from simulator import Violation, chaos, restores, safety, second_thoughts
+from simulator.faults import Faults
+from simulator.world import World
 from slackwater.core.replicas.orders import Orders
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.restored import Restored
@@ -16,6 +18,7 @@ from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.scheduler.storing import Storing
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.worker.departure import Departure
+from slackwater.protocol.clients import Options
 
 
 def nothing(*_):
@@ -32,6 +35,20 @@ def unfence(self, task, hold_back=Restored.hold_back):
 @pytest.mark.parametrize("seed", range(12))
 def test_the_rules_hold(scenario, seed):
     chaos.run(scenario.build(seed))
+
+
+def test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_are_sent():
+    def program(client):
+        ranks = [client.task("rank", options=Options(gang=(1, 2))) for _ in range(2)]
+        client.submit(ranks, ranks)
+        assert (yield from client.collect(ranks)) is None
+
+    world = World(1)
+    world.journal.sync_seconds = 0.5
+    world.add_worker("a"), world.add_worker("b"), world.add_client(program)
+    assert world.run_until(lambda: world.scheduler.machine.cluster.begun, 10)
+    Faults(world).reset("a")
+    world.run()
 
 
 @pytest.mark.parametrize(

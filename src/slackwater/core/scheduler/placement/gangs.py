@@ -20,7 +20,7 @@ from slackwater.core.scheduler.placement.constraints import (
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
-from slackwater.core.scheduler.tuning import GANG_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.tuning import GANG_SECONDS, RECONNECT_SECONDS, RETURN_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     FAILED,
@@ -41,6 +41,7 @@ class _Gang:
     since: float  # when it last had something to wait for that was sure to come
     ranks: list[Task] = field(default_factory=list)
     started: bool = False
+    booked: dict[Task, Worker] = field(default_factory=dict)
     returned: dict[Task, Worker] = field(default_factory=dict)  # by that worker, unstarted
     away: dict[Task, float] = field(default_factory=dict)  # since when each has been waiting again
     broken: str = ""  # why, if it is
@@ -103,7 +104,7 @@ class Gangs:
                 for task, worker in self._places(gang).items():
                     self._reservations.book(task, worker)
                     gang.returned.pop(task, None)
-                    gang.started = True
+                    gang.started, gang.booked[task] = True, worker
                     booked.append(task)
             if gang.broken:
                 self._end(gang)
@@ -141,6 +142,10 @@ class Gangs:
                 gang.away.pop(task, None)
                 continue
             if gang.started:
+                if task in gang.booked and not self._has_begun(task):  # its link may have broken
+                    gang.returned[task] = its = self._cluster.incarnation(gang.booked[task])
+                    if not its.alive and now < gang.away.setdefault(task, now) + RECONNECT_SECONDS:
+                        continue
                 worker = gang.returned.get(task)
                 if worker is None or not worker.worth_waiting_for:
                     where = ", ".join(tied_to(task)) or "its worker"
