@@ -64,8 +64,6 @@ def generators_in_a_bag():
 
 JOBS = (
     views_with_gaps,
-    view_as_another_argument,
-    keyword_of_a_block,
     masks_under_a_plain_meta,
 )
 
@@ -86,9 +84,28 @@ def test_a_job_has_one_machines_answer(client, job):
         assert job() == expected
 
 
-def test_a_view_beside_odd_bytes_is_aligned(client):
+@pytest.mark.parametrize(
+    "job", [view_beside_odd_bytes, view_as_another_argument, keyword_of_a_block]
+)
+def test_these_stay_together(client, job):
     with client.as_current():
-        assert view_beside_odd_bytes()
+        assert job()
+
+
+VIEWS = "a[1:]", "a[::-2, 1::2]", "a.T", "a[0]", "a.ravel()", "a[:, None][2:3]", "a.view('u1')"
+
+
+@pytest.mark.parametrize("rows", [4, 4000])
+@pytest.mark.parametrize("dtype", ["f8", "M8[s]", "i4,i4"])
+def test_a_write_to_an_argument_shows_in_its_view(client, rows, dtype):
+    def write(view, other, whole):
+        whole.view("u1")[...] += 1
+        return view.tobytes(), view.strides, other["view"].tobytes()
+
+    for view in VIEWS:
+        a = np.arange(rows * 6).view(dtype).reshape(rows, 6)
+        arguments = eval(view), {"view": a[:2]}, a
+        assert client.submit(write, *arguments).result() == write(*arguments), view
 
 
 def test_an_argument_that_holds_a_future_shares_its_other_objects(client):

@@ -425,7 +425,7 @@ class Encoder:
         body = []
         for key, needs in layout.order.items():
             finished = {local[used] for used in needs if last_user[used] is key and used in local}
-            node = layout.graph[key]
+            node = self._tangles.with_data_inside(layout.graph[key])
             step = self._sharing(data_in(node, {}, []), partial(self.node, node), inner)
             body.append((local[key], step, tuple(finished)))
         return body, list(inner.positions)

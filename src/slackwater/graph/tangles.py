@@ -7,10 +7,11 @@ from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
+from operator import attrgetter
 from types import FunctionType, MethodType
 from typing import Any
 
-from dask.task_spec import Alias, DataNode, GraphNode, TaskRef
+from dask.task_spec import Alias, DataNode, GraphNode, Task, TaskRef
 
 from slackwater.dask_compat.expansion.templates import Template
 from slackwater.graph import hazards
@@ -24,7 +25,7 @@ from slackwater.graph.nodes import (
     is_fused,
     is_plain,
 )
-from slackwater.serialization import links, loans
+from slackwater.serialization import links, loans, overlaps
 from slackwater.serialization.links import Census
 from slackwater.serialization.values import goes_by_name, serialize_among
 
@@ -56,6 +57,7 @@ class _Part:
     numbers: dict[int, int]  # of the objects in its table, by their ids
     before: _Part | None
     end: int  # of the numbers so far
+    hosts: list[overlaps.Host]  # the arrays in its table and in earlier ones
 
     def number_of(self, id: int) -> int | None:
         part: _Part | None = self
@@ -83,6 +85,22 @@ class Tangles:
             del distinct[id(each)]
         twice = (each for number, each in distinct.items() if uses[number] > 1)
         return linked, [each for each in twice if _has_identity(each) or self._census(each).objects]
+
+    def with_data_inside(self, node: Any) -> Any:
+        """Moves a fused task's arguments into its steps, if they share objects with their data."""
+        if type(node) is not Task or not is_fused(node):
+            return node
+        graph, output, keys, *arguments = node.args
+        given = {k: e for k, e in zip(keys, arguments, strict=True) if type(e) is DataNode}
+        moved = {}
+        for name, step in graph.items() if given else ():
+            own = {key: given[key] for key in step.dependencies & given.keys()}
+            data = data_in(step, {}, [each.value for each in own.values()])
+            if own and (linked := set(map(id, self.find(data)[0]))):
+                moved[name] = step.substitute(
+                    {k: e for k, e in own.items() if id(e.value) in linked}
+                )
+        return Task(node.key, node.func, graph | moved, output, keys, *arguments) if moved else node
 
     def parts(self, linked: list[Any], owners: list[Any]) -> list[Any]:
         """The arguments for `links.load`. `owners` is as for `loans.lend`."""
@@ -113,13 +131,14 @@ class Tangles:
 
     def _sharing(self, values: list[Any]) -> list[Any]:
         values = [v for v in values if type(v) is not FunctionType or self._census(v).objects]
-        if len(values) < 2 or all(map(holds_no_object, values)):
+        if len(values) < 2 or (all(map(holds_no_object, values)) and not _have_one_owner(values)):
             return []
         censuses = {self._census(each): each for each in values}
         *others, most = sorted(censuses, key=lambda each: len(each.objects))  # which is not walked
         uses = Counter(chain.from_iterable(each.ids for each in others))
         common = {number for number, count in uses.items() if count > 1 or number in most.ids}
-        sharing = (each for each in censuses if not common.isdisjoint(each.ids))
+        viewing = _with_views(list(censuses))
+        sharing = (each for each in censuses if each in viewing or not common.isdisjoint(each.ids))
         return [censuses[each] for each in sorted(sharing, key=lambda each: -each.size)]
 
     def _census(self, value: Any) -> Census:
@@ -144,11 +163,37 @@ def _part(census: Census, before: _Part | None, owners: list[Any]) -> _Part:
     table = [each for each in census.lasting if not before or before.number_of(id(each)) is None]
     sent: Any = census.value, table
     if before is not None:
-        write = partial(serialize_among, elsewhere=before.number_of)
+        as_view = partial(overlaps.reduce_guest, before.hosts) if before.hosts else None
+        write = partial(serialize_among, elsewhere=before.number_of, first=as_view)
         sent = loans.lend(sent, write(sent), owners, write).tobytes()
     start = before.end if before else 0
     numbers = {id(each): number for number, each in enumerate(table, start)}
-    return _Part(sent, numbers, before, start + len(table))
+    hosts = before.hosts if before else []
+    own = [each for each in table if not overlaps.host_of(each, hosts)]
+    hosts = sorted([*hosts, *overlaps.whole_hosts(own)], key=attrgetter("start"))
+    return _Part(sent, numbers, before, start + len(table), hosts)
+
+
+def _have_one_owner(objects: Iterable[Any]) -> bool:
+    """Whether two of them are arrays that use one object's memory."""
+    owners = [id(each) for each in map(overlaps.owner_of, objects) if each is not None]
+    return len(set(owners)) < len(owners)
+
+
+def _with_views(censuses: list[Census]) -> set[Census]:
+    """Those that hold an array of which another holds a view, and those others."""
+    found: set[Census] = set()
+    if len(holders := [each for each in censuses if each.arrays]) < 2:
+        return found
+    uses = Counter(chain.from_iterable(each.owners for each in holders))
+    holders = [each for each in holders if any(uses[owner] > 1 for owner in each.owners)]
+    homes = {id(array): each for each in holders for array in each.arrays}
+    hosts = overlaps.whole_hosts([array for each in holders for array in each.arrays])
+    for each in holders:
+        for array in each.arrays:
+            if (host := overlaps.host_of(array, hosts)) and homes[id(host.array)] is not each:
+                found |= {each, homes[id(host.array)]}
+    return found
 
 
 def _has_identity(value: Any) -> bool:

@@ -13,7 +13,7 @@ from enum import Enum
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from slackwater.serialization import canonical, sets
+from slackwater.serialization import canonical, overlaps, sets
 from slackwater.serialization.picklers import Output, dump
 from slackwater.serialization.values import deserialize
 
@@ -37,6 +37,15 @@ class Census:
     @functools.cached_property
     def ids(self) -> set[int]:
         return set(map(id, self.objects))
+
+    @functools.cached_property
+    def arrays(self) -> list[Any]:
+        return [each for each in self.objects if overlaps.owner_of(each) is not None]
+
+    @functools.cached_property
+    def owners(self) -> set[int]:
+        """The ids of the objects whose memory those use."""
+        return {id(overlaps.owner_of(each)) for each in self.arrays}
 
     @functools.cached_property
     def lasting(self) -> list[Any]:

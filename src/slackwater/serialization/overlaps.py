@@ -6,6 +6,7 @@ nothing that is not part of the value.
 
 from __future__ import annotations
 
+import sys
 from bisect import bisect_right
 from collections import Counter
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ class Host:
     stop: int
     data: Any  # an array that starts there; in the end, all its bytes
     padding: int = 0  # zeros before those
+    array: Any = None  # if it is just one
 
 
 def hosts_of(arrays: list[Any]) -> list[Host]:
@@ -41,7 +43,7 @@ def hosts_of(arrays: list[Any]) -> list[Host]:
     guests = Counter(_around(hosts, each.start, each.stop) for each in spans)
     hosts = [each for each in hosts if guests[each] > 1]
     for each in hosts:
-        each.data = as_strided(each.data.ravel("K").view("B"), [each.stop - each.start], [1])
+        each.data = as_strided(bytes_of(each.data), [each.stop - each.start], [1])
     for each in sorted(spans, key=attrgetter("data.dtype.alignment")):
         if each.data.flags.aligned and (host := _around(hosts, each.start, each.stop)):
             _pad(host, (host.start - each.start) % each.data.dtype.alignment)
@@ -56,16 +58,54 @@ def _pad(host: Host, count: int) -> None:
         host.data, host.padding = np.pad(host.data[host.padding :], (count, 0)), count
 
 
+def host_of(value: Any, hosts: list[Host]) -> Host | None:
+    can_lie = hosts and _is_array(value) and _is_bytes(value)
+    return _around(hosts, *_bounds(value)) if can_lie else None
+
+
 def reduce(array: Any, dtype: Any, hosts: list[Host]) -> Any:
     """NotImplemented unless it lies in a host."""
-    host = _around(hosts, *_bounds(array)) if _is_bytes(array) else None
-    if host is None or host.data is array:
+    if (host := host_of(array, hosts)) is None or host.data is array:
         return NotImplemented
     writeable = (
         array.flags.writeable or array.size < 2 or views.core_of(array).items.size == array.size
     )
     offset = array.ctypes.data - host.start + host.padding
     return load, (writeable, array.shape, dtype, host.data, offset, array.strides)
+
+
+def whole_hosts(objects: list[Any]) -> list[Host]:
+    """The arrays among them that have no gaps and lie in no other, in order."""
+    arrays = (e for e in objects if _is_array(e) and e.flags.forc and _is_bytes(e))
+    hosts: list[Host] = []
+    for each in sorted(arrays, key=lambda each: (each.ctypes.data, -each.nbytes)):
+        host = Host(*_bounds(each), canonical.Call(bytes_of, (each,)), array=each)
+        if not hosts or host.stop > hosts[-1].stop:
+            hosts.append(host)
+    return hosts
+
+
+def reduce_guest(hosts: list[Host], value: Any) -> Any:
+    """For any object. NotImplemented unless it is an array that lies in one of `whole_hosts`."""
+    return reduce(value, value.dtype, hosts) if _is_array(value) else NotImplemented
+
+
+def owner_of(value: Any) -> Any:
+    """The object whose memory an array uses. None for anything else."""
+    if not _is_array(value):
+        return None
+    while getattr(value, "base", None) is not None:
+        value = value.base
+    return value
+
+
+def _is_array(value: Any) -> bool:
+    return type(value) is getattr(sys.modules.get("numpy"), "ndarray", None)
+
+
+def bytes_of(array: Any) -> Any:
+    """Of one with no gaps, as they lie. Stored payloads name this function."""
+    return array.ravel("K").view("B")
 
 
 def load(writeable: bool, *layout: Any) -> Any:
