@@ -137,6 +137,45 @@ class Model:
     def __init__(self): RIDGE.fit([[0], [1]], [0, 1])
 assert "the global RIDGE" in str(client.submit(Model).exception())
 """,
+    "what set-up adds to a class stays": """
+import cloudpickle
+from slackwater import WorkerPlugin, get_client
+COUNT = 0
+class Table(WorkerPlugin):
+    def setup(self, worker):
+        global COUNT
+        Table.rows, COUNT = [1], COUNT + 1
+    def teardown(self, worker): pass
+client.register_plugin(Table(), name="table")
+try:
+    for _ in range(8):
+        assert client.submit(lambda: (Table.rows, Table()), pure=False).result()[0] == [1]
+finally:
+    client.unregister_worker_plugin("table")
+""",
+    "an edit reaches the scheduler's side after a call there has counted": """
+class Model:
+    calls, scale = 0, 1
+def look():
+    Model.calls += 1
+    return Model.scale
+assert client.run_on_scheduler(look) == 1
+Model.scale = 2
+assert client.run_on_scheduler(look) == 2
+""",
+    "an edit reaches a running task that has a cache": """
+from slackwater import Queue
+class Model:
+    cache, scale, __task_local__ = {}, 1, True
+def serve(models, answers):
+    for _ in range(2):
+        (model := models.get()).cache["a"] = 1
+        answers.put(model.scale)
+server = client.submit(serve, models := Queue(), answers := Queue())
+for Model.scale in 1, 2:
+    models.put(Model())
+    assert answers.get() == Model.scale
+""",
     "an error is raised as itself": """
 class Failed(Exception):
     count = 0

@@ -2,7 +2,7 @@
 
 cloudpickle keeps one class for all the pickles of it, and each load sets its attributes again. Here
 a class goes one way, from whoever edits it to the tasks that they submit. A load replaces it whole
-or not at all: never by an earlier version, and never in a client or task that has edited it. A
+or not at all: never by an earlier version, and never in a client that has defined or edited it. A
 task's first load of a class replaces all that earlier tasks have left.
 """
 
@@ -146,9 +146,13 @@ def changes_since(began: int) -> dict[type, Ledger]:
     held = {kind: ledgers[kind] for kind, at in sent if at > began}
     changed = {k: e for k, e in held.items() if e.is_edited and not tallies.is_former(e.stamp)}
     for kind, ledger in changed.items():
-        if ledger.changed() and not ledger.as_loaded:
-            raise ClassChanged.of(kind, ledger.changed())
+        _refuse_changes(kind, ledger)
     return changed
+
+
+def _refuse_changes(kind: type, ledger: Ledger) -> None:
+    if ledger.changed() and not ledger.as_loaded:
+        raise ClassChanged.of(kind, ledger.changed())
 
 
 def without_changes(store: Callable[[], T]) -> T:
@@ -237,6 +241,9 @@ class Arrival:
             is_later = version_of(stamp) > version_of(self._own) and not ledger.is_edited
             if tallies.is_former(stamp):
                 is_later = edit_of(stamp, METHODS) > edit_of(self._own, METHODS)
+            elif not is_client() and version_of(stamp)[0] > version_of(self._own)[0]:
+                is_later = True
+                _refuse_changes(kind, ledger)
             self.is_taken = is_later or ledger.is_outdated
 
     def pairs(self, alike: bool) -> Iterator[registries.Pair]:
@@ -256,8 +263,9 @@ class Arrival:
         kind, stamp = self.kind, self._stamp
         if self.is_taken:
             members = kind.__members__ if isinstance(kind, enum.EnumMeta) else ()
-            for name in ledgers[kind].stamp if kind in ledgers else ():
-                if name in vars(kind) and name not in self.attributes and name not in members:
+            for name, edit in ledgers[kind].stamp.items() if kind in ledgers else ():
+                is_gone = name in vars(kind) and name not in self.attributes and name not in members
+                if is_gone and (edit[0] or self._present):  # or else set-up may have added it
                     type.__delattr__(kind, name)
             note_load(kind, stamp)
         elif tallies.is_former(stamp):

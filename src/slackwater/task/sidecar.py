@@ -9,7 +9,7 @@ import sys
 from msgspec import msgpack
 
 from slackwater.config.limits import MAX_SIDECAR_BYTES
-from slackwater.serialization import classes, pack_exception
+from slackwater.serialization import class_data, classes, pack_exception
 from slackwater.system.kinship import die_with_parent
 from slackwater.task.setup import call
 
@@ -17,8 +17,11 @@ from slackwater.task.setup import call
 def _call(pickled: bytes) -> bytes:
     """Answers with a pickle of (the result, or None; the packed exception, or None)."""
     try:
+        class_data.begin_task(0)
         function, args, kwargs = classes.loads(pickled)
-        answer: bytes = classes.dumps((call(function, False, *args, **kwargs), None))
+        class_data.begin_code()
+        result = call(function, False, *args, **kwargs)
+        answer = class_data.without_changes(lambda: classes.dumps((result, None)))
         if len(answer) > MAX_SIDECAR_BYTES:
             raise ValueError(f"its result takes {len(answer):,} bytes, past {MAX_SIDECAR_BYTES:,}")
     except Exception as error:
