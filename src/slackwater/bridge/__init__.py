@@ -56,7 +56,7 @@ def _register_arrow_types(_: Any) -> None:
 
 def _open_former_ones(wrap: Any) -> None:
     """Dask 2026.8 curried this function, and the tasks that it made are loaded by its `func`."""
-    if isinstance(inner := getattr(wrap, "_broadcast_trick_inner", None), FunctionType):
+    if isinstance(inner := wrap._broadcast_trick_inner, FunctionType):
         plain = FunctionType(inner.__code__, inner.__globals__, None, inner.__defaults__)
         vars(inner)["func"] = plain
 
