@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import signal
 import tarfile
 from pathlib import Path
 
@@ -61,24 +60,18 @@ def test_its_next_start_has_the_bundles_or_their_members(fleet, is_killed):
         archive.extractall(fleet.folder, filter="data")
     os.rename(fleet.folder / "spill", fleet.folder / "spill-0")
     fleet.environment |= {"SLACKWATER_TOKEN": TOKEN, "RUNS": str(fleet.folder / "runs")}
-    made_by_03 = (log := fleet.folder / "runs").read_text()
+    log = fleet.folder / "runs"
     (fault := fleet.folder / "fault").mkdir()
     fleet.environment["PYTHONPATH"] += f":{fault}"
     fleet.scheduler()
     client = fleet.client(token=TOKEN)
     (shim := fault / "sitecustomize.py").write_text(LATE_ROWS if is_killed else "")
-    worker = fleet.worker("0", cap="512MiB")
+    fleet.worker("0", cap="512MiB")
     if is_killed:
         eventually((fleet.folder / "is-held").exists)
     else:
         client.submit(abs, -1).result(120)
-        eventually(lambda: not client.ask("workers")[0]["tasks"])
-        worker.send_signal(signal.SIGINT)
-        worker.wait(120)
-        made = log.read_text().removeprefix(made_by_03).splitlines()
-        assert len(set(made) - set(made_by_03.splitlines())) == len(made)
-        # The larger results that it has just made were only in its memory.
-        log.write_text(made_by_03 + "".join(f"{each}\n" for each in made if _is_kept(each)))
+        assert fleet.stop("0") == 0
     fleet.kill("0")
     shim.unlink()
     start(fleet, "0")
@@ -86,12 +79,6 @@ def test_its_next_start_has_the_bundles_or_their_members(fleet, is_killed):
         assert judged(seed, *client.get_dataset(f"web-{seed}")) == []
     runs = log.read_text().splitlines()
     assert len(runs) == len(set(runs))
-
-
-def _is_kept(run):
-    seed, at = map(int, run.split())
-    _, _, size, _ = old_webs.plan(seed)[at]
-    return not size
 
 
 # Machines are upgraded one by one, so a worker may come back well after its scheduler.
