@@ -50,6 +50,16 @@ def test_tasks_that_were_sent_together_learn_from_the_first_to_finish():
     assert not acts_and_grows(node, 1, 399)
 
 
+def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():
+    node = Busy(slots=1)
+    node.machine.store.disk.limit = MIB
+    most = node.machine.store.ledger.usable // MIB - 30
+    node.run(1), node.run(2)
+    assert acts_and_grows(node, 0, most)
+    node.says(0, Holding(FRESH * MIB, most * MIB), Result(1, CHECKSUM, 0.1, b"x", had_effect=True))
+    assert node.machine.slots.at(0).task.run.key == 2
+
+
 @pytest.mark.parametrize("may_start_again", [False, True])
 def test_one_that_is_killed_for_its_growth_fails(may_start_again):
     node = Busy(slots=1)

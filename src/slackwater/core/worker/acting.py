@@ -48,4 +48,8 @@ class Acting:
         if not (needed := needs.get(task.run.group, 0)):
             return 0
         needed += sum(needs.get(each.task.run.group, 0) for each in self._slots.all if each.task)
-        return needed + needed // 8 if disk.error or disk.room < needed else 0
+        if not (disk.error or disk.room < needed):
+            return 0
+        ledger, inputs = self._store.ledger, sum(each.size for each in task.resident_inputs)
+        most = ledger.usable * 15 // 16 - ledger.heap - inputs - self._slots.held
+        return min(needed + needed // 8, most)
