@@ -6,63 +6,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [The last writer of a shared file owns all of it](last-writer-owns-a-shared-file.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
-- [Teardowns can still replace each other's rows](teardowns-replace-rows-unseen.md)
-- [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
-- [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
-- [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
-- [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
-- [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
-- [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
-- [An uploaded zip splits the parts of a package that set-up imported](uploaded-zip-splits-a-package.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
-- [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
-- [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
-- [An edit of one upload changes an unpicklable result of another](other-upload-changes-an-unpicklable-result.md)
-- [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
-- [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
-- [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
-- [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
-- [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
-- [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
-- [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
-- [A task that has written a line can fail for memory, though it fits its worker alone](task-that-has-written-fails-though-it-fits.md)
-- [An original that is handed over during its second run can raise `ResultDiverged`](handed-over-original-diverges.md)
-- [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
-- [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
-- [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
-- [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
-- [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
-- [A script that opens its client during an outage fails after 30 s](script-cannot-connect-during-an-outage.md)
-- [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
+- [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
-- [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
-- [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
-- [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
-- [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
-- [A read of a damaged scattered value gets no error while there is no worker](damaged-literal-waits-with-no-worker.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
-- [Training opens ports on every address](training-opens-ports-with-no-token.md)
-- [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
-- [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
-- [One frozen member of etcd deposes the leader](frozen-etcd-member-deposes-leader.md)
-- [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
-- [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
-- [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
-- [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
-- [Some of the dashboard's reports are untrue](untrue-reports.md)
 
 ## Stated limits
 
@@ -93,6 +52,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After an upgrade, a scheduler that asks workers crashes on an absent worker's name](adopted-name-crashes-roll-call.md)
 - [A `once` task that was found running after a `retry` could start again unasked](adopted-once-task-runs-again.md)
 - [One task's alarm failed another user's task](alarm-fails-another-users-task.md)
+- [A teardown beside an idle Unix socket gets an error, though it loses nothing](an-idle-unix-socket-gets-a-teardown-error.md)
+- [A teardown's upload hides an unknown server with the same port number](an-upload-hides-a-server-on-its-port.md)
 - [On Python 3.14, a script's annotated class came back with copies of its globals](annotated-classes-lose-their-globals-on-3-14.md)
 - [An annotation was lost between two rechunks](annotation-is-lost-between-two-rechunks.md)
 - [Dask's writers that append repeated rows when their task ran again](appending-writers-repeat-rows.md)
@@ -119,6 +80,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Task processes mix up their positions in a bare descriptor that is read and written](bare-descriptor-has-one-position.md)
 - [`get(batch=3)` hung on a queue of two](batch-above-maxsize-hangs.md)
 - [More of a user's functions ran at once than there were slots](blocked-borrowers-pass-the-slots.md)
+- [A chain of brief tasks gets a fraction of its share](brief-chain-waits.md)
 - [A stopping worker gives up its results at the first failed write](brief-disk-fault-abandons-save.md)
 - [A moment's loss of capacity fails an exchange at once](brief-shortage-fails-exchange.md)
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
@@ -151,6 +113,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [A class's count or list keeps one task's additions](class-tally-keeps-one-task.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
+- [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
 - [After two crashes of the scheduler, a writer whose file was cleared away counts as finished](cleared-writer-returns-after-two-crashes.md)
 - [A task fails after it has returned, if it pickled a future and closed that future's client](closed-client-fails-finished-task.md)
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
@@ -165,6 +128,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
 - [Ctrl-C left a lock held, and `release()` did not free it](ctrl-c-leaves-a-lock-held.md)
+- [On Python 3.14, Ctrl-C can stop a client for good](ctrl-c-stops-a-client-on-3-14.md)
 - [A scheduler that was cut off calls a healthy lock holder silent](cut-off-scheduler-blames-lock-holder.md)
 - [A scheduler that lost its network ended every session](cut-off-scheduler-drops-all-clients.md)
 - [A cut-off worker fails a job that fits the cluster](cut-off-worker-fails-a-job-as-full.md)
@@ -174,6 +138,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A damaged row of the history stopped a crashed scheduler's start](damaged-history-stops-a-start.md)
 - [A damaged scattered value fails at once, though its holders are only away](damaged-literal-ignores-absent-holders.md)
 - [A damaged literal waits minutes for its repair](damaged-literal-waits-for-its-repair.md)
+- [A read of a damaged scattered value gets no error while there is no worker](damaged-literal-waits-with-no-worker.md)
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
@@ -181,6 +146,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A dataset stays failed after its team's workers return](dataset-fails-while-its-team-is-away.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
+- [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
 - [A task runs again after its result was delivered](delivered-task-runs-again.md)
@@ -216,6 +182,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An outage of etcd deletes scripts' stored output](etcd-outage-deletes-output.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
+- [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
 - [One failed future makes `as_completed` drop the other results of its batch](failed-future-loses-its-batch.md)
 - [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
@@ -225,8 +192,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [The fence misjudged whose rows an SQLite file holds](fence-misjudges-whose-rows-sqlite-holds.md)
 - [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
 - [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
+- [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
 - [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
 - [A fenced run still removed or overwrote finished output](fenced-run-still-harms-output.md)
 - [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
@@ -249,6 +218,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Task processes overwrite each other's rows in a file that set-up opened](forks-overwrite-shared-file.md)
 - [Tasks imported an older module than their script or their latest upload](four-places-order-the-import-path.md)
 - [A task that fits is refused now and then, for heap that it had freed](free-heap-refuses-a-task.md)
+- [One frozen member of etcd deposes the leader](frozen-etcd-member-deposes-leader.md)
 - [A frozen scheduler makes running tasks start again](frozen-scheduler-restarts-tasks.md)
 - [Only the holder that left last was waited for](frozen-second-holder-not-awaited.md)
 - [A worker that was frozen for 10 s lost all its tiles' results](frozen-workers-bundles-discarded.md)
@@ -268,10 +238,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
+- [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
 - [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
+- [An original is used half way through its second run, if both are on one worker](handed-over-original-diverges.md)
 - [A finaliser that destroys nothing keeps its result in one process](harmless-finaliser-pins-result.md)
 - [An HDF append on a tight disk ruined the file](hdf-append-on-a-full-disk.md)
 - [Tasks ran twice because a healthy machine was swamped](healthy-machines-have-tasks-remade.md)
@@ -324,12 +296,16 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [With a store, the last worker drops small results that the journal lacks](last-worker-drops-unjournalled-results.md)
 - [The tasks of a cluster's last workers waited 300 s after those had ended](last-workers-tasks-wait-after-their-end.md)
 - [The last writer of an SQLite file added its rows again](last-writer-adds-its-rows-again.md)
+- [The last writer of a shared file owns all of it](last-writer-owns-a-shared-file.md)
 - [A client that is late back after a scheduler restart loses results](late-client-loses-results.md)
+- [A task that finished before it was stored runs again if its client is late](late-clients-finishes-are-dropped.md)
 - [An argument's copy that outlives its task saves nothing](late-copy-saves-nothing.md)
 - [A needless second run replaced the last copy of a result](late-second-run-destroys-last-copy.md)
+- [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
+- [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
 - [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
@@ -342,6 +318,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
+- [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
@@ -360,6 +337,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
+- [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
@@ -386,9 +364,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An idle old folder gave old values until its worker came back](old-folder-serves-old-value.md)
 - [A job stored by 0.4 takes another team's named workers](old-job-takes-named-workers.md)
 - [After etcd is restored, an old standby leads without asking the other standby](old-standby-leads-past-third.md)
+- [A lost `once` task's error waits behind a busy worker](once-error-waits-for-a-slot.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
 - [One user's failures closed a worker to everyone](one-user-closes-a-worker-to-all.md)
+- [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
+- [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
@@ -398,12 +379,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
+- [An edit of one upload changes an unpicklable result of another](other-upload-changes-an-unpicklable-result.md)
 - [One user's `replicate` filled another's quota](others-copies-fill-my-quota.md)
 - [Another user's task destroyed a result that stayed in its process](others-task-destroys-unpicklable-result.md)
 - [A task that raised while the scheduler was away ran again](outage-repeats-a-task-that-raised.md)
 - [With Arrow's file system, `overwrite=True` cleared the working folder, or the folder being read](overwrite-slips-past-dasks-guards.md)
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
+- [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
@@ -453,6 +436,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A refused call was fired and forgotten, or published, with no error](refused-call-is-handed-on.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
 - [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
+- [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
 - [A finaliser that raises only in its rehearsal deletes its files too early](rehearsal-trips-before-the-removal.md)
 - [`to_sql` with a relative SQLite path writes in the workers' folder](relative-paths-reach-workers-folder.md)
@@ -466,7 +450,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task process dies as it starts if its link has one particular descriptor](reserved-descriptor-kills-a-new-process.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
+- [A link that is reset just as a gang starts fails the gang](reset-link-fails-an-unsent-gang.md)
 - [A brief reconnection restarts a waiting task and all its children](reset-link-restarts-a-parent.md)
+- [Just after a restart, `status` says that the store has every published result](restart-calls-all-stored.md)
 - [`client.restart()` cancelled a published result and another user's task](restart-cancels-published-and-others-work.md)
 - [A restarted scheduler started a task again while its worker still had a long lease](restart-forgets-a-long-lease.md)
 - [After a scheduler's restart, a result that returns is used while its inputs are rewriting files](restart-forgets-a-second-run.md)
@@ -486,6 +472,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
+- [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
 - [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
 - [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
@@ -513,7 +500,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A retry reads nothing from a stream that can't say whether it seeks](retry-reads-nothing-from-a-stream.md)
 - [A task's second run reads a pipe, a socket or a reader object that its first has used up](retry-reads-spent-pipe.md)
 - [A retry empties a returned file, if an earlier task closed another in the same result](retry-reopens-files-beside-a-closed-one.md)
+- [`retry` does nothing for a future that failed after it had finished](retry-skips-a-finished-future.md)
 - [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
+- [An exception that a task returns has its message twice](returned-exception-is-made-again.md)
 - [A future that a task returns goes to a client of another cluster](returned-future-goes-to-another-client.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
@@ -540,6 +529,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`submit --id` returned the old job although its package had changed](same-id-hides-a-changed-package.md)
 - [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
 - [A shuffle of saved blocks waits for its team's workers for ever](saved-blocks-outwait-their-team.md)
+- [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
 - [Results that finish while etcd elects a leader are never saved](saves-are-given-up-during-an-election.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
@@ -549,8 +539,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Workers never read a scheduler file again](scheduler-file-is-read-once.md)
 - [A frozen distribution and a spline were taken to differ when they were made again](scipy-fits-diverge.md)
 - [Another Python that a submitted script starts imports the worker's libraries](script-breaks-other-pythons.md)
+- [A script that opens its client during an outage fails after 30 s](script-cannot-connect-during-an-outage.md)
 - [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
+- [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
 - [Scripts' output and jobs' records are lost after a full state disk](script-output-is-lost-after-a-full-disk.md)
+- [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
 - [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
 - [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
@@ -558,6 +551,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A small held result stays on one machine if its other copy was lost with the scheduler](second-copy-is-not-restored-after-a-restart.md)
 - [A second copy waits behind another client's](second-copy-waits-behind-another-job.md)
 - [One user's leaving ends the copies that another asked for](second-guest-ends-first-guests-copies.md)
+- [A value that is loaded again needs twice its memory](second-load-doubles-memory.md)
 - [A second merge stripped the first one's index](second-merge-strips-an-index.md)
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
@@ -579,6 +573,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A set that its members' class names may not find its members](set-is-hashed-before-its-class.md)
 - [A set that its members' class names arrives empty](set-named-by-its-class-arrives-empty.md)
 - [Tasks shared one position in a file that set-up had opened](set-up-file-is-read-at-one-offset.md)
+- [A flag that comes back with an instance makes other processes skip their set-up](set-up-flag-skips-other-processes.md)
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
@@ -605,6 +600,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
+- [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
@@ -617,6 +613,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that restarts with a much smaller cap can run nothing](smaller-cap-pauses-restarted-worker.md)
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
+- [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
 - [A stopped writer left a file cut short](some-files-are-not-drafted.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
@@ -654,6 +651,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stuck task held back the finished tasks of its tile, and could not be cancelled](stuck-member-holds-finished-ones.md)
 - [A scheduler restart or a reset connection ends an Optuna study that is kept in a database](study-in-a-database-fails-mid-call.md)
 - [A scheduler restart fails a call that makes an Optuna study in a database](study-is-not-made-across-a-restart.md)
+- [A first run's summary is delivered beside a second run's files](summary-stands-beside-rewritten-files.md)
 - [The children of a superseded run go on, and truncate the files of a job that has returned](superseded-parents-child-spoils-file.md)
 - [A thawed worker overwrote a finished object](superseded-run-overwrites-finished-object.md)
 - [A job waits for ever if only another team's workers hold its table](table-held-by-another-team-stalls-a-job.md)
@@ -669,6 +667,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
 - [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)
 - [Teardowns that write one file overwrite each other's rows](teardowns-overwrite-each-other.md)
+- [Teardowns can still replace each other's rows](teardowns-replace-rows-unseen.md)
 - [A thawed worker's stale task overwrote a finished file](thawed-writer-corrupts-parquet.md)
 - [A thawed worker's stale task inserted its rows after `to_sql` had returned](thawed-writer-repeats-sql-rows.md)
 - [A task that needed 154 MiB was now and then refused under a cap of 256](thread-stacks-are-charged-as-a-block.md)
@@ -682,11 +681,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
 - [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
 - [A finished export is cleared again after a full state disk and a restart](told-work-reruns-after-a-full-disk.md)
+- [Training opens ports on every address](training-opens-ports-with-no-token.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
 - [Two sentinels had one key](two-sentinels-share-a-key.md)
 - [On an old folder, an unchanged variable or queue was refused as out of date](unchanged-item-is-called-old.md)
 - [Results that a wrong state folder did not know were deleted after an hour](unclaimed-results-expire.md)
+- [Undoing a result that came out differently stops the scheduler](undoing-is-one-turn.md)
 - [Undoing a put deleted another client's value](undone-put-deletes-other-value.md)
 - [A run that no journal knew of begins beside a later one](unknown-workers-run-begins-beside-a-later-one.md)
 - [The last acknowledged write could be lost if etcd and the leader's disk both went back](unnoted-write-is-lost.md)
@@ -694,12 +695,14 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
 - [Tasks that finish while the journal fails silently run again](unrecorded-finishes-run-again.md)
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
+- [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [An update of an array in place was applied twice](update-in-place-applies-twice.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
+- [A nearly full worker lists only some of its results after an upgrade](upgrade-leaves-spilled-results-unlisted.md)
 - [Means and shuffled frames that 0.1 had finished could not be made again](upgrade-loses-results-of-0-1.md)
 - [An upgrade lost results that were computed from shared views](upgrade-loses-results-of-shared-views.md)
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
@@ -712,6 +715,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An upload that a full disk cut short was imported](upload-cut-short-by-full-disk.md)
 - [An uploaded file does not reach a library that has imported the module](upload-misses-a-library.md)
 - [An uploaded file was not in the local directory](uploaded-file-is-not-in-local-directory.md)
+- [An uploaded zip splits the parts of a package that set-up imported](uploaded-zip-splits-a-package.md)
 - [Used processes kept an old upload, or another job's data or variables](used-processes-keep-other-code.md)
 - [A plain user could empty another's queue](user-clears-others-queue.md)
 - [A plain user could replace or unregister another's plugin](user-removes-others-plugin.md)
@@ -721,12 +725,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
+- [One gang passes a quota by more than one result](wide-gang-passes-the-quota.md)
 - [The blocks of a wide merge are made on every worker](wide-merge-is-made-on-every-worker.md)
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
+- [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
+- [A task that writes a file is refused where one like it has just run](writing-task-is-refused-on-a-small-spill-disk.md)
 - [A worker that has joined the wrong cluster leaves its results there](wrong-cluster-takes-results.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
