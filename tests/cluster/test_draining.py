@@ -1,6 +1,7 @@
 """A worker that stops hands over what it holds."""
 
 import os
+import signal
 import threading
 import time
 
@@ -80,6 +81,48 @@ def test_an_original_that_waits_for_a_second_run_outlives_a_sigterm(fleet, has_e
         assert isinstance(length.exception(60), ResultDiverged)
         client.retry(drawn)
     assert client.submit(lambda value: value[:16], drawn).result(60) == start
+
+
+@pytest.mark.parametrize("size", [10, 50_000, -1])
+def test_a_task_that_ends_while_a_cluster_stops_does_not_run_again(fleet, size):
+    client = fleet.start(1, flags=["--drain-timeout=10"])
+    rows, gate = fleet.folder / "rows", fleet.folder / "gate"
+
+    def add_row():
+        with rows.open("a") as file:
+            file.write("x")
+        while not gate.exists():
+            time.sleep(0.02)
+        return bytes(size)
+
+    future = client.submit(add_row)
+    eventually(rows.exists)
+    fleet.stop("scheduler")
+    gate.touch()
+    assert fleet.stop("w0") == 0
+    fleet.restart("scheduler"), fleet.restart("w0")
+    assert isinstance(future.exception(60), ValueError) == (size < 0)
+    fleet.kill("w0")
+    fleet.worker("w0", flags=[f"--spill-dir={fleet.folder / 'empty'}"])
+    assert size < 0 or client.submit(len, future).result(60) == size
+    assert rows.read_text() == "x"
+
+
+def test_a_task_outlasts_a_dismissal_that_reaches_every_process(fleet):
+    client, begun, gate = fleet.start(1), fleet.folder / "begun", fleet.folder / "gate"
+
+    def linger():
+        begun.touch(exist_ok=False)
+        while not gate.exists():
+            time.sleep(0.02)
+
+    future = client.submit(linger)
+    eventually(begun.exists)
+    fleet.signal("w0", signal.SIGUSR1)
+    gate.touch()
+    assert fleet.processes["w0"].wait(120) == 0
+    fleet.restart("w0")
+    assert future.exception(60) is None
 
 
 @pytest.mark.parametrize("has_worked", [True])

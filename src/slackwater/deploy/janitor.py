@@ -76,7 +76,8 @@ def _lines_until_death(supervisor: int) -> Iterator[bytes]:
 
 
 def main(supervisor: int) -> None:
-    for number in (signal.SIGINT, signal.SIGTERM):  # Slurm and systemd signal every process
+    # Slurm and systemd signal every process.
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1):
         signal.signal(number, signal.SIG_IGN)
     groups: set[int] = set()
     paths: list[tuple[str, str | None]] = []

@@ -30,10 +30,11 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker.effects import DISK_FULL, Check, Copy, Pack
 from slackwater.core.worker.events import Flushed, Found, Shrinks, Written
 from slackwater.core.worker.extents import MOST_PACKED, RUN_BYTES, whole_pages
+from slackwater.core.worker.reports import Unrecorded
 from slackwater.core.worker.warming import writer_count
 from slackwater.former import spill as former_spill
 from slackwater.protocol.base import as_checksum
-from slackwater.runtime import StartError
+from slackwater.runtime import StartError, last_reports
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.catalogue import Catalogue, is_former, is_leaving
 from slackwater.runtime.hangs import Hangs, give_back
@@ -58,6 +59,7 @@ TIMED_SECONDS = 0.5  # reads are measured together, until they have taken this o
 LEAST_TIMED_RANGE = 64 * KIB  # on average, of those that are read together
 BUFFERS_SHARE = 128  # of the cap, for the threads' buffers, if that makes them larger
 MOST_STREAMED = MIB + 64 * KIB  # in one piece, to a peer
+NO_REPORTS = Unrecorded()
 
 
 class Unreadable(OSError):
@@ -201,8 +203,8 @@ class SpillFile:
                 os.ftruncate(self.descriptor, size := 0)
         except OSError as error:
             raise StartError(f"the spill file {self.path} can't be used: {error}") from None
-        self._inherited = size
-        return Found(copies, size, self.catalogue.unlisted, self.catalogue.recorders)
+        self._inherited, reports = size, last_reports.load(self.path)
+        return Found(copies, size, self.catalogue.unlisted, self.catalogue.recorders, reports)
 
     def write(self, copies: list[Copy]) -> Future[list[Written | Shrinks]]:
         """Takes one of `batches`."""
@@ -275,9 +277,10 @@ class SpillFile:
         finally:
             give_back(self._stream_buffers, buffer, work)
 
-    def close(self) -> bool:
+    def close(self, reports: Unrecorded = NO_REPORTS) -> bool:
         """The file stays if it holds anything. False if the next worker won't find all of that."""
-        keep = bool(self.catalogue)
+        keep = bool(self.catalogue or reports.erred or reports.scripts_ended)
+        are_saved = last_reports.save(self.path, reports if keep else NO_REPORTS)
         self._arena.take_unfreed()  # so that no thread waits for a step
         self._writers.shutdown(wait=False, cancel_futures=True)
         lost = self.catalogue.close(keep, self._patience)
@@ -286,7 +289,7 @@ class SpillFile:
             note_owner(self.path, "")
             with contextlib.suppress(OSError):
                 self.path.unlink()
-        return not keep or (os.fstat(self.descriptor).st_nlink > 0 and not lost)
+        return not keep or (os.fstat(self.descriptor).st_nlink > 0 and are_saved and not lost)
 
     def _await_count(self) -> None:
         if self._arena.unfreed:

@@ -190,7 +190,7 @@ class Worker:
                     await duties
         finally:
             self._spill.catalogue.recorders = self._machine.recorders
-            if not self._spill.close() and self._has_written_out:
+            if not self._spill.close(self._machine.unrecorded) and self._has_written_out:
                 log.error(
                     "stopping with results lost: %s is removed or not whole", self._spill.path
                 )

@@ -57,6 +57,7 @@ class Enrolment:
         that a smaller cap has no room to list stay in the file, for a later start.
         """
         store, end, self.noted = self._store, 0, found.recorders
+        self._tasks.reports.inherit(found.reports)
         for copy in found.copies:
             copy.recorded_by = self.noted.heirs.get(copy.recorded_by, copy.recorded_by)
         newest = {copy.key: copy for copy in reversed(found.copies)}

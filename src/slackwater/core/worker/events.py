@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.recorders import Recorders
+from slackwater.core.worker.reports import Unrecorded
 from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.memory import FromGate
 from slackwater.protocol.slots import FromSlot, Outcome
@@ -22,6 +23,7 @@ class Found(Struct, gc=False):
     file_size: int
     unlisted: list[tuple[int, int]] = []  # starts and ends of those that there is no room to list
     recorders: Recorders = Recorders()
+    reports: Unrecorded = Unrecorded()
 
 
 class Connected(Struct, gc=False):

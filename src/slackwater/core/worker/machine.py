@@ -24,6 +24,7 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.offering import Offering
 from slackwater.core.worker.pausing import Pausing
 from slackwater.core.worker.recorders import Recorders
+from slackwater.core.worker.reports import Unrecorded
 from slackwater.core.worker.rereading import Rereading
 from slackwater.core.worker.seceding import Seceding
 from slackwater.core.worker.slots import Slots
@@ -229,6 +230,11 @@ class WorkerMachine:
     def recorders(self) -> Recorders:
         """To be kept with the spill file."""
         return self._enrolment.noted
+
+    @property
+    def unrecorded(self) -> Unrecorded:
+        """Likewise."""
+        return self._tasks.reports.unrecorded(self.store.copies)
 
     def _free(self, free: link.Free) -> None:
         for key, number in free.copies:

@@ -6,6 +6,9 @@ The other end is `core.scheduler.serving.recording`.
 from __future__ import annotations
 
 from collections import deque
+from collections.abc import Container
+
+from msgspec import Struct
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import ScriptEnded
@@ -15,6 +18,14 @@ RECENT_RESULTS = 1_024  # are kept even so, for a scheduler that starts from a b
 MOST_UNRECORDED_BYTES = 2 * MIB
 ASKED_SHARE = 8  # it asks once this fraction of those has gathered
 REPORT_BYTES = 256  # beside its contents
+
+
+class Unrecorded(Struct, frozen=True):
+    """What a worker that stops leaves in its spill folder, for the next one there to report."""
+
+    finished: tuple[Done, ...] = ()
+    erred: tuple[Erred, ...] = ()
+    scripts_ended: tuple[ScriptEnded, ...] = ()
 
 
 class Reports:
@@ -40,6 +51,21 @@ class Reports:
     def are_too_many(self) -> bool:
         """If so, no task may start."""
         return self._place - self._recorded >= MOST_UNRECORDED_BYTES
+
+    def unrecorded(self, copies: Container[int]) -> Unrecorded:
+        """A finish is of no use without its copy."""
+        finished = zip(self._places, self.finished, strict=True)
+        unheard = (done for place, done in finished if place > self._recorded)
+        of_use = tuple(done for done in unheard if done.key in copies)
+        return Unrecorded(of_use, tuple(self.erred), tuple(self.scripts_ended))
+
+    def inherit(self, left: Unrecorded) -> None:
+        for done in left.finished:
+            self.add_finish(done)
+        for erred in left.erred:
+            self.add_error(erred)
+        for ended in left.scripts_ended:
+            self.add_script_end(ended)
 
     def add_finish(self, done: Done) -> None:
         size = len(done.data or b"") + len(done.progress) + len(done.own_files)

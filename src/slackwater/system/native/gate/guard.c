@@ -279,7 +279,7 @@ static void hurry(void) {
 __attribute__((constructor)) static void keep_guard(void) {
     if (!getenv("SLACKWATER_GUARD")) return;
     prctl(PR_SET_NAME, "slackwater-guard");
-    signal(SIGINT, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGHUP, SIG_IGN);
+    signal(SIGINT, SIG_IGN), signal(SIGTERM, SIG_IGN), signal(SIGHUP, SIG_IGN), signal(SIGUSR1, SIG_IGN);
     hurry();
     cpu_set_t cores;
     core_count = sched_getaffinity(0, sizeof cores, &cores) ? CPU_SETSIZE : CPU_COUNT(&cores);
