@@ -8,8 +8,8 @@ Status: fixed
 - **Cause:** `Absences` left literals out, and `_literal_damaged` looked only at present holders.
 - **Fix:** They are remembered like other results. `Failures.fail_damaged` fails none while a holder
   may return, and readers try again meanwhile. The same goes for a shelved result's row.
-- **Cost:** `DataLost` comes up to `holder_timeout` later. That wait stands still while there is no
-  worker, so a client's read [has no end](damaged-literal-waits-with-no-worker.md) then.
+- **Cost:** `DataLost` comes up to `holder_timeout` later,
+  [even with no worker](damaged-literal-waits-with-no-worker.md).
   A stopping last worker now also waits for a lost peer that held only literals.
 - **Test:**
   `tests/core/test_folders_copies.py::test_a_damaged_literal_waits_for_an_absent_holder_until_that_is_overdue`
