@@ -224,6 +224,8 @@ class Export:
     Random weather seldom meets the moments that these stories aim at.
     """
 
+    settling = 2.0  # until the workers' joining is journalled
+
     def __init__(self, story, clear_size=0, write_size=0, is_seen=True):
         self.world = world = weathers.OutsideWorld(0, Pace(), weathers.kills)
         self.faults, self.place = Faults(world), outside.Place({-1: outside.Entry(None)})
@@ -238,7 +240,7 @@ class Export:
         world.outputs.append(self.output)
 
     def _tell(self, story):
-        yield from self.client.sleep(2.0)  # until the workers' joining is journalled
+        yield from self.client.sleep(self.settling)
         self.client.submit([self.clear, self.write], [self.write])
         yield from story(self)
 
@@ -316,6 +318,12 @@ STORIES = {
         (Tasks, "_wind_up", lambda tasks, _, task: tasks.end(task)),
     ),
 }
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_a_story_ends_well_on_a_cluster_that_has_just_begun(story, monkeypatch):
+    monkeypatch.setattr(Export, "settling", 0.0)
+    chaos.run(Export(*STORIES[story][0]).world)
 
 
 @pytest.mark.parametrize("story", STORIES)
