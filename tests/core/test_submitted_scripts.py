@@ -288,3 +288,25 @@ def test_an_end_that_a_worker_brings_counts_once_and_only_for_the_current_run(de
     crash(desk, key)
     assert do(desk.ann, steps.Wait("10-0"))["exit_status"] == 3
     assert do(desk.ann, steps.Read("10-0"))["data"] == b"onetwo"
+
+
+@pytest.mark.parametrize("how", ["cancelled", "lost"])
+def test_a_script_that_is_cut_short_spares_the_fired_tasks_of_one_that_it_submitted(desk, how):
+    key, _ = submitted(desk)
+    launcher = begun(desk, key)
+    inner_key, _ = submitted(desk, 11, TASK_TICKET + 10)
+    inner = begun(desk, inner_key, 21)
+    own, inners = launcher.submit(), inner.submit()
+    launcher.change(clients.Detach, [own])
+    inner.change(clients.Detach, [inners])
+    do(inner, steps.Exit(inner_key, RUNNER, 0))
+    crash(desk, inner_key)
+    assert state_of(desk.ann, "11-0") == "finished"
+    if how == "cancelled":
+        desk.ann.ask("cancel_job", job="10-0")
+        desk.handle(events.WorkerSpoke("w", [workers.Returned([key])]))
+        desk.wait(1)
+    else:
+        crash(desk, key)
+    stopped = {key for each in desk.heard("w", workers.Recall) if each.stop for key in each.keys}
+    assert stopped & {own, inners} == {own}

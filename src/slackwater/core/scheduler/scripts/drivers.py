@@ -52,11 +52,13 @@ class Drivers:
             self.change(key, seconds=(script.seconds or 0.0) + seconds, running_since=0.0)
 
     def client_joined(self, session: Session, parent: Session) -> None:
-        """A client in a driver is its script's, and so is one in a task of such a client."""
+        """A client in a driver is its script's, and so is one in a task of such a client,
+        unless that task is the driver of another script."""
         cluster = self._cluster
-        for key in list(self._rows.live):
+        driven = [key for key in self._rows.live if session_of(key) == parent.number]
+        is_own = bool(driven)
+        for key in driven or list(self._rows.live):
             clients = self._rows.all[key].clients
-            is_own = parent.number == session_of(key)
             if (is_own or parent.number in clients) and session.number not in clients:
                 if len(clients) % MANY_CLIENTS == MANY_CLIENTS - 1:
                     working = {job.session.number for job in cluster.jobs.values() if job.active}
