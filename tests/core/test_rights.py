@@ -9,6 +9,7 @@ from slackwater.core.state.stored import Shelf
 from slackwater.protocol import clients, questions, workers
 from slackwater.protocol.base import TASK_TICKET, Rejected
 from slackwater.protocol.clients import Literal
+from slackwater.protocol.coordination import Append, Coordinate, Item, Set
 from slackwater.protocol.plugins import PLUGIN_SUFFIX
 from tests.core.desk import Desk, FollowedDesk
 
@@ -192,3 +193,34 @@ def test_reading_a_dataset_leaves_nothing_in_the_folder():
     bob.say(clients.Goodbye())
     desk.wait(0.2)
     assert not any(shelf == Shelf.WANTS for shelf, *_ in desk.journal.load())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_revoking_stops_the_work_that_only_that_users_variables_and_queues_hold(restarts):
+    desk = Desk()
+    desk.worker("w", slots=8)
+    _, ann, bob = people(desk)
+    finished = made(desk, ann, 8)
+    keys = in_variable, in_queue, published, in_bobs = [ann.submit() for _ in range(4)]
+    ann.say(
+        Coordinate(1, Set("variable a", Item(b"", [finished, in_variable, published, in_bobs])))
+    )
+    ann.say(Coordinate(2, Append("queue a", Item(b"", [in_queue, in_variable]), 0)))
+    bob.say(Coordinate(1, Set("variable b", Item(b"", [in_bobs]))))
+    ann.change(clients.Publish, "table", [published], b"", False)
+    desk.wait(2)
+    if restarts:
+        (desk := desk.restarted()).worker("w", slots=8)
+
+    def going():
+        desk.wait(3)
+        return {key for key in keys if desk.cluster.tasks[key].active}
+
+    assert going() == set(keys)
+    (operator := desk.client(6, "root")).ask("set_user", name="ann", ticket=0)
+    assert going() == {published, in_bobs}
+    assert "revoked" in desk.cluster.result(in_variable).error.text
+    assert not desk.cluster.result(finished).error
+    operator.change(clients.Unpublish, "table")
+    assert going() == {in_bobs}
+    assert desk.restarted().cluster.tasks[in_variable].failure

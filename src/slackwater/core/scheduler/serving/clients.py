@@ -15,6 +15,7 @@ from slackwater.core.scheduler.naming.coordination import Coordination
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.running.intake import Intake, NoRoom
 from slackwater.core.scheduler.serving.questions import Questions
+from slackwater.core.scheduler.serving.revoked import RevokedWork
 from slackwater.core.scheduler.tuning import PATIENCE_SECONDS
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.records import Session
@@ -55,6 +56,7 @@ class Clients:
         self._intake = intake
         self._questions = questions
         self._coordination = coordination
+        self._revoked_work = RevokedWork(engine, durable.shared)
         self._connections: dict[Session, _Connection] = {}
         self._in_tasks: dict[Session, Process] = {}
         self._failing_for = 0.0
@@ -210,6 +212,7 @@ class Clients:
         return hears_clients or self._engine.membership.hears_workers
 
     def cycle(self, elapsed: float) -> None:
+        self._revoked_work.cycle()
         for session, connection in list(self._connections.items()):
             if connection.inbox:
                 connection.held_for += 0.0 if session in self._intake.busy else elapsed
