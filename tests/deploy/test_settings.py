@@ -64,6 +64,13 @@ def test_times_shares_and_hosts_as_people_type_them(name, text, value):
     assert getattr(load(WorkerSettings, {name: text}), name) == value
 
 
+@pytest.mark.parametrize("text", ["6M", "6m", "6 M "])
+def test_an_age_that_could_be_months_or_minutes_is_refused(text):
+    with pytest.raises(SettingError, match="months or minutes"):
+        load(SchedulerSettings, {"history_age": text})
+    assert load(SchedulerSettings, {"history_age": "6min"}).history_age == 360
+
+
 def test_flags_beat_the_environment_which_beats_the_file(tmp_path, monkeypatch):
     config = tmp_path / "settings.toml"
     config.write_text(

@@ -137,6 +137,9 @@ def _convert(setting: Field[Any], value: Any, label: str) -> Any:
         if setting.name.endswith("_at"):
             expected = "a number such as 0.8 or 80%"
             return _parse_share(text)
+        if setting.name.endswith("_age") and text.lower().endswith("m"):
+            expected = "a time such as 180d or 6min (m could mean months or minutes)"
+            raise ValueError
         expected = "a number of seconds, or a time such as 2min"
         return parse_seconds(text)
     except (ValueError, OverflowError):
