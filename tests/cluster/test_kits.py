@@ -304,3 +304,17 @@ def test_an_index_has_the_divisions_of_its_own_jobs_data(client):
             assert (
                 dd.from_map(load, range(2), meta={"id": int}).set_index("id").divisions[0] == first
             )
+
+
+def test_dasks_variables_reach_the_dask_config_of_only_their_jobs_tasks(fleet):
+    def settings(*_):
+        return dask.config.get("array.chunk-size"), dask.config.get("array.rechunk.threshold")
+
+    client = fleet.start(1, cap="512MiB")
+    client.register_worker_callbacks(lambda: settings())  # which imports Dask before any job
+    live = client.submit(lambda: (each for each in "ab"))
+    usual = client.submit(settings).result()
+    with client.job_environment({"DASK_ARRAY__CHUNK_SIZE": "12345"}):
+        assert client.submit(settings).result() == (12345, usual[1])
+        assert client.submit(settings, live).result() == (12345, usual[1])
+    assert client.submit(settings, live, pure=False).result() == usual

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import time
+from contextlib import ExitStack, suppress
 from typing import ClassVar
 
 from slackwater.protocol.kits import KIT_VARIABLE, Kit
@@ -29,6 +30,7 @@ class Variables:
     def __init__(self) -> None:
         self._covered: dict[str, str | None] = {}
         self._latest: dict[str, str] = {}
+        self._dask_settings = ExitStack()
 
     def apply(self, kit: Kit, kit_path: str, import_path: list[str]) -> None:
         variables = kit.variables | ({KIT_VARIABLE: kit_path} if kit_path else {})
@@ -43,9 +45,24 @@ class Variables:
 
     def put_back(self) -> None:
         self._covered = {name: os.environ.get(name) for name in self._latest}
+        for name, text in self._latest.items():
+            if name.startswith("DASK_"):
+                self._tell_dask(name, text)
         _set(dict(self._latest))
 
+    def _tell_dask(self, name: str, text: str) -> None:
+        """Dask reads its variables only as it is imported. That must be before this one is set,
+        or the setting could not be taken back."""
+        from dask import config
+
+        key = name.removeprefix("DASK_").lower().replace("__", ".")
+        with suppress(
+            TypeError, ValueError
+        ):  # Dask can have no such setting: it is a plain variable
+            self._dask_settings.enter_context(config.set({key: config.interpret_value(text)}))
+
     def lift(self) -> None:
+        self._dask_settings.close()
         covered, self._covered = self._covered, {}
         _set(covered)
 
