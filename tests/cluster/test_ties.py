@@ -41,3 +41,28 @@ def test_a_process_that_is_untied_lives_on():
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as cat, tied(cat.pid):
         pass
     assert cat.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/young-program-outlives-its-worker.md")
+def test_a_program_that_the_worker_has_not_seen_dies_with_it_and_its_guard(fleet):
+    client, folder = fleet.start(1, cap="512MiB"), fleet.folder
+    os.mkfifo(folder / "go")
+    line = (
+        "echo $$ > a; mv a shell; read x < go; setsid sh -c 'echo $$ > b; mv b pid; exec sleep 99'"
+    )
+    future = client.submit(subprocess.run, ["sh", "-c", f"{line}; :"], env={}, cwd=folder)
+    eventually((folder / "shell").exists)
+    shell, worker = int((folder / "shell").read_text()), fleet.processes["w0"].pid
+    ours = [pid for pid in (worker, *descendants(worker)) if pid != shell]
+    with open(folder / "go", "w"):
+        signal_all([worker], signal.SIGSTOP)  # so that it takes no further look
+    try:
+        eventually((folder / "pid").exists)
+    finally:
+        signal_all(ours, signal.SIGSTOP), signal_all([*ours, shell], signal.SIGKILL)
+    program = int((folder / "pid").read_text())
+    try:
+        eventually(lambda: not is_running(program), 2)
+    finally:
+        signal_all([program], signal.SIGKILL)
+        future.release()

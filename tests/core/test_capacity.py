@@ -238,3 +238,15 @@ def test_a_gang_passes_a_quota_by_one_result_at_most(sizes, starts):
     ranks = [ann.submit(options=Options(gang=(2, 3))) for _ in sizes]
     desk.wait(1)
     assert [state(desk.cluster.result(key)) == "running" for key in ranks] == [starts] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/first-gang-passes-the-quota.md")
+def test_a_first_gang_passes_a_quota_by_one_result_at_most():
+    ann = (desk := Desk()).client(1)
+    desk.worker("a", slots=4)
+    desk.cluster.sessions[1].principal.kept_quota = 15 * MIB
+    ranks = [ann.submit(options=Options(gang=(1, 4))) for _ in range(4)]
+    desk.wait(1)
+    for key in ranks:
+        desk.handle(WorkerSpoke("a", [Done(key, 1, 10 * MIB, 7, 0, 0.1)]))
+    assert desk.cluster.stored <= 25 * MIB

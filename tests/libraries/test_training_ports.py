@@ -1,7 +1,10 @@
 """The ports that a library opens while it trains."""
 
+import socket
+
 import lightgbm
 import psutil
+import pytest
 import xgboost
 from xgboost import dask as dxgb
 
@@ -37,3 +40,21 @@ def test_a_lightgbm_rank_waits_for_its_peers_only_on_loopback(default):
     eventually(hosts)
     assert hosts() == {"127.0.0.1"}
     rank.cancel()
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/training-ports-take-no-token.md")
+def test_a_rank_says_nothing_to_a_peer_without_the_token(default):
+    own = free_port()
+    options = {"tree_learner": "data", "num_machines": 2, "local_listen_port": own, "verbose": -1}
+    options["machines"] = f"127.0.0.1:{free_port()},127.0.0.1:{own}"
+    rank = default.submit(
+        listening_at, "127.0.0.1", lambda: lightgbm.train(options, lightgbm.Dataset(X, Y))
+    )
+    with socket.socket() as peer:
+        try:
+            eventually(lambda: not peer.connect_ex(("127.0.0.1", own)))
+            peer.settimeout(30)
+            peer.sendall(bytes(4))  # the number of the other rank
+            assert not peer.recv(1)
+        finally:
+            rank.cancel()
