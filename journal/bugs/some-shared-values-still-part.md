@@ -5,6 +5,7 @@ Status: open
 - **Found by:** the author of the fixes to arguments and stored values, and an independent test of them
 - **Showed as:** A write to one misses the other, or last digits differ, for:
   - views with gaps whose array is not in the value, and two arguments that overlap only in part;
+  - a bag's item that its `map` also gets otherwise, and an object in a joblib argument of over 1 MiB;
   - a persisted transpose, multiplied by its matrix;
   - an object in two arguments, if one is an object that holds a future,
     or is a container with a future among over 1,000 objects;

@@ -6,6 +6,7 @@ import dask
 import dask.array as da
 import dask.bag as db
 import numpy as np
+import pandas as pd
 import pytest
 from dask import delayed
 
@@ -62,7 +63,17 @@ def generators_in_a_bag():
     return whole.map(list).compute()
 
 
+class Thing:
+    pass
+
+
+def items_of_a_bag():
+    things = [Thing(), Thing()]
+    return db.from_sequence(things, 2).map(lambda each: each in things).compute()
+
+
 JOBS = (
+    items_of_a_bag,
     views_with_gaps,
     masks_under_a_plain_meta,
 )
@@ -90,6 +101,24 @@ def test_a_job_has_one_machines_answer(client, job):
 def test_these_stay_together(client, job):
     with client.as_current():
         assert job()
+
+
+def test_labels_and_slots_share_a_calls_objects(client):
+    class Record:
+        __slots__ = ("item",)
+
+        def __hash__(self):
+            return 1
+
+        def __contains__(self, item):
+            return item is self.item
+
+    (record := Record()).item = thing = Thing()
+    index, kinds = pd.Index([thing]), pd.Categorical([thing])
+    tables = pd.Series(1, index), pd.DataFrame({thing: [1]}), pd.Series(1, kinds)
+    for holder in record, index, kinds, pd.MultiIndex.from_arrays([index, [1]]), *tables:
+        assert client.submit(lambda one, all: one in all, thing, holder).result(), holder
+    assert client.submit(lambda one, other: one is other, record, record).result()
 
 
 VIEWS = "a[1:]", "a[::-2, 1::2]", "a.T", "a[0]", "a.ravel()", "a[:, None][2:3]", "a.view('u1')"

@@ -400,6 +400,15 @@ symbols = Length.KM.symbols
 assert client.submit(same, client.submit(seen)).result() == seen()
 assert Length.KM.symbols is symbols
 """,
+    "enums of dates": """
+import datetime, enum
+for base in datetime.date, datetime.datetime, datetime.time, datetime.timedelta:
+    class Day(base, enum.Enum):
+        FIRST = 20, 1, 2
+    assert client.submit(lambda day: (day, day == base(20, 1, 2)), Day.FIRST).result() == (
+        Day.FIRST, True
+    )
+""",
     "a dataclass's required fields are known": """
 @dataclasses.dataclass
 class Order:

@@ -131,7 +131,7 @@ class Tangles:
 
     def _sharing(self, values: list[Any]) -> list[Any]:
         values = [v for v in values if type(v) is not FunctionType or self._census(v).objects]
-        if len(values) < 2 or (all(map(holds_no_object, values)) and not _have_one_owner(values)):
+        if len(values) < 2 or (all(map(_is_flat, values)) and not _have_one_owner(values)):
             return []
         censuses = {self._census(each): each for each in values}
         *others, most = sorted(censuses, key=lambda each: len(each.objects))  # which is not walked
@@ -174,6 +174,10 @@ def _part(census: Census, before: _Part | None, owners: list[Any]) -> _Part:
     return _Part(sent, numbers, before, start + len(table), hosts)
 
 
+def _is_flat(value: Any) -> bool:
+    return holds_no_object(value) and not links.labels_in(value)
+
+
 def _have_one_owner(objects: Iterable[Any]) -> bool:
     """Whether two of them are arrays that use one object's memory."""
     owners = [id(each) for each in map(overlaps.owner_of, objects) if each is not None]
@@ -204,4 +208,6 @@ def _has_identity(value: Any) -> bool:
 def _may_share(value: Any) -> bool:
     if isinstance(value, _HOLDERS):
         return not (is_plain(value) or goes_by_name(value))
-    return _has_identity(value) and not isinstance(value, Handle | GraphNode | TaskRef)
+    if not _has_identity(value):
+        return type(value) not in ATOMS and bool(links.labels_in(value))
+    return not isinstance(value, Handle | GraphNode | TaskRef)

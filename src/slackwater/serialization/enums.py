@@ -6,6 +6,7 @@ combinations of flags, and gives each member's constructor only its value.
 
 from __future__ import annotations
 
+import datetime
 import functools
 import sys
 from collections.abc import Callable
@@ -18,6 +19,8 @@ from slackwater.serialization import class_data
 _BASES: dict[type, Any] = {
     each: vars(each)["__getnewargs__"] for each in (int, float, str, bytes, tuple)
 }
+_TIMES: tuple[type, ...] = datetime.date, datetime.datetime, datetime.time, datetime.timedelta
+_BASES |= {kind: lambda member, kind=kind: kind.__reduce__(member)[1] for kind in _TIMES}
 _BASES[object] = lambda _: ()
 _ENUMS_OWN = "_name_", "_value_", "_sort_order_"
 _DERIVED = "__objclass__", "_inverted_"
@@ -30,7 +33,7 @@ def mended(kind: Any, made: tuple[Any, Any], setter: Any) -> tuple[tuple[Any, An
     has_constructor = any(
         "__new_member__" in vars(e) and e.__module__ != "enum" for e in kind.__mro__
     )
-    if not (extras or has_constructor or len(members) > len(kind)):
+    if not (extras or has_constructor or len(members) > len(kind) or issubclass(kind, _TIMES)):
         return made, setter
     make, (bases, name, qualname, _, *rest) = made
     values = {name: each._value_ for name, each in members.items()}

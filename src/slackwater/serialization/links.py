@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import functools
 import pickle
+import sys
 from dataclasses import dataclass
 from enum import Enum
 from types import CellType, FunctionType, ModuleType
@@ -18,6 +19,7 @@ from slackwater.serialization.picklers import Output, dump
 from slackwater.serialization.values import deserialize
 
 _ARRAY, _FRAME = ("numpy", "ndarray"), ("pandas", "NDFrame")
+_LABELS = {("pandas", "Index"), ("pandas", "Categorical")}
 _CHANGEABLE = {
     *(_ARRAY, _FRAME, ("pandas", "ExtensionArray")),
     *(("numpy", name) for name in ("Generator", "BitGenerator", "RandomState")),
@@ -61,7 +63,9 @@ def has_identity(kind: Any) -> bool:
     package = str(kind.__module__).partition(".")[0]
     if issubclass(kind, _FIXED) or kind in _SINGLETONS or package in _FIXED_PACKAGES:
         return False
-    return bool(kind.__dictoffset__) or kind.__hash__ in (None, object.__hash__)
+    is_users = package not in sys.stdlib_module_names and package not in ("dask", "slackwater")
+    has_slots = is_users and any(vars(each).get("__slots__") for each in kind.__mro__)
+    return has_slots or bool(kind.__dictoffset__) or kind.__hash__ in (None, object.__hash__)
 
 
 def census(value: Any) -> Census:
@@ -115,9 +119,28 @@ def _leaf(kind: type) -> canonical.Reducer | None:
     if _ARRAY in names:
         return lambda array: [array]
     if _FRAME in names:
-        return lambda frame: [block.values for block in frame._mgr.blocks]
+        return lambda frame: [block.values for block in frame._mgr.blocks] + labels_in(frame)
+    if not _LABELS.isdisjoint(names):
+        return labels_in
     is_closed = issubclass(kind, type) or any(each in ("pandas", "pyarrow") for each, _ in names)
     return (lambda _: []) if is_closed else None
+
+
+def labels_in(value: Any) -> list[Any]:
+    """The arrays of objects that are its labels or categories, if it is one of pandas' own."""
+    kind: type = type(value)
+    if {_FRAME, *_LABELS}.isdisjoint(canonical.names_of(kind)):
+        return []
+    pandas = sys.modules["pandas"]
+    if isinstance(value, pandas.DataFrame | pandas.Series):
+        parts = [*value.axes, *(block.values for block in value._mgr.blocks)]
+    elif isinstance(value, pandas.MultiIndex):
+        parts = value.levels
+    elif isinstance(value, pandas.Categorical | pandas.CategoricalIndex):
+        parts = [value.categories]
+    else:
+        return [value._data] if isinstance(value, pandas.Index) and value.dtype == object else []
+    return [array for each in parts for array in labels_in(each)]
 
 
 class _Unpickler(sets.Unpickler):
