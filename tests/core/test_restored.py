@@ -203,3 +203,16 @@ def test_tokens_stay_suspended_until_a_former_worker_or_an_operator_vouches(by_w
         assert operator.ask("trust_tokens").value == ["ann"]
     desk.wait(1)
     assert not desk.restarted().client(5, ticket=5).heard(Rejected)
+
+
+def test_a_fired_job_waits_though_its_client_is_back():
+    desk = Desk()
+    ann = desk.client(1)
+    fired = ann.submit([first := ann.submit()])
+    ann.change(clients.Detach, [fired])
+    ann.change(clients.Release, [first, fired])
+    held = ann.submit()
+    desk = served(desk.restored(), slots=2)
+    desk.client(1)
+    desk.wait(3)
+    assert sent(desk) == [(held, True)]

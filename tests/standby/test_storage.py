@@ -117,3 +117,12 @@ def test_small_literals_outlast_the_leader_and_the_workers(etcd, tmp_path):
         for name in "worker 0", "worker 1", first:
             pair.signal(name, signal.SIGKILL)
         assert client.gather(futures) == values[::3]
+
+
+def test_a_restored_folder_is_no_backup_once_it_has_copied_the_leaders(etcd, tmp_path):
+    pair = Pair(etcd, tmp_path, started=1)
+    with Client(pair.address, token=TOKEN, set_as_default=False) as client:
+        (tmp_path / "1").mkdir()
+        (marker := tmp_path / "1" / "restored").touch()
+        pair.start(1), pair.protected(client)
+        assert not marker.exists()

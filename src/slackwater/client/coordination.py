@@ -33,6 +33,7 @@ from slackwater.client.results import Deadline
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.clients import Settle
 from slackwater.protocol.coordination import Item, Outcome
+from slackwater.system import writes
 from slackwater.system.liveness import this_process
 from slackwater.task import worker
 from slackwater.task.worker import blocked
@@ -410,6 +411,7 @@ class Variable(_Shared):
 
     def set(self, value: Any, timeout: Timeout = None) -> None:
         data, leases = describe(value, self.client)
+        writes.changing_name((Variable, self._label), partial(self._described, timeout), data)
         step = steps.Set(self._label, Item(data, list(leases)), owned=True)
         if not self._do(step, timeout).done:
             raise TimeoutError(f"the {self._label} could not be set within {timeout}")
@@ -422,7 +424,12 @@ class Variable(_Shared):
         return result.values[0]
 
     def delete(self) -> None:
+        writes.changing_name((Variable, self._label), self._described, None)
         self._do(steps.Clear(self._label))
+
+    def _described(self, timeout: Timeout = None) -> bytes | None:
+        values = self._do(steps.Read(self._label), timeout, waits=False).values
+        return describe(values[0], self.client)[0] if values else None
 
 
 class Queue(_Shared):

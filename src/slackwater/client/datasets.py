@@ -21,6 +21,7 @@ from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
 from slackwater.protocol.environments import LIBRARIES
 from slackwater.serialization import bytecode, class_data, classes
+from slackwater.system import writes
 
 _NO_DEFAULT: Any = object()
 
@@ -47,6 +48,7 @@ class Sharing(Connection):
                 raise KeyError(name_taken(label))
         for label, value in kwargs.items():
             description, leases = describe(value, self)
+            self._changing(label, description)
             try:
                 session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
             except ClusterError as error:
@@ -96,7 +98,11 @@ class Sharing(Connection):
         """Removes names. Clients that have already got the data keep it."""
         refuse("unpublish_dataset", unsupported)
         for label in name if isinstance(name, list) else [name]:
+            self._changing(str(label), None)
             self.session.commit(Unpublish(UNNUMBERED, str(label)))
+
+    def _changing(self, name: str, description: bytes | None) -> None:
+        writes.changing_name((Publish, name), lambda: self._look_up(name, False), description)
 
     @property
     def datasets(self) -> Datasets:

@@ -36,6 +36,7 @@ from slackwater.graph.marks import with_mark
 from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Contain, Options, Submit
 from slackwater.serialization import Serialized
+from slackwater.system import writes
 from slackwater.task.worker import seceded
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
@@ -122,6 +123,8 @@ class Job:
         self._owners += batch.owners
         for task in batch.tasks if session.logs else ():
             task.options = replace(task.options or Options(), logs=session.logs)
+        for task in batch.tasks if writes.is_fenced() else ():
+            task.options = _fenced(task.options or Options())
         submit = Submit(
             UNNUMBERED,
             self._number,
@@ -352,6 +355,15 @@ def _at_depth(client: Connection, options: Options | None) -> Options | None:
     if not client.depth:
         return options
     return replace(options or Options(), depth=client.depth, parent=client.parent)
+
+
+def _fenced(options: Options) -> Options:
+    """For a task that a fenced run submits, as its last run may have."""
+    if options.sets_up or options.incidental:
+        return options
+    if options.once or options.opens:
+        writes.overreach()
+    return replace(options, fenced=True)
 
 
 def _survey(client: Connection) -> tuple[int, int]:

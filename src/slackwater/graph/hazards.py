@@ -90,7 +90,7 @@ def _store_chunk(
     with ExitStack() as held:
         for chunk in shared or ():  # every task takes them in the same order
             held.enter_context(SerializableLock(chunk))
-        held.enter_context(writes.unfenced(is_shared=shared != []))
+        held.enter_context(writes.rewriting(is_shared=shared != []))
         return load_store_chunk(x, out, index, region, lock, *args, **kw)
 
 

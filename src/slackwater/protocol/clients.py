@@ -71,6 +71,7 @@ class Options(Record):
     repeatable: bool = False  # may be run again at will, whatever it is seen to do
     writes: bool = False  # has an effect: not repeated once finished, but may start again before
     opens: bool = False  # the notes by which a write adds each row once, and clears at its end
+    fenced: bool = False  # a fenced run submitted it, so an earlier one may have done so too
 
 
 class Literal(Record):

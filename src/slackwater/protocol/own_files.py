@@ -15,6 +15,9 @@ BUILT_ON = bytes(8)
 # As it could then, the next may write over any file or object. It may remove none.
 UNSTAMPED = (2).to_bytes(8, "little")
 
+# Comes before the row if a run that is not on record may have finished, and others written since.
+IN_DOUBT = (6).to_bytes(8, "little")
+
 LENT = 4  # after the row, it begins the stamps of the task's `repeatable` inputs
 
 

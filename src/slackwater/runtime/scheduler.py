@@ -40,7 +40,7 @@ from slackwater.runtime import StartError, bulk
 from slackwater.runtime.crashes import noting_crashes
 from slackwater.runtime.dismissing import dismiss_missing
 from slackwater.runtime.job_log import log_jobs
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.journal import RESTORED_FILE, Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.link_process import HELLO_SECONDS, MOST_CONNECTIONS
 from slackwater.runtime.liveness import watch_for_ended
@@ -55,7 +55,6 @@ from slackwater.runtime.switchboard import PING_SECONDS
 from slackwater.runtime.worker_links import WorkerLinks
 
 log = logging.getLogger(__name__)
-RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 T = TypeVar("T")
 
 SPARE_DESCRIPTORS = 64  # at least, for files and data links; clients can't take these

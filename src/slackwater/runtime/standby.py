@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from ipaddress import ip_address
 from math import inf
+from pathlib import Path
 
 from msgspec.msgpack import Decoder
 from msgspec.structs import astuple, replace
@@ -57,7 +58,7 @@ from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.candidacy import Candidacy
 from slackwater.runtime.etcd import Etcd
-from slackwater.runtime.journal import Journal
+from slackwater.runtime.journal import RESTORED_FILE, Journal
 from slackwater.runtime.leading import Deposed, Leading
 from slackwater.runtime.literals import MISMATCH, PACKED_BYTES
 from slackwater.runtime.mending import keep_checking
@@ -311,7 +312,8 @@ class Standby:
                     self._writing.append(time.monotonic())
                     self._has_data |= any(row[0] in _DATA and row[2] for row in rows)
                     stored = rows + self._note_rivals(message.rivals) if replaces_all else rows
-                    journal.write(stored, partial(self._written, channel, number), replaces_all)
+                    written = partial(self._written, channel, number, replaces_all)
+                    journal.write(stored, written, replaces_all)
                     if replaces_all:
                         log.info("caught up with the leader, at its write %d", number)
                         self._machine, is_heir = self._build([]), True
@@ -364,7 +366,9 @@ class Standby:
                 asyncio.get_running_loop().call_soon(self._apply)
                 return
 
-    def _written(self, channel: Channel, number: int) -> None:
+    def _written(self, channel: Channel, number: int, replaced_all: bool) -> None:
+        if replaced_all:  # so the folder is no backup any more
+            Path(self._settings.state_dir, RESTORED_FILE).unlink(missing_ok=True)
         self._writing.popleft()
         self._stored = number
         channel.send(Stored(number, self._journal.disk.room()))

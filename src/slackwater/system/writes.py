@@ -1,15 +1,37 @@
-"""What Dask's writers ask of the gate."""
+"""What Dask's writers and a task's client ask of the gate."""
 
 from __future__ import annotations
 
+import ctypes
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 
 from slackwater.system.gate_page import MOST_OWN, Page
 
 page: Page | None = None  # in a task process
 parts: list[int] = []  # stamps of the files that a fenced task's last run changed only in part
+made = set[object]()  # the run's own objects, tables and names
+is_in_doubt = False  # see protocol.own_files.IN_DOUBT
+
+
+def is_fenced() -> bool:
+    return page is not None and bool(page.spares_files)
+
+
+def overreach() -> None:
+    """Kills the fenced run."""
+    ctypes.PyDLL(None).slackwater_overreach()
+
+
+def changing_name(name: object, look_up: Callable[[], bytes | None], new: bytes | None) -> None:
+    """A fenced run may change only a variable or a dataset that it made. None is no value."""
+    if not is_fenced() or name in made:
+        return
+    if (old := look_up()) is None:
+        made.add(name)
+    elif old != new:
+        overreach()
 
 
 @contextmanager
@@ -27,6 +49,13 @@ def unfenced(is_shared: bool = False) -> Iterator[None]:
         yield
     finally:
         page.spares_files = True
+
+
+@contextmanager
+def rewriting(is_shared: bool = False) -> Iterator[None]:
+    """As `unfenced`, for a writer that has no notes to tell it that its job ended long ago."""
+    with nullcontext() if is_in_doubt else unfenced(is_shared):
+        yield
 
 
 @contextmanager

@@ -19,7 +19,7 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from slackwater.protocol.own_files import BUILT_ON, LENT, UNSTAMPED
+from slackwater.protocol.own_files import BUILT_ON, IN_DOUBT, LENT, UNSTAMPED
 from slackwater.system import listings, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
@@ -55,7 +55,7 @@ class Effects:
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self._left_before, self._lent = set[int](), set[int]()
-        self.made = set[object]()  # the run's own objects and tables
+        self.made = writes.made
         self.after_fork()
         self._buckets = Buckets(self)
         self._databases = Databases(self)
@@ -81,8 +81,9 @@ class Effects:
         listings.outdate()
         page.keys_path = b""
         page.own_count, writes.parts = 0, []
+        writes.is_in_doubt = own_files.startswith(IN_DOUBT)
         if is_fenced:
-            self._inherit(array("q", own_files))
+            self._inherit(array("q", own_files.removeprefix(IN_DOUBT)))
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
@@ -174,7 +175,7 @@ class Effects:
 
     def overreach(self) -> None:
         """Kills the run."""
-        _gate.slackwater_overreach()
+        writes.overreach()
 
     def _watch(self, kind: str, name: str, module: Any) -> None:
         send = getattr(getattr(module, kind), name)

@@ -25,7 +25,7 @@ _DRAFT = "draft-"
 _DESCRIPTORS = ("/dev/std", "/dev/fd/", "/proc/")  # which may lead to a log that is open
 
 
-@writes.unfenced()
+@writes.rewriting()
 def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     """Calls one of Dask's writers, with drafts for the files that it opens."""
     from fsspec.core import OpenFile
@@ -44,7 +44,7 @@ def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
         return drafting(function)(*map(drafting, args), **kwargs)
 
 
-@writes.unfenced()
+@writes.rewriting()
 def save_array(path: str, array: Any) -> None:
     with on_disk(path) as draft:
         np.save(draft.file, array)

@@ -21,6 +21,16 @@ def _was_fenced_off(task: Task) -> bool:
     return is_lost and not any(dep.error for dep in task.deps)
 
 
+def _lineage(tasks: list[Task]) -> dict[Task, None]:
+    """These, and all that they are made from."""
+    stack, seen = tasks.copy(), dict.fromkeys(tasks)
+    while stack:
+        for dep in (each for each in stack.pop().deps if each.task not in seen):
+            seen[dep.task] = None
+            stack.append(dep.task)
+    return seen
+
+
 class Restored:
     """Any task that the copy has as unfinished may have run since, so it is fenced as a second run.
 
@@ -30,6 +40,7 @@ class Restored:
     """
 
     note: Callable[[], None]  # see Names.note_restore
+    fired: Iterable[Result]  # a view, set by the owner of holds
 
     def __init__(self, cluster: Cluster, waits: Waits) -> None:
         self._cluster = cluster
@@ -96,7 +107,9 @@ class Restored:
         back, self._present = present - self._present, present
         if any(each.tasks or each.held for each in back) and (waiting := self._waiting()):
             held = [result.task for each in back for result in each.held.values()]
-            self._go_on(held + [task for task in waiting if task.group.session in back])
+            fired = _lineage([result.task for result in self.fired])
+            own = [task for task in waiting if task.group.session in back and task not in fired]
+            self._go_on(held + own)
 
     def waits(self) -> Iterator[tuple[int, Wait]]:
         return ((key, Wait.USER) for job in self._held for key in job.awaiting_user)
@@ -107,15 +120,10 @@ class Restored:
 
     def _go_on(self, tasks: list[Task]) -> None:
         """With all that they are made from."""
-        stack, seen = tasks.copy(), set(tasks)
-        while stack:
-            task = stack.pop()
+        for task in _lineage(tasks):
             if self._cluster.begun.get(task.key) == Begun.AWAITS_USER:
                 self._facts.record(task.result, Fact.BEGUN, Begun.RESUMED)
                 self._let_go(task.group.job)  # any that must still wait is held back again
-            for dep in (each for each in task.deps if each.task not in seen):
-                seen.add(dep.task)
-                stack.append(dep.task)
 
     def _let_go(self, job: Job) -> None:
         self._held.pop(job, None)

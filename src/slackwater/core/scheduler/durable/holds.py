@@ -34,6 +34,7 @@ class Holds:
         engine.second_runs.offspring.release = self.release
         self._wants = Wants(engine.cluster.history)
         self.detached: dict[int, Result] = {}
+        engine.second_runs.restored.fired = self.detached.values()
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:

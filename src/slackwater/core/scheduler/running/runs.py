@@ -9,7 +9,7 @@ from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Group, Task
 from slackwater.protocol.clients import Options
-from slackwater.protocol.own_files import BUILT_ON, lent_by
+from slackwater.protocol.own_files import BUILT_ON, IN_DOUBT, lent_by
 from slackwater.protocol.tasks import PackedRun
 
 MOST_UNRESERVED = 80 * KIB  # of a worker's memory, for each task in its queue
@@ -39,11 +39,13 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
     fields: list[object] = [options.sets_up, is_personal, once]
     fields += [options.depth, options.logs, options.repeatable]
     fields.append(options.repeatable or options.writes or options.incidental or options.retries > 0)
-    may_have_finished = task.made or cluster.begun.get(task.key) == Begun.RESUMED
-    if may_have_finished and not options.repeatable:
+    is_resumed = cluster.begun.get(task.key) == Begun.RESUMED
+    repeats, is_in_doubt = task.made or is_resumed, options.fenced or is_resumed
+    if (repeats or is_in_doubt) and not options.repeatable:
         lent = lent_by(dep.task.own_files for dep in task.deps if dep.task.is_repeatable)
         own_files = task.own_files + (BUILT_ON if task.is_built_on else b"") + lent
-        fields += [True, True, cluster.progress.get(task.key, b""), own_files]
+        own_files = (IN_DOUBT if is_in_doubt else b"") + own_files
+        fields += [repeats, True, cluster.progress.get(task.key, b""), own_files]
     return list(map(encode, fields))
 
 
