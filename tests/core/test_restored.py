@@ -216,3 +216,18 @@ def test_a_fired_job_waits_though_its_client_is_back():
     desk.client(1)
     desk.wait(3)
     assert sent(desk) == [(held, True)]
+
+
+def test_a_cancellation_that_a_worker_remembers_holds_for_published_work():
+    desk = Desk()
+    (ann := desk.client(1)).change(clients.Publish, "table", [ann.submit([ann.submit()])], b"")
+    (job,) = desk.cluster.jobs
+    (bob := desk.client(2)).change(clients.Publish, "other", [other := bob.submit()], b"")
+    backup = deepcopy(served(desk, 1).journal)
+    desk.client(3, "operator").pose("cancel_job", job=job)
+    desk.wait(5)
+    remembered = Stamps()
+    for each in desk.heard("a", Stamps):
+        remembered.merge(each)
+    desk = served(Desk(backup, desk.now + 1, is_restored=True), slots=2, stamps=remembered)
+    assert sent(desk) == [(other, True)]

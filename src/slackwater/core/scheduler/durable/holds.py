@@ -11,10 +11,10 @@ from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.native import laid_out, native
-from slackwater.core.state.records import Result, Session
+from slackwater.core.state.records import Job, Result, Session
 from slackwater.core.state.stored import StoredWants
 from slackwater.core.state.users import User
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Cause, Failure
 
 _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
 _APPLIED_HERE = {*_HOLDS, Fact.SAVED}
@@ -132,6 +132,14 @@ class Holds:
             if result.group.session.principal is user and result.group.session.by_token:
                 self.commit(result, Fact.DETACHED, 0)
                 self._lifecycle.call_off(result)
+
+    def cancel_again(self, jobs: set[Job]) -> None:
+        """They were cancelled after this copy of the state folder was made."""
+        for task in list(self._cluster.tasks.values()) if jobs else ():
+            is_held = any(result.holds for result in task.results)
+            if (job := task.group.job) in jobs and is_held and not task.made:
+                text = f"job {job.id} was cancelled after the backup that was restored"
+                self._lifecycle.cancel(task.result, Failure(Cause.CANCELLED, text))
 
     def end_guest_copies(self) -> None:
         """Those whose guest no longer holds their result. No row says that it let go."""

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.naming.plugins import ending_set_up
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import Session, Worker
+from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredUser
 from slackwater.core.state.users import User, number_of
 from slackwater.protocol.base import Cause
@@ -184,6 +184,9 @@ class Names:
         if not stored.ticket:
             self._durable.holds.stop_fired_work(user)
 
+    def job_cancelled(self, job: Job) -> None:
+        self._stamp(Shelf.SESSION, job.id)
+
     def items_changed(self, name: str) -> None:
         self._stamp(Shelf.ITEM, name, FIRST_WITNESSES)
 
@@ -301,6 +304,8 @@ class Names:
             if has_changed(Shelf.USER, user.name):
                 limits = user.state_quota, user.kept_quota, user.min_slots, user.max_slots
                 self.set_user(user, StoredUser(user.name, 0, user.weight, *limits))
+        jobs = self._cluster.jobs.values()
+        durable.holds.cancel_again({j for j in jobs if _digest(Shelf.SESSION, j.id) in news.latest})
         self._current = self._versions()
         text = "the state folder lacks the latest changes that workers remember"
         self._cluster.note("old-folder", None, None, text)

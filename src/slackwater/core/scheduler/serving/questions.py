@@ -375,6 +375,7 @@ class Questions:
                 if task.group.job is job and task.state < DONE and _is_worth_cancelling(task):
                     self._engine.lifecycle.cancel(task.result, failure)
 
+        self._names.job_cancelled(job)
         self._engine.states.strays.cancel(job)
         return self._close_job(job, self._reports.scan(cancel))
 
