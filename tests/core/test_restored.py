@@ -218,7 +218,11 @@ def test_a_fired_job_waits_though_its_client_is_back():
     assert sent(desk) == [(held, True)]
 
 
-def test_a_cancellation_that_a_worker_remembers_holds_for_published_work():
+UNWITNESSED = pytest.mark.xfail(strict=True, reason="restore-forgets-unwitnessed-cancellation")
+
+
+@pytest.mark.parametrize("remembers", [True, pytest.param(False, marks=UNWITNESSED)])
+def test_a_cancellation_since_the_backup_holds_for_published_work(remembers):
     desk = Desk()
     (ann := desk.client(1)).change(clients.Publish, "table", [ann.submit([ann.submit()])], b"")
     (job,) = desk.cluster.jobs
@@ -227,7 +231,7 @@ def test_a_cancellation_that_a_worker_remembers_holds_for_published_work():
     desk.client(3, "operator").pose("cancel_job", job=job)
     desk.wait(5)
     remembered = Stamps()
-    for each in desk.heard("a", Stamps):
+    for each in desk.heard("a", Stamps) if remembers else ():
         remembered.merge(each)
     desk = served(Desk(backup, desk.now + 1, is_restored=True), slots=2, stamps=remembered)
     assert sent(desk) == [(other, True)]
