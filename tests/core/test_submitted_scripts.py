@@ -160,6 +160,17 @@ def test_a_restart_waits_for_the_last_runs_tasks_and_shuts_that_run_out(desk):
     assert state_of(desk.ann) == "failed"
 
 
+def test_a_cancellation_between_two_runs_holds(desk):
+    key, _ = submitted(desk, restarts=1)
+    script = begun(desk, key)
+    script.change(clients.Detach, [fired := script.submit()])
+    crash(desk, key)
+    desk.ann.ask("cancel_job", job="10-0")
+    desk.handle(events.WorkerSpoke("w", [workers.Returned([fired])]))
+    desk.wait(1)
+    assert state_of(desk.ann) == "cancelled"
+
+
 @pytest.mark.parametrize("how", ["cancel", "revoke"])
 def test_its_clients_end_as_soon_as_its_process_has_and_no_sooner(desk, how):
     key, _ = submitted(desk, restarts=3)

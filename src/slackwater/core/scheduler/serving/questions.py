@@ -18,7 +18,7 @@ from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
 from slackwater.core.scheduler.scripts.steps import Scripts, is_promise
 from slackwater.core.scheduler.serving import long_answers
 from slackwater.core.scheduler.serving.reports import Reports
-from slackwater.core.state.records import DONE, RUNNING, Job, Session, Task, Worker
+from slackwater.core.state.records import DONE, FAILED, RUNNING, Job, Session, Task, Worker
 from slackwater.core.state.stored import Shelf, StoredUser
 from slackwater.core.state.unclaimed import delete_unclaimed, unclaimed_bytes
 from slackwater.protocol import questions as q
@@ -372,7 +372,10 @@ class Questions:
 
         def cancel(tasks: list[Task]) -> None:
             for task in tasks:
-                if task.group.job is job and task.state < DONE and _is_worth_cancelling(task):
+                if task.group.job is not job:
+                    continue
+                is_between_runs = task.state == FAILED and task.key in self._durable.scripts.live
+                if is_between_runs or (task.state < DONE and _is_worth_cancelling(task)):
                     self._engine.lifecycle.cancel(task.result, failure)
 
         self._names.job_cancelled(job)
