@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import dask
 import dask.array as da
 import dask.bag as db
+import joblib
 import numpy as np
 import pandas as pd
 import pytest
@@ -141,3 +142,11 @@ def test_an_argument_that_holds_a_future_shares_its_other_objects(client):
     station = SimpleNamespace()
     network = [station, client.submit(abs, -1)]
     assert client.submit(lambda all, one: all[0] is one, network, station).result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
+def test_a_large_argument_of_joblib_shares_its_objects(client):
+    network = SimpleNamespace(station=Thing(), distances=np.arange(200_000))
+    call = joblib.delayed(lambda one, all: one is all.station)(network.station, network)
+    with joblib.parallel_config(backend="slackwater", client=client):
+        assert joblib.Parallel()([call]) == [True]
