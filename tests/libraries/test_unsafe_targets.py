@@ -6,9 +6,11 @@ import shutil
 import signal
 import time
 import zipfile
+from functools import partial
 
 import dask
 import dask.array as da
+import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
@@ -18,6 +20,7 @@ import zarr
 
 from slackwater.dask_compat.writing.drafts import on_disk, open_draft
 from slackwater.graph.batch import GraphError
+from slackwater.graph.compiler import compile_graph
 from slackwater.graph.hazards import _partly_written
 from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
@@ -125,7 +128,7 @@ def test_a_write_to_one_index_of_a_chunk_takes_its_turn(tmp_path, day):
     assert chunk in _partly_written(stack, (day,), None)
 
 
-@pytest.mark.parametrize("reader", ["zarr", "inline", "xarray"])
+@pytest.mark.parametrize("reader", ["zarr", "inline", "xarray", "delayed", "optimized", "frame"])
 def test_an_update_in_place_runs_once(default, tmp_path, reader):
     for name in "ab":
         xr.Dataset({"v": ("x", np.ones(8))}).to_zarr(tmp_path / name, consolidated=False)
@@ -133,11 +136,80 @@ def test_an_update_in_place_runs_once(default, tmp_path, reader):
         source = xr.open_zarr(tmp_path / "a", consolidated=False).v.data.rechunk(2)
     else:
         source = da.from_zarr(tmp_path / "a/v", chunks=2, inline_array=reader == "inline")
+    if reader == "delayed":
+        source = da.concatenate([da.from_delayed(b, (2,), "f8") for b in (source * 1).to_delayed()])
+    elif reader == "optimized":
+        (source,) = dask.optimize(source * 1)
+    elif reader == "frame":
+        source = source.to_dask_dataframe().to_dask_array(lengths=[2] * 4)
     for name in "ab":
         write = da.store(source + 1, zarr.open_array(tmp_path / name / "v"), compute=False)
         assert runs_once(write) == (name == "a")
     da.store(source + 1, target := zarr.open_array(tmp_path / "a/v"))
     assert target[:].tolist() == [2] * 8
+
+
+def runs_any_once(write):
+    graph = dask.base.collections_to_expr(write).optimize()
+    keys = list(dask.core.flatten(graph.__dask_keys__()))
+    batches = compile_graph(graph, keys, lambda _: 1, None, {}).batches()
+    return any(task.options and task.options.once for each in batches for task in each.tasks)
+
+
+FORMATS = {
+    "parquet": (dd.read_parquet, dd.to_parquet),
+    "arrow": (partial(dd.read_parquet, filesystem="arrow"), dd.to_parquet),
+    "hive": (dd.read_parquet, partial(dd.to_parquet, partition_on="k")),
+    "named": (dd.read_parquet, partial(dd.to_parquet, name_function="{}.parquet".format)),
+    "csv": (lambda path: dd.read_csv(f"{path}/*"), partial(dd.to_csv, index=False)),
+    "json": (lambda path: dd.read_json(f"{path}/*"), dd.to_json),
+    "orc": (dd.read_orc, dd.to_orc),
+}
+
+
+@pytest.mark.parametrize("kind", FORMATS)
+def test_an_update_of_files_in_place_runs_once(default, tmp_path, kind):
+    (read, write), path = FORMATS[kind], str(tmp_path / "a")
+    write(dd.from_pandas(pd.DataFrame({"k": 0, "v": [1] * 40}), 40), path)
+    rows = read(path)
+    rows["v"] += 1
+    assert not runs_any_once(write(rows, str(tmp_path / "b"), compute=False))
+    assert runs_any_once(write(rows, path, compute=False))
+    write(rows, path)
+    assert 2 in set(read(path).v.compute())
+
+
+def test_an_update_of_text_or_arrays_in_place_refuses_retries(default, tmp_path):
+    db.from_sequence("ab", 2).to_textfiles(f"{tmp_path}/*.txt")
+    da.to_npy_stack(tmp_path / "stack", da.ones(4, chunks=2))
+    with dask.annotate(retries=1):
+        with pytest.raises(GraphError, match="replaces a file that its job reads"):
+            db.read_text(f"{tmp_path}/*.txt").map(str.upper).to_textfiles(f"{tmp_path}/*.txt")
+        with pytest.raises(GraphError, match="replaces a file that its job reads"):
+            da.to_npy_stack(tmp_path / "stack", da.from_npy_stack(tmp_path / "stack") + 1)
+
+
+def test_new_files_beside_those_read_and_files_read_afterwards_are_no_update(default, tmp_path):
+    frame().to_parquet(tmp_path, write_index=False)
+    rows = dd.read_parquet(tmp_path)
+    more = rows.to_parquet(tmp_path, append=True, write_index=False, compute=False)
+    assert not runs_any_once(more)
+    written = rows.to_csv(f"{tmp_path}/*.csv", name_function=str, compute=False)
+    assert not runs_any_once(dask.delayed(print)(written, f"{tmp_path}/0.csv"))
+
+
+@pytest.mark.parametrize("cache", ["simplecache", "filecache"])
+@pytest.mark.parametrize("is_single", [False, True])
+def test_a_read_through_a_cache_finds_what_was_just_written(
+    default, s3, tmp_path, cache, is_single
+):
+    url = f"{cache}::s3://bucket/{'rows' if is_single else '*'}.csv"
+    options = {"s3": s3.options, cache: {"cache_storage": str(tmp_path)} if is_single else {}}
+    for version in range(3):
+        rows = dd.from_pandas(pd.DataFrame({f"v{version}": [version] * 8}), 4)
+        rows.to_csv(url, index=False, single_file=is_single, storage_options=options)
+        found = dd.read_csv(url, storage_options=options).compute()
+        assert found.to_dict("list") == {f"v{version}": [version] * 8}
 
 
 def test_no_task_that_writes_netcdf_is_started_again(default, tmp_path):

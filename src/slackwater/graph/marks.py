@@ -19,12 +19,14 @@ from slackwater.graph.batch import GraphError
 from slackwater.graph.edges import Numbers
 from slackwater.graph.nodes import ATOMS, is_fused, name_of
 from slackwater.graph.topology import Topology
+from slackwater.graph.updates import updaters
 from slackwater.protocol.clients import Options
 
 Choices = list[Options | None]
 
 # Plain numbers, since a flag's arithmetic takes longer than the rest of the search.
 _ONCE, _REPEATABLE, _WRITES, _ADDS = map(int, (Mark.ONCE, Mark.REPEATABLE, Mark.WRITES, Mark.ADDS))
+_UPDATES = 2 * int(max(Mark))  # only tells a refusal why the task is `once`
 _HOLD_NOTHING = ATOMS | {str, bytes, slice, TaskRef}
 _DEEPEST = 6  # containers and objects around a dataframe's function
 _MOST_ITEMS = 4_096  # a longer container is data
@@ -40,6 +42,8 @@ def with_mark(options: Options | None, mark: int, name: Hashable) -> Options | N
     if mark & _ONCE:
         if options and options.retries:
             why = "appends, so it runs only 'once'," if mark & _ADDS else "is marked 'once',"
+            if mark & _UPDATES:
+                why = "replaces a file that its job reads, so it runs only 'once',"
             raise GraphError(f"task {name_of(name)} {why} and can't have 'retries'")
         return replace(options or Options(), once=True, writes=True)
     return replace(options or Options(), repeatable=True) if mark & _REPEATABLE else options
@@ -61,6 +65,7 @@ def assign_marks(
     # A task's own mark holds. But a writer that appends is not to be called repeatable.
     is_open = (marks & (_ONCE | _REPEATABLE) == 0) | (marks & _ADDS != 0)
     marks[is_open & topology.live] |= int(everywhere)
+    marks[updaters(topology, np.flatnonzero(marks == _WRITES).tolist())] |= _ONCE | _UPDATES
     found = np.flatnonzero(marks & (_ONCE | _REPEATABLE | _WRITES) == _WRITES)
     writers = dict(zip(found.tolist(), (marks[found] & int(Mark.OPENS) != 0).tolist(), strict=True))
     marks[marks & (_ONCE | _REPEATABLE) == 0] = 0

@@ -5,6 +5,7 @@ from __future__ import annotations
 from functools import wraps
 from typing import Any
 
+from slackwater.system.cached_files import checking
 from slackwater.system.imports import after_import
 
 _turn = 0
@@ -18,6 +19,12 @@ def outdate() -> None:
 
 def install() -> None:
     after_import("fsspec.asyn", _check_before_calls, needed_by="fsspec")
+    after_import("fsspec.implementations.cached", _check_copies, needed_by="fsspec")
+
+
+def _check_copies(cached: Any) -> None:
+    for kind in (cached.SimpleCacheFileSystem, cached.WholeFileCacheFileSystem):
+        kind._check_file = checking(kind._check_file, lambda: _turn)
 
 
 def _check_before_calls(asyn: Any) -> None:

@@ -13,6 +13,7 @@ from dask.blockwise import Blockwise
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_for_us
 from slackwater.dask_compat.marks import Mark, Marked, current_mark
+from slackwater.dask_compat.writing.arguments import calls_in, values_in
 
 
 def install(core: Any) -> None:
@@ -41,12 +42,14 @@ def _is_fragile(sources: Any, targets: Any) -> bool:
 
 def _read_by(array: Any) -> Iterator[Any]:
     """What was given to `from_array`, among other things."""
-    for name, layer in getattr(getattr(array, "dask", None), "layers", {}).items():
+    for layer in getattr(getattr(array, "dask", None), "layers", {}).values():
         if isinstance(layer, Blockwise):
             yield from (value for value, index in layer.indices if index is None)
             yield from getattr(layer.task, "args", ())
-        elif str(name).startswith("original-"):
-            yield from layer.values()
+        elif layer.is_materialized():
+            for node in layer.values():
+                for _, args in calls_in(node, {}):
+                    yield from values_in(args)
 
 
 def _place(array: Any) -> object:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import os
+from collections.abc import Sequence
 from functools import partial
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -14,7 +15,7 @@ from slackwater.dask_compat.writing import jobs, stages
 from slackwater.dask_compat.writing.drafts import beneath, is_disk, open_draft
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
-from slackwater.system import writes
+from slackwater.system import cached_files, writes
 
 _Begun = tuple[str, int, list[str]]  # the token, the bytes that stay, and the writes that it ends
 _Part = tuple[Any, Any, dict[str, Any]]  # a partition, its file, and pandas' options
@@ -34,10 +35,12 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     if not (is_shared and is_for_us(given["scheduler"] if computes else None)):
         return original(*args, **kwargs)
     files: dict[str, list[_Part]] = {}
+    copies: dict[str, list[str]] = {}
 
     def note(frame: Any, file: Any, depend_on: Any = None, **rest: Any) -> None:
         placed = copy.copy(file)
         placed.fs, placed.path = beneath(file.fs, file.path)
+        copies[file.path] = cached_files.copies_of(file.fs, file.path)
         files.setdefault(file.path, []).append((frame, placed, rest))
 
     names = original.__globals__ | {"delayed": lambda *_, **__: note}
@@ -50,12 +53,16 @@ def _to_csv(original: Any, /, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
 
     def build(token: Any) -> list[Any]:
-        return [_written(token, name, parts) for name, parts in files.items()]
+        return [_written(token, name, parts, copies[name]) for name, parts in files.items()]
 
     if not computes:
         return jobs.lazily(build)
     paths = [file.path for file in firsts]
-    return jobs.at_once(build, partial(stages.clear, firsts[0].fs, paths), given)
+    try:
+        return jobs.at_once(build, partial(stages.clear, firsts[0].fs, paths), given)
+    finally:
+        for each in copies.values():
+            cached_files.drop(each)
 
 
 def _can_be_staged(file: Any) -> bool:
@@ -64,11 +71,11 @@ def _can_be_staged(file: Any) -> bool:
     return is_possible and stages.can_be_staged(file.fs, file.path)
 
 
-def _written(token: Any, name: str, parts: list[_Part]) -> Any:
+def _written(token: Any, name: str, parts: list[_Part], copies: list[str]) -> Any:
     file = parts[0][1]
     begun = call(begin, file, jobs.after(parts[0][0], token))
     staged = [call(stage_csv, part[0], begun, file, at, part[2]) for at, part in enumerate(parts)]
-    return call(end, file, call(commit_csv, file, begun, staged), name)
+    return call(end, file, call(commit_csv, file, begun, staged), name, copies)
 
 
 def begin(file: Any, token: str) -> _Begun:
@@ -127,8 +134,9 @@ def _mark_byte_order(stage: Stage, count: int, mark: bytes) -> None:
 
 
 @writes.unfenced()
-def end(file: Any, begun: _Begun, name: str = "") -> str:
+def end(file: Any, begun: _Begun, name: str = "", copies: Sequence[str] = ()) -> str:
     """A task of its own, since the commit needs the stage until it is known to have finished."""
+    cached_files.drop(copies)
     for token in (begun[0], *begun[2]):
         Stage(file.fs, file.path, token).clear()
     return str(os.path.normpath(name or file.path))

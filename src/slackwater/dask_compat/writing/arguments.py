@@ -1,0 +1,53 @@
+"""Looks through nested and fused tasks for their calls, and for the values that those are given."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from dask.task_spec import Alias, DataNode, Task, TaskRef
+from dask.utils import apply
+
+from slackwater.dask_compat.expansion.templates import Template
+from slackwater.dask_compat.private import execute_subgraph
+
+_DEEPEST = 6  # containers around a value
+_MOST_ITEMS = 4_096  # a longer container is data
+
+
+def calls_in(node: Any, blanks: Mapping[Any, Any]) -> Iterator[tuple[Any, list[Any]]]:
+    """Each function with its arguments. What is no task counts as the argument of None."""
+    if not isinstance(node, Task):
+        yield None, [node]
+        return
+    function, args = node.func, [*node.args, *node.kwargs.values()]
+    if function is apply and len(args) > 1 and isinstance(args[1], Task):
+        function = getattr(args[0], "value", args[0])
+        args = [*args[1].args, *args[2:]]
+    for at, each in enumerate(args):
+        if isinstance(each, Task):
+            yield from calls_in(each, blanks)
+        elif isinstance(each, TaskRef | Alias):
+            args[at] = blanks.get(each.key)
+        elif isinstance(each, DataNode):
+            args[at] = each.value
+    if type(function) is Template:
+        steps, names = function.graph, function.inputs
+    elif function is execute_subgraph:
+        steps, _, names, *args = args
+    else:
+        yield function, args
+        return
+    filled = dict(zip(names, args, strict=False))
+    for step in steps.values():
+        yield from calls_in(step, filled)
+
+
+def values_in(value: Any, depth: int = 0) -> Iterator[Any]:
+    if type(value) is DataNode:
+        value = value.value
+    if type(value) not in (tuple, list, dict):
+        yield value
+    elif depth <= _DEEPEST and len(value) <= _MOST_ITEMS:
+        for each in value.values() if type(value) is dict else value:
+            yield from values_in(each, depth + 1)

@@ -1,0 +1,99 @@
+"""Finds the writers that replace a file which their graph reads. A second run would read theirs."""
+
+from __future__ import annotations
+
+import os
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import PurePath
+from typing import Any
+
+from slackwater.dask_compat.writing.arguments import calls_in, values_in
+from slackwater.dask_compat.writing.drafts import beneath, save_array
+from slackwater.dask_compat.writing.known import rule_for, with_drafts
+from slackwater.graph.topology import Topology
+
+_Place = tuple[str, int]  # a path, and how many folders like `year=2020` are left out of it
+
+
+def updaters(topology: Topology, writers: Iterable[int]) -> list[int]:
+    """A file counts as read if a task that leads to such a writer is given its path."""
+    written: dict[_Place, list[int]] = defaultdict(list)
+    names = set[str]()
+    for number in writers:
+        for function, args in calls_in(topology.nodes[number], {}):
+            for path, depth in _targets(function, args):
+                written[real := _real(path), depth].append(number)
+                names.update(map(os.path.basename, (path, real)))
+    if not written:
+        return []
+    pairs = [
+        (reader, writer)
+        for reader, node in enumerate(topology.nodes)
+        for path in _paths_given(node)
+        if path.rpartition("/")[2] in names
+        for place in _places(path)
+        for writer in written.get(place, ())
+    ]
+    before = _leading_to(topology, {writer for _, writer in pairs}) if pairs else set()
+    return [writer for reader, writer in pairs if reader in before or reader in topology.constants]
+
+
+def _targets(function: Any, args: list[Any]) -> Iterator[_Place]:
+    from fsspec.core import OpenFile
+
+    if function is save_array:
+        yield args[0], 0
+    elif type(function).__name__ == "ToParquetFunctionWrapper":
+        naming = function.name_function or "part.{}.parquet".format
+        name = naming(args[1][0] + function.i_offset)
+        yield f"{beneath(function.fs, function.path)[1]}/{name}", len(function.partition_on or ())
+    elif with_drafts(function) is function:
+        return
+    elif function.__module__ == "dask.dataframe.io.orc.arrow":
+        _, folder, fs, name = args[:4]
+        yield f"{beneath(fs, folder)[1]}/{name}", 0
+    else:
+        yield from ((beneath(f.fs, f.path)[1], 0) for f in args if isinstance(f, OpenFile))
+
+
+def _paths_given(node: Any) -> Iterator[str]:
+    from fsspec.core import OpenFile
+
+    for function, args in calls_in(node, {}):
+        if rule_for(function):
+            continue
+        fs = function.fs if type(function).__name__ == "ParquetFunctionWrapper" else None
+        for value in values_in(args):
+            kind = type(value)
+            if kind is str or issubclass(kind, PurePath):
+                yield beneath(fs, value)[1] if fs else str(value)
+            elif kind is OpenFile:
+                yield beneath(value.fs, value.path)[1]
+            elif kind.__name__ == "FragmentWrapper":
+                packed = value._fragment_packed
+                yield str(packed[1] if packed else value.fragment.path)
+
+
+def _places(path: str) -> Iterator[_Place]:
+    yield _real(path), 0
+    (folder, name), depth = os.path.split(path), 0
+    while "=" in os.path.basename(folder):
+        folder, depth = os.path.dirname(folder), depth + 1
+        yield _real(os.path.join(folder, name)), depth
+
+
+def _real(path: str) -> str:
+    return os.path.realpath(path.rpartition("://")[2])
+
+
+def _leading_to(topology: Topology, ends: set[int]) -> set[int]:
+    needs = defaultdict(list)
+    edges = topology.edges
+    for owner, needed in zip(edges.owners.tolist(), edges.needed.tolist(), strict=True):
+        needs[owner].append(needed)
+    found = set[int]()
+    while ends:
+        found |= ends
+        ends = {each for end in ends for each in needs[end]} - found
+    return found
