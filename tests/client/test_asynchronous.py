@@ -11,6 +11,7 @@ import dask.array as da
 import pytest
 
 from slackwater import Client, Event, Lock, Queue, as_completed, get_client, get_worker, wait
+from slackwater.client import coordination
 
 
 def with_client(test):
@@ -73,6 +74,31 @@ async def test_giving_up_a_wait_takes_no_lock_and_no_value(client):
     await queue.put(1)
     assert await queue.get(timeout=10) == 1
     assert await lock.acquire(timeout=10)
+
+
+@with_client
+async def test_a_get_does_not_overtake_a_value_that_a_cancelled_one_took(client):
+    queue, asked, go_on = Queue(), threading.Event(), threading.Event()
+
+    def late(*_):
+        asked.set()
+        go_on.wait()
+        raise TimeoutError
+
+    try:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(coordination._Shared, "_answer", late)
+            first = asyncio.ensure_future(queue.get())
+            await asyncio.to_thread(asked.wait)
+        first.cancel()
+        await asyncio.wait([first])
+        await queue.put(1)
+        await queue.put(2)
+        with pytest.raises(TimeoutError):
+            await queue.get(timeout=0.2)
+    finally:
+        go_on.set()
+    assert await queue.get(batch=2) == [1, 2]
 
 
 def test_a_blocking_client_is_asynchronous_only_within_sync(client):

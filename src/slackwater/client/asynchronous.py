@@ -11,7 +11,7 @@ import contextlib
 import inspect
 import os
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
 from functools import cache, partial, wraps
@@ -25,6 +25,7 @@ T = TypeVar("T")
 
 _syncing: ContextVar[object] = ContextVar("syncing", default=None)
 _claimed: ContextVar[Reply[bool] | None] = ContextVar("claimed", default=None)
+_under_way: dict[Reply[None], tuple[Hashable, Reply[bool]]] = {}  # subjects and claims, by ends
 
 
 @cache
@@ -33,6 +34,7 @@ def _brief_calls() -> ThreadPoolExecutor:
 
 
 os.register_at_fork(after_in_child=_brief_calls.cache_clear)  # its threads are not in the child
+os.register_at_fork(after_in_child=_under_way.clear)
 
 
 class MaybeAsynchronous:
@@ -144,6 +146,24 @@ def when_returned(settle: Callable[[bool], object]) -> None:
         settle(True)
     else:
         claimed.add_done_callback(lambda _: settle(claimed.result()))
+
+
+@contextlib.contextmanager
+def after_abandoned(subject: Hashable, timeout: float | None) -> Iterator[None]:
+    """Lets the threads of cancelled calls on this subject put back what they took."""
+    for other, (its_subject, claim) in _under_way.copy().items():
+        if its_subject == subject and claim.done():
+            other.result(timeout)
+    ended: Reply[None] = Reply()
+    try:
+        if (claimed := _claimed.get()) is not None:
+            _under_way[ended] = subject, claimed
+            if claimed.done():  # so a later call may have missed this one
+                raise TimeoutError
+        yield
+    finally:
+        _under_way.pop(ended, None)
+        ended.set_result(None)
 
 
 def make_awaitable(

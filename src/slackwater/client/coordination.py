@@ -19,6 +19,7 @@ import msgspec
 from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.asynchronous import (
+    after_abandoned,
     in_thread,
     make_awaitable,
     unless_abandoned,
@@ -471,7 +472,9 @@ class Queue(_Shared):
         count = 0 if batch is True else int(batch) or 1
         if count < 0:
             raise ValueError(f"can't get {count} values")
-        result = self._do_until_kept(steps.Take(self._label, count), timeout)
+        deadline = Deadline(seconds(timeout))
+        with after_abandoned((id(self.client), self._label), deadline.left()):
+            result = self._do_until_kept(steps.Take(self._label, count), deadline.left())
         if not result.done:
             raise TimeoutError(f"the {self._label} had too few values after {timeout}")
         return result.values if batch else result.values[0]
