@@ -245,6 +245,7 @@ class SetUp:
         self.seeds.after_fork(in_child)
         if in_child:
             thread_ids.after_fork()
+            worker_locks.after_fork()
             self.code.after_fork()
             descriptors.disconnect(
                 self._connections | self.plugins.opened & descriptors.connections()

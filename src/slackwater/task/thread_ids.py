@@ -70,6 +70,7 @@ def after_fork() -> None:
         raise MemoryError("there is no room for a thread's record")
     _main.copy = copy
     _show_copy()
+    _threading.current_thread()._set_native_id()  # which older Pythons leave as the parent's
 
 
 def _show_real() -> None:

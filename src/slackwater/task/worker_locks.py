@@ -28,6 +28,7 @@ LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 MOST_SEARCHED = 30_000  # members
 
 common_file = ""  # one that all of the worker's processes can open
+_task_process = os.getpid()  # a task's own forks have plain copies, as on one machine
 _shared: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
@@ -54,12 +55,12 @@ class WorkerLock:
     def release(self) -> None:
         depth = max(self._depths.get(os.getpid(), 0) - 1, 0)
         self._depths = {os.getpid(): depth}
-        if not depth:
+        if not depth and _is_task_process():
             fcntl.lockf(self._file, fcntl.LOCK_UN, 1, self._byte)
         self._original.release()
 
     def locked(self) -> bool:
-        if is_free := self.acquire(blocking=False):
+        if is_free := not self._depths.get(os.getpid()) and self.acquire(blocking=False):
             self.release()
         return not is_free
 
@@ -70,8 +71,27 @@ class WorkerLock:
         self.release()
 
     def _is_owned(self) -> bool:
-        """A Condition asks this."""
-        return bool(self._depths.get(os.getpid()))
+        """This and the next two are for a Condition."""
+        original = self._original
+        return bool(original._is_owned() if hasattr(original, "_is_owned") else original.locked())
+
+    def _release_save(self) -> int:
+        depth = self._depths.get(os.getpid()) or 1
+        for _ in range(depth):
+            self.release()
+        return depth
+
+    def _acquire_restore(self, depth: int) -> None:
+        for _ in range(depth):
+            self.acquire()
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """For `isinstance`, by which a `__getstate__` may leave locks out."""
+        return type(self._original)
+
+    def __reduce__(self) -> Any:
+        return self._original.__reduce__()
 
     def _wait_for_file(self, deadline: float) -> bool:
         with worker.blocked():
@@ -82,6 +102,8 @@ class WorkerLock:
         return False
 
     def _take_file(self) -> bool:
+        if not _is_task_process():
+            return True
         try:
             fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, self._byte)
         except BlockingIOError:
@@ -102,6 +124,8 @@ class WorkerCount(count):  # type: ignore[type-arg]
         self._at = next(places)
 
     def __next__(self) -> Any:
+        if not _is_task_process():
+            return next(self._original)
         with self._lock:
             drawn = int.from_bytes(os.pread(self._file, 8, self._at))
             os.pwrite(self._file, (drawn + 1).to_bytes(8), self._at)
@@ -128,6 +152,15 @@ def share(owners: list[object], set_up: str = "") -> None:
     for place, name, value, put in found:
         if (kind := kinds.get(type(value))) and put and id(value) not in waited_on:
             put(name, _shared.setdefault(id(value), kind(value, within(place, name))))
+
+
+def after_fork() -> None:
+    global _task_process
+    _task_process = os.getpid()
+
+
+def _is_task_process() -> bool:
+    return os.getpid() == _task_process
 
 
 @functools.cache

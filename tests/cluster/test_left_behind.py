@@ -1,0 +1,76 @@
+"""What one task leaves behind must not change the answers of another client or process."""
+
+import atexit
+import os
+import subprocess
+from importlib import import_module
+
+import pytest
+
+from slackwater import Client
+from tests.cluster.rig import MIB, Rig, eventually
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+@pytest.mark.parametrize(
+    ("module", "read", "change"),
+    [
+        ("os", lambda it: it.getcwd(), lambda it: it.chdir("/proc")),
+        ("numpy", lambda it: it.geterr(), lambda it: it.seterr(all="raise")),
+        pytest.param(
+            "pandas",
+            lambda it: it.get_option("display.precision"),
+            lambda it: it.set_option("display.precision", 1),
+            marks=open_bug("library-options-reach-another-client"),
+        ),
+        pytest.param(
+            "dask.config",
+            lambda it: it.get("array.chunk-size"),
+            lambda it: it.set({"array.chunk-size": "1kB"}),
+            marks=open_bug("library-options-reach-another-client"),
+        ),
+    ],
+    ids=["folder", "numpy", "pandas", "dask"],
+)
+def test_a_tasks_setting_does_not_reach_another_client(module, read, change):
+    def meddle():
+        before = read(library := import_module(module))
+        change(library)
+        return before
+
+    with (
+        Rig(1, cap=512 * MIB) as rig,
+        Client(rig.client.scheduler.address, set_as_default=False) as other,
+    ):
+        rig.client.run(lambda: bool(import_module(module)))
+        before = rig.client.submit(meddle).result()
+        assert other.submit(lambda: read(import_module(module))).result() == before
+
+
+def test_importing_numpy_changes_no_setting():
+    with Rig(1) as rig, Client(rig.client.scheduler.address, set_as_default=False) as other:
+        pid = rig.client.submit(lambda: import_module("numpy") and os.getpid()).result()
+        assert other.submit(os.getpid).result() == pid
+
+
+def test_a_task_may_leave_its_process_in_a_folder_that_is_gone(tmp_path):
+    (folder := tmp_path / "gone").mkdir()
+    with Rig(1) as rig:
+        assert rig.client.submit(lambda: os.chdir(folder) or folder.rmdir() or 1).result() == 1
+
+
+@open_bug("exit-handler-saves-a-spool-twice")
+def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
+    def save():
+        subprocess.run(["cp", spool, tmp_path / "saved"], check=True)
+        spool.unlink()
+
+    (spool := tmp_path / "spool").write_text("row")
+    with Rig(1) as rig:
+        pid = rig.client.submit(lambda: atexit.register(save) and os.getpid()).result()
+        rig.client.run(int)
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+    assert os.listdir(tmp_path) == ["saved"]
