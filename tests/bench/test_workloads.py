@@ -110,10 +110,10 @@ def test_realistic_jobs_match_the_synchronous_scheduler(name, cluster):
 
 
 @pytest.fixture(scope="module")
-def roomy():
+def snug():
     """At any size, a task of `sessions` needs 340 MiB for its catalogue and that one's index."""
     with (
-        LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="1GiB") as cluster,
+        LocalCluster(n_workers=2, threads_per_worker=1, memory_limit="416MiB") as cluster,
         Client(cluster, set_as_default=False) as client,
     ):
         yield client
@@ -121,7 +121,7 @@ def roomy():
 
 @pytest.mark.parametrize("name", EXCHANGES | NIGHTS | HOT)
 def test_large_jobs_match_their_references_at_a_small_size(name, request):
-    client = request.getfixturevalue("roomy" if name == "sessions" else "client")
+    client = request.getfixturevalue("snug" if name == "sessions" else "client")
     job = workload_class(name)(Size(nodes=2, part_mib=2, keep_mib=6, scale=0.5))
     job.prepare(None)
     assert job.run(client) == job.reference()

@@ -79,6 +79,7 @@ class Execute(Message):
     most_held: int = 0  # if it was dealt: a process that is left holding more takes no offer
     group: int = 0  # as in Run
     rings: bool = False  # the worker must hear of its end at once
+    need: int = 0  # the memory that it is likely to take, or -1 if it may take all there is
 
 
 class Take(Message):

@@ -25,7 +25,7 @@ class Allowance:
         os.register_at_fork(after_in_child=lambda: keep_heap(*MODEST_HEAP))
         use_one_heap()  # not through the environment, which would slow the programs that it starts
         prepare_for_programs(os.environ)
-        self._lent = 0
+        self._lent, self._is_tight = 0, False
         self.move_to(path)
         _gate.PyObject_SetArenaAllocator(_gate.slackwater_arenas)
 
@@ -36,17 +36,22 @@ class Allowance:
             raise OSError(f"can't share {path} with the worker")
         os.environ[GATE_VARIABLE] = path
         self.page = Page.from_address(address)
-        # A block in the heap is copied when it grows, so there must be room for it twice.
-        cap = self.page.largest
-        largest_block = min(cap // 12, LEAST_MAPPED)
+        self._keep_heap(is_tight=False)
+
+    def _keep_heap(self, is_tight: bool) -> None:
+        """A block in the heap is quicker to reuse, but is copied as it grows, leaving a gap."""
+        cap, self._is_tight = self.page.largest, is_tight
+        largest_block = min(cap // (48 if is_tight else 12), LEAST_MAPPED)
         keep_heap(largest_block, most_free=cap // 3, step=min(cap // 256, 8 * MIB))
 
     def untouched(self) -> int:
         """How much is allocated and charged for, but has no pages yet."""
         return int(_gate.slackwater_pending())
 
-    def begin_task(self) -> None:
+    def begin_task(self, need: int = 0) -> None:
         """Waits for the worker's lease. Until `rest`, all is held still whenever that lapses."""
+        if (is_tight := not 0 <= need < self.page.largest // 3) != self._is_tight:
+            self._keep_heap(is_tight)
         _gate.slackwater_begin_task()
         if self.page.exposed:  # an earlier task has left many threads
             _gate.slackwater_settle()

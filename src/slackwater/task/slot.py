@@ -197,7 +197,7 @@ class Slot:
             self._zombies_counted_at = began
             if has_many_zombies():  # they go with this process
                 self._give_up()
-        allowance.begin_task()
+        allowance.begin_task(order.need)
         self._console.begin_task()
         imports.reset()
         link.task, link.seconds_waited = order.key, 0.0

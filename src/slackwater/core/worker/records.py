@@ -123,6 +123,8 @@ class Task(Struct, gc=False, eq=False):
         order.logs, order.repeatable, order.fenced = run.logs, run.repeatable, run.fenced
         order.repeats, order.progress, order.own_files = run.repeats, run.progress, run.own_files
         order.group, order.rings = run.group, run.urgent or run.depth > 0
+        is_known = run.size_hint and not self.reasons
+        order.need = run.most_scratch + run.size_hint + self.cold_bytes if is_known else -1
         return order
 
     def stage(self, store: Store, inputs: list[Input], keep_free: int = 0) -> int | None:
