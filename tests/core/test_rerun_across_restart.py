@@ -5,6 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
 from slackwater.protocol import clients, workers
+from slackwater.protocol.base import Cause, Failure
 
 from .desk import Desk
 
@@ -36,6 +37,25 @@ def test_an_original_waits_for_the_second_run_of_its_input(is_restarted, runs_on
     desk.wait(3)
     assert desk.cluster.result(manifest).ready
     assert not desk.cluster.remaking
+
+
+def test_a_second_run_that_has_raised_is_not_made_good_after_a_restart():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Done(key, key, MIB, key, 0, 0.1)]))
+    desk.worker("b", process=2)
+    desk.wait(1)
+    desk.handle(Closed("a"))
+    desk.wait(1)
+    desk.handle(WorkerSpoke("b", [workers.Erred(key, Failure(Cause.RAISED, "no such file"))]))
+    desk.wait(1)
+    desk = desk.restarted()
+    desk.worker("b", process=2)
+    desk.worker("a", inventory=[workers.Held(key, 1, MIB, key, 0, False)])
+    desk.client(1)
+    desk.wait(3)
+    assert desk.cluster.result(key).ready
 
 
 def test_a_result_that_was_never_lost_is_ready_after_a_restart():

@@ -86,6 +86,10 @@ class Reruns:
         elif self._sent.pop(task, None):
             self._note(task, Remaking.NEEDED)
 
+    def failed(self, task: Task) -> None:
+        """Its run is over, so an original that is awaited has nothing to wait for."""
+        self._note(task, Remaking.NEEDED)
+
     def finished(self, task: Task) -> None:
         self._note(task, Remaking.OVER)
 

@@ -357,6 +357,7 @@ class Failures:
         elif task.needed and self._may_return(task, wait := _Wait(failure, own)):
             if task.state != MISSING:
                 self._states.set_aside(task, MISSING)
+                self._states.reruns.failed(task)
             self._missing[task] = wait
         else:
             if task.needed and wait.holder is not None:
