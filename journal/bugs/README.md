@@ -7,6 +7,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
+- [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
@@ -18,9 +20,12 @@ Worst first.
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
+- [Training's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
+- [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
+- [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 
 ## Stated limits
@@ -90,9 +95,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
 - [A model that tasks had cached got no holder, and half of the slots stayed idle](cached-model-gets-no-holder.md)
+- [A read through a cache gave rows from before the script's own write](cached-read-misses-own-write.md)
 - [A done-callback that waits on `get_executor()` stops every callback of its client](callback-on-executor-deadlocks.md)
 - [Cancelling a new collection destroyed the persisted one that it passed on](cancel-destroys-the-input.md)
 - [Cancelling a frame that was persisted twice leaves the first `persist` running](cancel-leaves-first-persist-running.md)
+- [A cancellation between two runs of a script is lost](cancel-misses-a-restarted-script.md)
 - [Cancelling a loop of `submit` or `scatter` calls misses those that have not arrived](cancel-misses-calls-on-their-way.md)
 - [Cancelling a `map` with a `batch_size` misses the batches that have not arrived](cancel-misses-later-batches-of-map.md)
 - [`slackwater cancel` misses the part of a graph that has not arrived](cancel-misses-rest-of-graph.md)
@@ -106,6 +113,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`slackwater cancel` spared tasks whose futures had been dropped](cancel-stops-nothing.md)
 - [`async for` over `as_completed` loses a result when a step is cancelled](cancelled-anext-drops-result.md)
 - [A cancelled run committed half an object, through a future that was cancelled with it](cancelled-future-unwinds-a-stopped-run.md)
+- [A cancelled `await queue.get()` reordered a queue](cancelled-get-reorders-a-queue.md)
 - [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
@@ -119,6 +127,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task is charged for files on a tmpfs that it did not write](closed-files-are-overcharged.md)
 - [Closed files on a tmpfs did not count against the cap](closed-tmpfs-files-escape-the-cap.md)
 - [A client waited ten minutes for a `LocalCluster` that had been closed](cluster-closed-first.md)
+- [Tasks and scripts that end while a cluster stops run again](cluster-stop-forgets-outcomes.md)
 - [One thread's `compute` diverted the others to its cluster](compute-diverts-other-threads.md)
 - [A `TemporaryDirectory` that `compute` returns is already deleted](computed-folder-is-deleted.md)
 - [Constant blocks and views of integers gave other last digits](constant-and-integer-views-are-stored-dense.md)
@@ -153,6 +162,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
 - [No one could stop a second run whose client had gone](deserted-second-run-cannot-be-cancelled.md)
 - [A second run that differs clears a job's folder, and nothing fills it again](discarded-run-leaves-files-deleted.md)
+- [SIGUSR1 to all of a worker's processes kills its tasks](dismissal-kills-tasks.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
@@ -176,6 +186,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A scheduler that is started without its cluster's present name leads beside it](ended-name-leads-again.md)
 - [A lock that a task's thread had taken outlived the task](ended-task-keeps-threads-lock.md)
 - [A process that was about to be killed crashed its worker](ending-process-crashes-its-worker.md)
+- [A script's Enum of dates can't reach a task](enum-of-dates-fails-to-load.md)
 - [The futures of two equal calls counted as one](equal-calls-count-as-one-future.md)
 - [Equal names were two locks](equal-names-are-two-locks.md)
 - [After etcd's data was lost, the standby was refused as another cluster's](etcd-lost-ends-standby.md)
@@ -187,6 +198,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)
 - [A failed input under a wide task stopped the scheduler for minutes](failed-input-freezes-scheduler.md)
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
+- [A second run that had raised runs again after a restart, though its original is back](failed-second-run-is-repeated-after-a-restart.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
 - [A failed write to the store is never tried again](failed-write-to-the-store.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
@@ -202,6 +214,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A fetched constant was not the one that its class has](fetched-constant-is-a-copy.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
+- [Files that were updated in place got the update twice](files-updated-in-place-twice.md)
 - [A table that each task fills on first use can't be read](filled-table-is-taken-for-a-tally.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
@@ -277,17 +290,20 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
+- [A job's `DASK_*` variables miss its tasks' `dask.config`](jobs-dask-variables-miss-its-tasks.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
 - [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
+- [One call's arguments are copied apart through labels and slots](labels-and-slots-are-copied-apart.md)
 - [A large exception arrives as TaskMemoryError from a small worker](large-exception-is-replaced.md)
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
 - [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
 - [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
+- [A task that fits a cap of 384 MiB is refused under one of 416](larger-cap-refuses-a-task.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
 - [A pause or restart of the largest worker fails the tasks that only it can hold](larger-worker-away-fails-task.md)
 - [A job that finishes just before a crash can be missing from the history](last-job-missing-from-history.md)
@@ -304,6 +320,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A store that first answers long after a restore stops new jobs](late-store-stops-new-jobs.md)
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
+- [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
@@ -471,10 +488,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
+- [A restore ran cancelled jobs, and a connected client's fired ones](restore-runs-cancelled-and-fired-jobs.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
 - [A restore with no worker left brings back revoked tokens and replaced values](restore-without-workers-revives-tokens.md)
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
 - [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
+- [A restored writer put old rows over a later job's](restored-writers-overwrite-later-output.md)
 - [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
 - [A fetched instance does not find its objects in its class's registry](result-is-not-in-its-registry.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
@@ -514,6 +533,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A revoked token reads results from workers](revoked-token-reads-from-workers.md)
 - [A revoked user's dashboard link went on working](revoked-user-keeps-dashboard.md)
 - [A revoked user's fired tasks ran on, and fired more](revoked-users-fired-work-goes-on.md)
+- [A revoked user's task goes on submitting work](revoked-users-task-submits-new-work.md)
 - [A revoked user's published result can't be made if its task takes a lock](revoking-breaks-published-work.md)
 - [A revoked user's published tasks ran without their plugin](revoking-spoils-a-published-dataset.md)
 - [After a start on a wrong folder, the right one was taken for an old copy](right-folder-is-called-old.md)
@@ -566,6 +586,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
+- [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
 - [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)
 - [A seek past the end of a set-up's file is forgotten when the next task starts](seek-past-the-end-is-forgotten.md)
@@ -577,6 +598,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Tasks inherited a lock that a thread of set-up held](set-up-thread-leaves-lock-held.md)
 - [A lock that set-up took makes a worker's tasks run twice](set-ups-lock-restarts-tasks.md)
 - [Settings were lost in twins](settings-are-lost-in-twins.md)
+- [A task's child processes hang on a lock that set-up made](shared-lock-differs-from-pythons.md)
 - [A bag's generator runs out of memory if its items refer to one large object](shared-object-is-saved-for-each-item.md)
 - [Queues and locks followed the newest client](shared-objects-follow-the-newest-client.md)
 - [A worker opened another's file in a shared spill folder](shared-spill-folder-strands-results.md)
@@ -592,6 +614,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
 - [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
+- [`--history-age=6M` keeps six minutes of history](six-months-read-as-minutes.md)
 - [A skewed join against a table's index was not sliced](skewed-join-does-not-fit.md)
 - [A skewed merge of two indexes had to fit whole](skewed-merge-of-indexes-does-not-fit.md)
 - [`to_json` and `partition_on` fail on a skewed partition](skewed-partition-is-copied-by-writers.md)
@@ -600,6 +623,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
+- [Tasks that run at once have one `current_thread().native_id`](slots-share-one-native-id.md)
 - [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
 - [The cluster idled while a stage's last tasks waited for one slow disk](slow-disk-holds-last-tasks.md)
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
@@ -629,6 +653,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A debugging test failed now and then](stand-in-for-pandas-is-remembered.md)
 - [A frame that is persisted without the cluster gets stand-ins for its partitions](stand-ins-replace-a-local-frame.md)
 - [A folder with only a history of jobs was overwritten by a standby](standby-erases-others-history.md)
+- [A stale file `restored` made a later takeover fail new work](standby-keeps-the-restored-file.md)
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
@@ -731,6 +756,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
+- [A task's working folder and NumPy error settings reach another client's tasks](working-folder-reaches-another-client.md)
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A task that writes a file is refused where one like it has just run](writing-task-is-refused-on-a-small-spill-disk.md)
