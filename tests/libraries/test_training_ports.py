@@ -42,6 +42,11 @@ def test_a_lightgbm_rank_waits_for_its_peers_only_on_loopback(default):
     rank.cancel()
 
 
+def test_lightgbms_ranks_keep_their_name(default):
+    lightgbm.DaskLGBMRegressor(n_estimators=1, verbose=-1).fit(*spread(default))
+    assert default.ask("history", name="_train_part")["jobs"]
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/training-ports-take-no-token.md")
 def test_a_rank_says_nothing_to_a_peer_without_the_token(default):
     own = free_port()

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
-from functools import partial, update_wrapper
+from functools import partial, wraps
 from importlib import import_module
 from operator import itemgetter
 from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
@@ -115,6 +115,17 @@ def _xgboost_rank(tracker: str, rank: Callable[..., Any], /, *args: Any, **named
     return listening_at(_own_address_towards([tracker]), rank, *args, **named)
 
 
+def _lightgbm_rank(host: str, train: Callable[..., Any]) -> Callable[..., Any]:
+    """Not a partial, whose tasks would be named after `listening_at`."""
+    from slackwater.bridge.listeners import listening_at
+
+    @wraps(train)
+    def rank(*args: Any, **named: Any) -> Any:
+        return listening_at(host, train, *args, **named)
+
+    return rank
+
+
 def _import_xgboost() -> None:
     import_module("xgboost.dask")
 
@@ -218,7 +229,6 @@ class _BalancingClient:
 
     def submit(self, function: Any, /, *args: Any, **options: Any) -> Any:
         """A rank finds itself among `machines` by its IP address, and a worker may go by name."""
-        from slackwater.bridge.listeners import listening_at
         from slackwater.net.addresses import parse_address
 
         if machines := options.get("machines"):
@@ -227,7 +237,7 @@ class _BalancingClient:
                 f"{gethostbyname(host)}:{port}" for host, _, port in pairs
             )
             own = gethostbyname(parse_address(options["workers"][0])[0])
-            function = update_wrapper(partial(listening_at, own, function), function)
+            function = _lightgbm_rank(own, function)
         return self._client.submit(function, *args, **options)
 
     def __getattr__(self, name: str) -> Any:
