@@ -22,7 +22,7 @@ class Arrivals:
     """They may take one quota's worth of the disk, beside what the user has stored.
 
     Only those ahead of a literal count against it: its client's earlier batches, and those of the
-    clients that began sooner. So none can take the room from one that it waits behind.
+    connected ones that began sooner. So none can take the room from one that it waits behind.
     """
 
     def __init__(self, cluster: Cluster, quota: Quota) -> None:
@@ -45,7 +45,7 @@ class Arrivals:
         for other, batches in self._waiting.items():
             if other is session:
                 break
-            if other.principal is user:
+            if other.principal is user and other.connected:
                 size += sum(each.size for each in batches.values())
         if size > user.state_quota:
             batch.refused.add(put.key)
