@@ -5,12 +5,14 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from slackwater.config.limits import MIB
 from slackwater.core.scheduler import events
 from slackwater.core.scheduler.scripts import drivers, output
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol import clients, workers
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import TASK_TICKET, Cause, Failure, ScriptEnded
+from slackwater.protocol.tasks import Done
 from tests.core.desk import FollowedDesk
 from tests.core.test_rights import ANN, BOB, people
 
@@ -142,6 +144,28 @@ def test_a_script_that_no_disk_takes_fails_with_the_cause(desk):
         desk.handle(events.WorkerSpoke("w", [workers.Erred(key, failure)]))
         desk.wait(1)
     assert "no space" in do(desk.ann, steps.Wait("10-0"))["reason"]
+
+
+def test_a_script_past_its_users_quota_fails_with_the_cause(desk):
+    kept = desk.ann.submit()
+    desk.handle(events.WorkerSpoke("w", [Done(kept, 1, 30 * MIB, 7, 0, 0.1)]))
+    desk.operator.ask("set_user", name="ann", kept_quota=20 * MIB)
+    desk.wait(1)
+    submitted(desk)
+    desk.wait(desk.cluster.settings.full_timeout + 5)
+    assert state_of(desk.ann) == "failed"
+    assert "of a quota of 20 MiB" in do(desk.ann, steps.Wait("10-0"))["reason"]
+
+
+def test_a_script_that_only_full_workers_could_take_fails_with_the_cause(desk):
+    health = workers.Health(paused="its disk is full", out_of_room=True)
+    desk.handle(events.WorkerSpoke("w", [health]))
+    submitted(desk)
+    for _ in range(int(desk.cluster.settings.full_timeout) + 5):
+        desk.handle(events.WorkerSpoke("w", [health]))
+        desk.wait(1)
+    assert state_of(desk.ann) == "failed"
+    assert "its disk is full" in do(desk.ann, steps.Wait("10-0"))["reason"]
 
 
 def test_a_restart_waits_for_the_last_runs_tasks_and_shuts_that_run_out(desk):

@@ -274,6 +274,12 @@ class Capacity:
                     self._failures.fail(task, Failure(Cause.NO_ROOM, stranded))
             yield
 
+    def has_nowhere_for(self, task: Task) -> bool:
+        """Whether the want of room is its user's or the cluster's, and not one worker's."""
+        if task.group.session.environment in self._wholly(lambda each: each.health.out_of_room):
+            return True
+        return self._is_stranded(task) or not self.quota.admits(task)
+
     def _is_stranded(self, task: Task) -> bool:
         if not (tied_to(task) or task.reserves):
             return False

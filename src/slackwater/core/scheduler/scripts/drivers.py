@@ -93,9 +93,9 @@ class Drivers:
             self.stop_clock(key)
             self.change(key, runner=0, reason=self._why_lost(script, failure))
             self._review(key, self._rows.all[key], task)
-        elif _was_not_stored(failure) and self._turn_elsewhere(task):
+        elif self._was_not_stored(task, failure) and self._turn_elsewhere(task):
             self._engine.retries.retry([task.result])
-        elif not self._may_restart(key, script, failure):
+        elif not self._may_restart(task, script, failure):
             reason = script.reason or f"its driver failed: {_gist(failure)}"
             if script.runs and script.tries:
                 reason += f", and its next driver failed: {_gist(failure)}"
@@ -118,6 +118,12 @@ class Drivers:
         elif script.runner and worker and worker.health.draining and not script.had_notice:
             self.change(task.key, had_notice=True)
 
+    def _was_not_stored(self, task: Task, failure: Failure) -> bool:
+        """By one worker. What has had no room anywhere has already waited for `full_timeout`."""
+        if failure.cause is Cause.NO_ROOM:
+            return not self._engine.capacity.has_nowhere_for(task)
+        return failure.cause is Cause.RAISED and failure.text.startswith(ScriptNotStored.__name__)
+
     def _turn_elsewhere(self, task: Task) -> bool:
         """Whether another worker could take it. Only if none could is it a false start."""
         places = self._engine.reservations.script_places
@@ -128,10 +134,10 @@ class Drivers:
     def _may_be_going(self, key: int) -> bool:
         return key in self._cluster.waits or key in self._cluster.inherited
 
-    def _may_restart(self, key: int, script: StoredScript, failure: Failure) -> bool:
+    def _may_restart(self, task: Task, script: StoredScript, failure: Failure) -> bool:
         """A `once` task fails if it may have begun, but the record knows whether the script has."""
-        is_mishap = failure.cause is Cause.CRASHED or _was_not_stored(failure)
-        if not is_mishap or self._cluster.begun.get(key) == Begun.SINCE_BACKUP:
+        is_mishap = failure.cause is Cause.CRASHED or self._was_not_stored(task, failure)
+        if not is_mishap or self._cluster.begun.get(task.key) == Begun.SINCE_BACKUP:
             return False
         return script.runs <= script.restarts and script.tries < MOST_FALSE_STARTS
 
@@ -185,11 +191,6 @@ class Drivers:
     def _forget(self, key: int) -> None:
         self._output.forget(key)
         self._durable.commit(Shelf.SCRIPT, key, None)
-
-
-def _was_not_stored(failure: Failure) -> bool:
-    is_script = failure.cause is Cause.RAISED and failure.text.startswith(ScriptNotStored.__name__)
-    return is_script or failure.cause is Cause.NO_ROOM
 
 
 def _gist(failure: Failure) -> str:
