@@ -254,6 +254,19 @@ def test_a_lone_user_has_every_place_and_a_lone_place_is_not_kept():
     assert len(scripts_started(desk, ann, 2)) == 1
 
 
+def test_a_disk_that_refuses_one_users_script_is_offered_anothers(desk):
+    desk.worker("tight", slots=2, resources={"scripts": 5})
+    ann = desk.client(10, ticket=ANN)
+    key = ann.submit(options=replace(DRIVER, resources={"scripts": 1}))
+    do(ann, steps.Adopt(key, 1))
+    desk.wait(1)
+    failure = Failure(Cause.RAISED, "ScriptNotStored: no space")
+    desk.handle(events.WorkerSpoke("tight", [workers.Erred(key, failure)]))
+    desk.wait(1)
+    assert "spill disk" in do(ann, steps.List("10-0"))[0]["waits_for"]
+    assert len(scripts_started(desk, desk.bob, 1)) == 1
+
+
 def read_all(client, job):
     place, found = 0, {}
     while (excerpt := do(client, steps.Read(job, place)))["data"]:

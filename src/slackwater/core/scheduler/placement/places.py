@@ -12,7 +12,7 @@ from slackwater.core.state.records import Task, Worker
 from slackwater.core.state.users import User
 
 KEPT_ONE_IN = 5
-CLOSED_SECONDS = 30.0  # for which a worker whose disk has refused a script gets no other
+CLOSED_SECONDS = 30.0  # for which a disk that has refused a script gets no other of that user
 
 
 def places_of(task: Task) -> float:
@@ -28,15 +28,16 @@ class Places:
         self._cluster = cluster
         self._booked: dict[Task, Worker] = {}
         self._counts: dict[str, tuple[float, dict[User, float]]] = {}  # by environment
-        self._closed: dict[int, float] = {}  # until when, by the worker's process
+        self._closed: dict[tuple[User, int], float] = {}  # until when, by the worker's process
 
-    def close(self, process: int) -> None:
+    def close(self, task: Task, process: int) -> None:
         now = self._cluster.now
         self._closed = {each: until for each, until in self._closed.items() if until > now}
-        self._closed[process] = now + CLOSED_SECONDS
+        self._closed[task.group.session.principal, process] = now + CLOSED_SECONDS
 
-    def is_closed(self, worker: Worker) -> bool:
-        return self._closed.get(worker.process, -inf) > self._cluster.now
+    def is_closed(self, task: Task, worker: Worker) -> bool:
+        user = task.group.session.principal
+        return self._closed.get((user, worker.process), -inf) > self._cluster.now
 
     def book(self, task: Task, worker: Worker) -> None:
         if places_of(task):
@@ -63,7 +64,8 @@ class Places:
             return "a worker with room for another script"
         if not self.admits(task):
             return "more room for scripts, as the last is kept for other users"
-        if max(self._closed.values(), default=-inf) > self._cluster.now:
+        user, now = task.group.session.principal, self._cluster.now
+        if any(each is user and until > now for (each, _), until in self._closed.items()):
             return "a worker whose spill disk has room for it"
         return ""
 

@@ -309,7 +309,7 @@ class Reservations:
 
     def _takes(self, task: Task, worker: Worker) -> bool:
         cluster = self._cluster
-        if self.script_places.is_closed(worker) and SCRIPT_PLACES in resources_of(task):
+        if self.script_places.is_closed(task, worker) and SCRIPT_PLACES in resources_of(task):
             return False
         if avoids(cluster, task, worker):
             others = (each for each in candidates(cluster, task) if each.worth_waiting_for)

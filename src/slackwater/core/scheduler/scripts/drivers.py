@@ -128,8 +128,8 @@ class Drivers:
         """Whether another worker could take it. Only if none could is it a false start."""
         places = self._engine.reservations.script_places
         if task.sent_to is not None:  # which a restart forgets
-            places.close(task.sent_to)
-        return not all(map(places.is_closed, candidates(self._cluster, task)))
+            places.close(task, task.sent_to)
+        return not all(places.is_closed(task, each) for each in candidates(self._cluster, task))
 
     def _may_be_going(self, key: int) -> bool:
         return key in self._cluster.waits or key in self._cluster.inherited
