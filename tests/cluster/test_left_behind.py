@@ -3,6 +3,7 @@
 import atexit
 import os
 import subprocess
+import threading
 from importlib import import_module
 
 import pytest
@@ -62,6 +63,22 @@ def test_a_task_may_leave_its_process_in_a_folder_that_is_gone(tmp_path):
         assert rig.client.submit(lambda: os.chdir(folder) or folder.rmdir() or 1).result() == 1
 
 
+@open_bug("library-options-reach-another-client")
+def test_a_working_folder_does_not_come_with_an_unpicklable_result(tmp_path):
+    with Rig(1) as rig, Client(rig.client.scheduler.address, set_as_default=False) as other:
+        kept = rig.client.submit(lambda: os.chdir(tmp_path) or threading.Lock())
+        rig.client.publish_dataset(kept=kept)
+        folder = other.submit(lambda _: os.getcwd(), other.get_dataset("kept"))
+        assert folder.result() != str(tmp_path)
+
+
+def end_with(handler):
+    with Rig(1) as rig:
+        pid = rig.client.submit(lambda: atexit.register(handler) and os.getpid()).result()
+        rig.client.run(int)
+        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+
+
 @open_bug("exit-handler-saves-a-spool-twice")
 def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
     def save():
@@ -69,8 +86,12 @@ def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
         spool.unlink()
 
     (spool := tmp_path / "spool").write_text("row")
-    with Rig(1) as rig:
-        pid = rig.client.submit(lambda: atexit.register(save) and os.getpid()).result()
-        rig.client.run(int)
-        eventually(lambda: not os.path.exists(f"/proc/{pid}"))
+    end_with(save)
     assert os.listdir(tmp_path) == ["saved"]
+
+
+@open_bug("exit-handler-saves-a-spool-twice")
+def test_a_scratch_file_outlasts_an_exit_handlers_program(tmp_path):
+    (scratch := tmp_path / "scratch").touch()
+    end_with(lambda: subprocess.run(["rm", scratch], check=True))
+    assert scratch.exists()

@@ -37,7 +37,6 @@ from slackwater.system.linux import trim_heap
 from slackwater.task import finalisers, forking, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.console import Console
-from slackwater.task.decimals import decimal_settings
 from slackwater.task.effects import Effects
 from slackwater.task.ending import Ending
 from slackwater.task.execution import Execution
@@ -48,6 +47,7 @@ from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.readers import Readers
+from slackwater.task.settings import lasting_settings
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import (
     cancel_timers,
@@ -90,7 +90,7 @@ class Slot:
         self._readers = Readers(self._link)
         self._ending = Ending()
         self._zombies_counted_at = 0.0
-        self._settings = decimal_settings()
+        self._settings = lasting_settings()
         program.laps.waited = self._waited
 
     def serve(self) -> NoReturn:
@@ -207,7 +207,7 @@ class Slot:
             self._setup.begin()
         if order.context is not None:
             is_whole = self._setup.use(order.context)
-            self._kept.code, self._settings = order.context.code, decimal_settings()
+            self._kept.code, self._settings = order.context.code, lasting_settings()
             if may_end and not is_whole:
                 link.task = None
                 allowance.rest(task_has_ended=True)
@@ -253,7 +253,7 @@ class Slot:
         with link.lock:
             self._console.end_task(left_traces)
             link.task = None
-        if not order.sets_up and (settings := decimal_settings()) != self._settings:
+        if not order.sets_up and (settings := lasting_settings()) != self._settings:
             self._settings = settings
             link.send(SettingsChanged())
         if outcome is None:

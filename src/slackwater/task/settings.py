@@ -13,7 +13,7 @@ _NUMPY_DEFAULTS = {"divide": "warn", "over": "warn", "under": "ignore", "invalid
 _fields = attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp")
 
 
-def decimal_settings() -> object:
+def lasting_settings() -> object:
     return _decimal_contexts(), _working_folder(), _numpy_errors()
 
 
