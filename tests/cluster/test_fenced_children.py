@@ -37,7 +37,8 @@ def test_a_second_run_undoes_nothing_through_its_client(fleet, how):
     Variable("out", client).set("later")
     client.publish_dataset(out="later", override=True)
     fleet.restart("w0")
-    with pytest.raises(DataLost, match="was stopped before"):
+    cause = {"child": "file", "once": "submitted"}.get(how, how)
+    with pytest.raises(DataLost, match=f"was stopped before.*{cause}"):
         large.result(60)
     assert path.read_text() == Variable("out", client).get() == client.get_dataset("out") == "later"
 
