@@ -311,3 +311,22 @@ def test_an_insert_that_yields_to_anothers_row_needs_a_scope(fleet, text):
     with contextlib.closing(sqlite3.connect(path := fleet.folder / "rows")) as database:
         database.execute("create table rows(id primary key, row)")
     tear_down(fleet, Storing(path), "under one key")
+
+
+SHARED_NOTE = pytest.mark.xfail(
+    strict=True,
+    raises=TeardownError,
+    reason="journal/bugs/teardowns-programs-cannot-share-a-file.md",
+)
+
+
+@pytest.mark.parametrize("note", ["", pytest.param("saving", marks=SHARED_NOTE)])
+def test_programs_may_each_rewrite_a_file_that_holds_no_rows(fleet, note):
+    class Piping(Saving):
+        def teardown(self, worker):
+            for row in self.rows:
+                line = f"printf '{note}' > log && echo {row} > {row}.row"
+                subprocess.run(line, shell=True, cwd=self.path, check=True)
+
+    tear_down(fleet, Piping(fleet.folder))
+    assert sorted(each.stem for each in fleet.folder.glob("*.row")) == ["a", "b"]

@@ -260,6 +260,18 @@ def test_a_file_is_not_its_own_for_a_part_that_it_wrote(worker, tmp_path, change
     assert is_stopped(worker, path.unlink, first_run(worker, partial(change, path)))
 
 
+def test_a_file_that_it_empties_after_opening_it_is_its_own(worker, tmp_path):
+    (path := tmp_path / "part").write_text("old")
+
+    def rewrite():
+        with path.open("a") as file:  # as one does to lock it first
+            file.truncate(0)
+            file.write("new")
+
+    assert not is_stopped(worker, rewrite, first_run(worker, rewrite))
+    assert path.read_text() == "new"
+
+
 HARMLESS = {
     "link": shell('ln -sf rows "$0.link"'),
     "link in Python": lambda path: (

@@ -84,8 +84,8 @@ def claiming(
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")
-                was_for_staging = not ("://" in path or os.path.exists(path))
-                if int(owner) == os.getpid() and was_for_staging:
+                is_filled = "://" in path or (os.path.exists(path) and os.path.getsize(path))
+                if int(owner) == os.getpid() and not is_filled:
                     os.unlink(link)
 
 

@@ -251,7 +251,12 @@ EXPORT int creat(const char *path, mode_t mode) { return open(path, O_CREAT | O_
 EXPORT int truncate(const char *path, off_t size) {
     return fence_path(AT_FDCWD, path, 0, REPLACEMENT), NEXT(truncate)(path, size);
 }
-EXPORT int ftruncate(int file, off_t size) { return fence(file, RESIZING, 0), NEXT(ftruncate)(file, size); }
+EXPORT int ftruncate(int file, off_t size) {
+    fence(file, RESIZING, 0);
+    int error = NEXT(ftruncate)(file, size);
+    if (!error && !size && !is_second_run()) note_opened(file, 1);
+    return error;
+}
 EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) {
     return fence(file, WRITE, -1), note_sending(file), NEXT(writev)(file, pieces, count);
 }

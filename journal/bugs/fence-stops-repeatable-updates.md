@@ -1,0 +1,15 @@
+# The fence stops updates that could be repeated
+
+Status: open
+
+- **Found by:** an independent test of the fixes to the fence and to teardowns
+- **Showed as:** `DataLost` after one lost worker, where the release succeeded, for a task with a large
+  result that upserts into SQLite or DuckDB, or deletes some rows and inserts them again, even in its
+  own file. Likewise with `backup` into an older database, an older `shelve`, or a table in an attached
+  `:memory:`. One that refills `t` in DuckDB and then updates `main.t` is stopped between the two.
+  `repeatable` avoids it.
+- **Cause:** A statement's text does not show whether it adds rows again. The release allowed all of
+  them, and so doubled rows silently.
+- **Next:** In a file that is as the last run left it, compare the changed tables before each commit.
+  Allowing every `DELETE ... WHERE` would let one that pops a queue take a second row.
+- **Test:** `tests/task/test_fenced_databases.py::test_it_may_put_its_own_rows_in_place_again`

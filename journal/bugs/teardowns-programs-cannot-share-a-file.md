@@ -1,0 +1,13 @@
+# Teardowns' programs can't each rewrite a file that holds no rows
+
+Status: open
+
+- **Found by:** an independent test of the fixes to the fence and to teardowns
+- **Showed as:** `TeardownError`, where the release succeeded, if each task process saves its rows under
+  its own name by a program that also rewrites a shared file, as `git commit` and `2> errors.log` do.
+  The later program may end before it has saved its rows.
+- **Cause:** A teardown with rows claims every file that its programs fill. A log can't be told from
+  rows.
+- **Fixed in part:** A file that a teardown leaves empty is free again once that teardown ends.
+- **Next:** Keep the earlier file under another name and let the program go on, so that nothing is lost.
+- **Test:** `tests/cluster/test_teardown_servers.py::test_programs_may_each_rewrite_a_file_that_holds_no_rows`

@@ -1,0 +1,114 @@
+"""Ordinary ways to keep an SQLite or DuckDB file, under the fence on second runs."""
+
+import sqlite3
+import sys
+from contextlib import closing
+from functools import partial
+
+import cloudpickle
+import pytest
+
+from tests.task.test_fence import first_run, is_stopped, worker
+
+__all__ = ["worker"]
+
+TABLE = "create table if not exists t (k integer primary key, v int)"
+ROW = "insert into t values (1, 1)"
+OTHER_ROW = "insert or ignore into t values (2, 2)"
+
+
+@pytest.fixture(autouse=True)
+def _sent_by_value():
+    cloudpickle.register_pickle_by_value(sys.modules[__name__])
+    yield
+    cloudpickle.unregister_pickle_by_value(sys.modules[__name__])
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def sqlite(path, *statements):
+    with closing(sqlite3.connect(path)) as database, database:
+        return [database.execute(each).fetchall() for each in statements][-1]
+
+
+def duck(path, *steps):
+    import duckdb
+
+    with duckdb.connect(path, config={"threads": 1}) as database:
+        for step in steps:
+            step(database) if callable(step) else database.execute(step)
+        return database.execute("from t").fetchall()
+
+
+@pytest.fixture(params=["delete", "wal"])
+def others(request, tmp_path):
+    sqlite(path := tmp_path / "rows.db", f"pragma journal_mode = {request.param}", TABLE, ROW)
+    return path
+
+
+def test_a_reader_may_send_statements_that_change_nothing(worker, others):
+    idle = "insert or ignore into t values (1, 1)", "delete from t where v < 0"
+    deed = partial(sqlite, others, TABLE, *idle, "drop index if exists absent")
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [OTHER_ROW],
+        [OTHER_ROW, "rollback"],
+        [f"{OTHER_ROW} returning k", "create table draft (n)"],
+        ["create table draft (n)", OTHER_ROW],
+        ["begin", "drop table t", "create table draft (n)"],
+    ],
+)
+def test_it_is_stopped_if_one_does_change_something(worker, others, statements):
+    assert is_stopped(worker, partial(sqlite, others, *statements))
+    assert sqlite(others, "select * from t") == [(1, 1)]
+
+
+def test_a_refill_may_reset_its_tables_numbering(worker, tmp_path):
+    table = "create table if not exists t (k integer primary key autoincrement)"
+    refill = "delete from t", "delete from sqlite_sequence where name = 't'"
+    deed = partial(sqlite, tmp_path / "rows.db", table, *refill, "insert into t default values")
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+    assert sqlite(tmp_path / "rows.db", "select * from t") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "add",
+    [
+        lambda database: database.append("t", database.sql("from draft").df()),
+        pytest.param(
+            lambda database: database.sql("from draft").insert_into("t"),
+            marks=open_bug("second-run-repeats-a-move-of-rows"),
+        ),
+    ],
+    ids=["append", "relation"],
+)
+def test_it_does_not_add_rows_to_duckdb_again_without_sql(worker, tmp_path, add):
+    pytest.importorskip("duckdb")
+    duck(path := tmp_path / "rows.db", "create table t (n int)")
+    deed = partial(duck, path, "create or replace table draft as select 1", add)
+    assert is_stopped(worker, deed, first_run(worker, deed))
+    assert duck(path) == [(1,)]
+
+
+@open_bug("second-run-repeats-a-move-of-rows")
+def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path):
+    sqlite(path := tmp_path / "rows.db", TABLE, ROW)
+    move = "drop table if exists done", "create table done as select * from t", "delete from t"
+    deed = partial(sqlite, path, *move)
+    is_stopped(worker, deed, first_run(worker, deed))
+    assert sqlite(path, "select * from done") == [(1, 1)]
+
+
+@open_bug("fence-stops-repeatable-updates")
+@pytest.mark.parametrize(
+    "statements", [["insert or replace into t values (1, 1)"], ["delete from t where k = 1", ROW]]
+)
+def test_it_may_put_its_own_rows_in_place_again(worker, tmp_path, statements):
+    deed = partial(sqlite, tmp_path / "rows.db", TABLE, *statements)
+    assert not is_stopped(worker, deed, first_run(worker, deed))
