@@ -94,11 +94,12 @@ async def test_a_get_does_not_overtake_a_value_that_a_cancelled_one_took(client)
         await asyncio.wait([first])
         await queue.put(1)
         await queue.put(2)
-        with pytest.raises(TimeoutError):
-            await queue.get(timeout=0.2)
+        second = asyncio.ensure_future(queue.get(timeout=0, batch=2))
+        await asyncio.wait([second], timeout=0.2)
+        assert not second.done()
     finally:
         go_on.set()
-    assert await queue.get(batch=2) == [1, 2]
+    assert await second == [1, 2]
 
 
 def test_a_blocking_client_is_asynchronous_only_within_sync(client):

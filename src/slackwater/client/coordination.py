@@ -48,6 +48,10 @@ class HolderSilent(ClusterError):
     """A lock's holder can't be reached, and is not known to have ended."""
 
 
+def _with_grace(limit: float | None) -> float | None:
+    return None if limit is None else max(limit, 0) + ANSWER_SECONDS
+
+
 class _Shared:
     _kind: ClassVar[str]
     _takes_back = True  # what a call did, if its caller does not get the result
@@ -139,9 +143,7 @@ class _Shared:
             return unless_abandoned(reply, BRIEF_SECONDS)
         try:
             with blocked():
-                return unless_abandoned(
-                    reply, None if limit is None else max(limit, 0) + ANSWER_SECONDS
-                )
+                return unless_abandoned(reply, _with_grace(limit))
         except TimeoutError:
             raise TimeoutError(
                 f"the scheduler gave no answer on the {self._label}. The call will not be sent "
@@ -472,8 +474,8 @@ class Queue(_Shared):
         count = 0 if batch is True else int(batch) or 1
         if count < 0:
             raise ValueError(f"can't get {count} values")
-        deadline = Deadline(seconds(timeout))
-        with after_abandoned((id(self.client), self._label), deadline.left()):
+        deadline = Deadline(limit := seconds(timeout))
+        with after_abandoned((id(self.client), self._label), _with_grace(limit)):
             result = self._do_until_kept(steps.Take(self._label, count), deadline.left())
         if not result.done:
             raise TimeoutError(f"the {self._label} had too few values after {timeout}")
