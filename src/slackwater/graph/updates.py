@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import PurePath
 from typing import Any
 
-from slackwater.dask_compat.writing.arguments import calls_in, values_in
+from slackwater.dask_compat.writing.arguments import Finder, calls_in
 from slackwater.dask_compat.writing.drafts import beneath, save_array
 from slackwater.dask_compat.writing.known import rule_for, with_drafts
 from slackwater.graph.topology import Topology
@@ -27,10 +27,11 @@ def updaters(topology: Topology, writers: Iterable[int]) -> list[int]:
                 names.update(map(os.path.basename, (path, real)))
     if not written:
         return []
+    finder = _finder_of(names)
     pairs = [
         (reader, writer)
         for reader, node in enumerate(topology.nodes)
-        for path in _paths_given(node)
+        for path in _paths_given(node, finder)
         if path.rpartition("/")[2] in names
         for place in _places(path)
         for writer in written.get(place, ())
@@ -57,14 +58,25 @@ def _targets(function: Any, args: list[Any]) -> Iterator[_Place]:
         yield from ((beneath(f.fs, f.path)[1], 0) for f in args if isinstance(f, OpenFile))
 
 
-def _paths_given(node: Any) -> Iterator[str]:
+def _finder_of(names: set[str]) -> Finder:
+    from fsspec.core import OpenFile
+
+    def may_be_written(value: Any) -> bool:
+        if (kind := type(value)) is str:
+            return value.rpartition("/")[2] in names
+        return issubclass(kind, (PurePath, OpenFile)) or kind.__name__ == "FragmentWrapper"
+
+    return Finder(may_be_written)
+
+
+def _paths_given(node: Any, finder: Finder) -> Iterator[str]:
     from fsspec.core import OpenFile
 
     for function, args in calls_in(node, {}):
         if rule_for(function):
             continue
         fs = function.fs if type(function).__name__ == "ParquetFunctionWrapper" else None
-        for value in values_in(args):
+        for value in finder.within(args):
             kind = type(value)
             if kind is str or issubclass(kind, PurePath):
                 yield beneath(fs, value)[1] if fs else str(value)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 from dask.task_spec import Alias, DataNode, Task, TaskRef
@@ -13,6 +13,7 @@ from slackwater.dask_compat.private import execute_subgraph
 
 _DEEPEST = 6  # containers around a value
 _MOST_ITEMS = 4_096  # a longer container is data
+_FEW_ITEMS = 16  # not worth remembering
 
 
 def calls_in(node: Any, blanks: Mapping[Any, Any]) -> Iterator[tuple[Any, list[Any]]]:
@@ -43,11 +44,25 @@ def calls_in(node: Any, blanks: Mapping[Any, Any]) -> Iterator[tuple[Any, list[A
         yield from calls_in(step, filled)
 
 
-def values_in(value: Any, depth: int = 0) -> Iterator[Any]:
-    if type(value) is DataNode:
-        value = value.value
-    if type(value) not in (tuple, list, dict):
-        yield value
-    elif depth <= _DEEPEST and len(value) <= _MOST_ITEMS:
-        for each in value.values() if type(value) is dict else value:
-            yield from values_in(each, depth + 1)
+class Finder:
+    """Picks values out of containers. A table that many tasks share is looked through once."""
+
+    def __init__(self, is_wanted: Callable[[Any], bool]) -> None:
+        self._is_wanted = is_wanted
+        self._seen: dict[tuple[int, int], tuple[Any, list[Any]]] = {}  # keeps their ids taken
+
+    def within(self, container: Any, depth: int = 0) -> list[Any]:
+        if depth > _DEEPEST or len(container) > _MOST_ITEMS:
+            return []
+        if seen := self._seen.get((id(container), depth)):
+            return seen[1]
+        found = []
+        for each in container.values() if type(container) is dict else container:
+            value = each.value if type(each) is DataNode else each
+            if type(value) in (tuple, list, dict):
+                found += self.within(value, depth + 1)
+            elif self._is_wanted(value):
+                found.append(value)
+        if depth and len(container) > _FEW_ITEMS:
+            self._seen[id(container), depth] = container, found
+        return found

@@ -13,7 +13,7 @@ from dask.blockwise import Blockwise
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_for_us
 from slackwater.dask_compat.marks import Mark, Marked, current_mark
-from slackwater.dask_compat.writing.arguments import calls_in, values_in
+from slackwater.dask_compat.writing.arguments import Finder, calls_in
 
 
 def install(core: Any) -> None:
@@ -37,10 +37,11 @@ def _is_fragile(sources: Any, targets: Any) -> bool:
     if any(hasattr(each, "datastore") and not hasattr(type(each), "dask") for each in targets):
         return True
     written = set(map(_place, targets))
-    return any(_place(each) in written for source in sources for each in _read_by(source))
+    finder = Finder(lambda value: _place(value) in written)
+    return any(_place(each) in written for source in sources for each in _read_by(source, finder))
 
 
-def _read_by(array: Any) -> Iterator[Any]:
+def _read_by(array: Any, finder: Finder) -> Iterator[Any]:
     """What was given to `from_array`, among other things."""
     for layer in getattr(getattr(array, "dask", None), "layers", {}).values():
         if isinstance(layer, Blockwise):
@@ -49,13 +50,14 @@ def _read_by(array: Any) -> Iterator[Any]:
         elif layer.is_materialized():
             for node in layer.values():
                 for _, args in calls_in(node, {}):
-                    yield from values_in(args)
+                    yield from finder.within(args)
 
 
 def _place(array: Any) -> object:
     if type(array).__name__ == "DataNode":
         array = array.value
-    while type(array).__module__.startswith("xarray."):  # which wraps it many times
+    # xarray wraps it many times. But a DataArray's `array` is a coordinate, which has itself.
+    while type(array).__module__.startswith("xarray.") and not hasattr(type(array), "coords"):
         array = getattr(array, "array", getattr(array, "_array", None))
     return location(array) if is_zarr(array) else id(array)
 
