@@ -98,7 +98,8 @@ def parent():
 assert (client.submit(parent).result().seen, Model.scale) == (2, 1)
 """,
     "to read a library's object does not change it": """
-import logging, pathlib, re, numpy as np, pandas as pd, scipy.sparse, scipy.stats, xarray
+import decimal, logging, pathlib, re, numpy as np, pandas as pd, scipy.sparse, scipy.stats, xarray
+from pandas.tseries.holiday import USFederalHolidayCalendar
 from sklearn.feature_extraction.text import TfidfVectorizer
 from sklearn.linear_model import Ridge
 from sklearn.neighbors import NearestNeighbors
@@ -124,6 +125,11 @@ USES = [
     (logging.getLogger("script"), "it.info('a')"),
     (re.compile("a"), "it.sub('b', 'a')"),
     (Settings(), "it.sizes"),
+    (pd.DataFrame({"a": pd.array([1, None]), "b": pd.array([True, None])}), "it.merge(it)"),
+    (pd.DataFrame({"a": [1], "b": "x"}).groupby("b"), "it.get_group('x'), it.a.sum()"),
+    (pd.Int64Dtype(), "it.kind"),
+    (USFederalHolidayCalendar(), "it.holidays('2020', '2021')"),
+    (decimal.Context(3), "it.divide(1, 3)"),
 ]
 for IT, use in USES:
     class Model:
@@ -136,6 +142,47 @@ RIDGE = Ridge()
 class Model:
     def __init__(self): RIDGE.fit([[0], [1]], [0, 1])
 assert "the global RIDGE" in str(client.submit(Model).exception())
+""",
+    "to write to a frame does, whatever its type": """
+import pandas as pd
+for dtype in "Int64", "Float64", "boolean", "int64[pyarrow]", "string", "category":
+    TABLE = pd.DataFrame({"a": [0, 1]}).astype(dtype)
+    class Model:
+        def __init__(self): TABLE.iloc[0, 0] = TABLE.iloc[1, 0]
+    assert "the global TABLE" in str(client.submit(Model).exception()), dtype
+""",
+    "data may have a name like a special method's": """
+class Model:
+    __registry__, __latest__ = {}, None
+    def register(self): return self.__registry__.setdefault("a", self)
+    def note(self):
+        Model.__latest__ = self
+        return self
+assert "Model.__registry__" in str(client.submit(Model().register).exception())
+assert "Model.__latest__" in str(client.submit(Model().note).exception())
+earlier = sent(Model())
+Model.__registry__["b"] = 1
+assert client.submit(lambda each: each.__registry__, earlier).result() == {"b": 1}
+@dataclasses.dataclass
+class Row:
+    size: int = 1
+    def look(self): return [*self.__dataclass_fields__], Bare().names
+class Bare(Model):
+    def __init__(self): self.names = self.__doc__ or [*Bare.__annotations__]
+row, _ = client.submit(lambda: (Row(), Bare())).result()
+assert row.look() == (["size"], [])
+look(row)
+""",
+    "a task-local change need not pickle": """
+import sqlite3
+class Model:
+    database, __task_local__ = None, True
+    def __init__(self):
+        Model.database = Model.database or sqlite3.connect(":memory:")
+        self.row = Model.database.execute("select 1").fetchone()
+assert (client.submit(Model).result().row, Model.database) == ((1,), None)
+Model.__task_local__ = False  # so the result stays in its process
+assert client.submit(lambda each: bool(each.database), client.submit(Model, pure=False)).result()
 """,
     "what set-up adds to a class stays": """
 import cloudpickle
@@ -204,3 +251,64 @@ with pytest.raises(ClassChanged, match="Model.mode"):
 @pytest.mark.parametrize("case", CASES)
 def test_a_tasks_change(cluster, case):
     run(cluster, CASES[case])
+
+
+UNNOTICED = """
+from slackwater import ClassChanged
+future = client.submit(change)
+assert type(future.exception()) is ClassChanged or future.result().look() == 5
+"""
+HARMLESS = "assert not client.submit(Model).exception()"
+
+OPEN = {
+    "some-class-changes-go-unnoticed, to an enum's member": """
+import enum
+class Level(enum.Enum):
+    LOW = 1
+    def __init__(self, _): self.rate = 0
+    def look(self): return self.rate
+def change():
+    Level.LOW.rate = 5
+    return Level.LOW
+"""
+    + UNNOTICED,
+    "some-class-changes-go-unnoticed, to a cached property": """
+class Settings:
+    @functools.cached_property
+    def rate(self): return 0
+SETTINGS = Settings()
+class Model:
+    def look(self): return SETTINGS.rate
+def change():
+    SETTINGS.rate = 5
+    return Model()
+"""
+    + UNNOTICED,
+    "harmless-use-raises-class-changed, of a protocol": """
+import typing
+class Sized(typing.Protocol): pass
+class Base:
+    def __init__(self): pass
+class Model(Sized, Base): pass
+"""
+    + HARMLESS,
+    "harmless-use-raises-class-changed, of a generator": """
+from random import random, seed
+class Model:
+    def __init__(self): self.number = seed(1) or random()
+"""
+    + HARMLESS,
+    "harmless-use-raises-class-changed, of a sparse matrix": """
+import scipy.sparse
+WEIGHTS = scipy.sparse.csr_array(([1, 2], [1, 0], [0, 2]))
+class Model:
+    def __init__(self): self.most = WEIGHTS.max()
+"""
+    + HARMLESS,
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see its file in journal/bugs")
+@pytest.mark.parametrize("case", OPEN)
+def test_an_open_bug(cluster, case):
+    run(cluster, OPEN[case])

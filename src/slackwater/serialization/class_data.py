@@ -12,7 +12,7 @@ import copy
 import enum
 import functools
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, TypeVar
 
@@ -142,12 +142,16 @@ def note_changes(kind: type) -> Ledger:
 
 def changes_since(began: int) -> dict[type, Ledger]:
     """The classes that a task has edited, and sent since. Each must be task-local, or put back."""
-    sent = [] if is_client() else list(sent_at.items())
-    held = {kind: ledgers[kind] for kind, at in sent if at > began}
-    changed = {k: e for k, e in held.items() if e.is_edited and not tallies.is_former(e.stamp)}
+    changed = _edited_since(began)
     for kind, ledger in changed.items():
         _refuse_changes(kind, ledger)
     return changed
+
+
+def _edited_since(began: int) -> dict[type, Ledger]:
+    sent = [] if is_client() else list(sent_at.items())
+    held = {kind: ledgers[kind] for kind, at in sent if at > began}
+    return {k: e for k, e in held.items() if e.is_edited and not tallies.is_former(e.stamp)}
 
 
 def _refuse_changes(kind: type, ledger: Ledger) -> None:
@@ -155,14 +159,28 @@ def _refuse_changes(kind: type, ledger: Ledger) -> None:
         raise ClassChanged.of(kind, ledger.changed())
 
 
-def without_changes(store: Callable[[], T]) -> T:
+def without_changes(store: Callable[[], T], undone: tuple[type, ...] = ()) -> T:
     """Stores a task's result, with its classes as the task was given them."""
-    began, stored = sendings, store()
-    if sendings == began or not (changed := changes_since(began).values()):
-        return stored
+    began = sendings
+    try:
+        stored = store()
+    except Exception:  # perhaps over what a task-local class has gained, such as a connection
+        local = {k: e for k, e in _edited_since(began).items() if e.as_loaded and k not in undone}
+        if not local:
+            raise
+        _undo(local.values())
+    else:
+        if sendings == began or not (changed := changes_since(began)):
+            return stored
+        del stored
+        _undo(changed.values())
+        return store()
+    return without_changes(store, (*undone, *local))
+
+
+def _undo(changed: Collection[Ledger]) -> None:
     from slackwater.serialization.values import deserialize  # which imports this
 
-    del stored
     for ledger in changed:
         if ledger.changed():
             ledger.is_outdated = True
@@ -171,7 +189,6 @@ def without_changes(store: Callable[[], T]) -> T:
     for ledger in changed:
         if ledger.is_outdated:
             deserialize(memoryview(ledger.as_loaded), copy=True)
-    return store()
 
 
 def set_attributes(usual: Setter, stamp: Any, kind: type, state: Any) -> None:

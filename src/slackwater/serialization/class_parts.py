@@ -16,6 +16,7 @@ from slackwater.serialization.tables import SCALARS
 
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
 _PYTHONS_OWN = "__module__", "__doc__", "__qualname__", "__firstlineno__", "__slots__"
+_NEVER_DATA = {*_PYTHONS_OWN, "__hash__", "__annotations__", "__slotnames__"}
 
 
 class Parts:
@@ -26,6 +27,7 @@ class Parts:
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
         code: list[Any] = []
         met: set[int] = set()
+        named: set[str] = set()
         methods = sorted(methods_of(attributes).items())
         stack = [function for _, each in methods for function in contents.functions_of(each)]
         while stack:
@@ -34,9 +36,13 @@ class Parts:
             elif id(each) not in met:
                 met.add(id(each))
                 code.append(each.__code__)
+                named.update(each.__code__.co_names)
                 stack += gc.get_referents(*each.__closure__ or ())
                 stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
                 stack += self._add_globals(each)
+        for name in sorted((attributes.keys() & named) - _NEVER_DATA):  # such as `__registry__`
+            if is_declaration(name) and isinstance(attributes[name], dict | list | set | None):
+                self.values[name] = attributes[name]
         self.values[METHODS] = code
 
     def _add_globals(self, function: FunctionType) -> list[Any]:

@@ -20,6 +20,7 @@ from slackwater.serialization.tables import SCALARS
 _REDUCERS = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"
 # Their pickles hold caches of other kinds.
 _DATA: dict[tuple[str, str], Callable[[Any], list[Any]]] = {
+    ("decimal", "Context"): lambda it: [it.prec, it.rounding, it.Emin, it.Emax, dict(it.traps)],
     ("numpy", "MaskedArray"): lambda array: [array.data, array.mask, array.fill_value],
     ("scipy", "Delaunay"): lambda mesh: [mesh.points],
     ("sklearn", "BinaryTree64"): lambda tree: [*tree.get_arrays()],
@@ -55,10 +56,10 @@ class _Glance:
     def parts_of(self, value: Any) -> list[Any] | None:
         """None if only its pickle shows what it holds."""
         numpy, pandas = sys.modules.get("numpy"), sys.modules.get("pandas")
-        is_array = numpy and type(value) is numpy.ndarray
-        if not (is_array or (pandas and str(type(value).__module__).startswith("pandas"))):
-            return None if self._with_caches else _without_caches(value)
-        return self._of_array(value) if is_array else _of_pandas(pandas, value)
+        if numpy and type(value) is numpy.ndarray:
+            return self._of_array(value)
+        parts = _of_pandas(pandas, value) if pandas and _is_of_pandas(type(value)) else None
+        return _without_caches(value) if parts is None and not self._with_caches else parts
 
     def _of_array(self, array: Any) -> list[Any] | None:
         dtype = array.dtype
@@ -99,11 +100,17 @@ def _caches_of(kind: Any) -> tuple[set[str], bool]:
     if (found := _caches.get(kind)) is None:
         members = {name: each for base in kind.__mro__[-2::-1] for name, each in vars(base).items()}
         cached = {n for n, each in members.items() if type(each) is functools.cached_property}
+        if _is_of_pandas(kind):
+            cached.add("_cache")  # which holds all its cached properties
         path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
         is_installed = "-packages/" in path and kind.__module__ != "__main__"
         is_state = members.keys().isdisjoint(_REDUCERS)
         found = _caches[kind] = (cached, is_installed) if is_state else (set(), False)
     return found
+
+
+def _is_of_pandas(kind: type) -> bool:
+    return str(kind.__module__).startswith("pandas")
 
 
 def _of_pandas(pandas: Any, value: Any) -> list[Any] | None:
