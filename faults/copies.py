@@ -165,18 +165,31 @@ def check_exchanges(record: Record) -> Iterator[Violation]:
         yield Violation("two-generations", f"{needs.tasks[key].name} ({key}) came out differently")
 
 
-def _overtaken(record: Record) -> set[tuple[Said, int]]:
-    """Reports of a task that had never been heard to finish, after it was sent elsewhere."""
+def _overtaken(record: Record) -> dict[tuple[Said, int], float]:
+    """Reports of a task that had never been heard to finish, after it was sent elsewhere.
+
+    Each has the time until which its copy may be freed: a scheduler that uses one has accepted it.
+    """
     last_sent, finished, found = dict[int, str](), set[int](), set[tuple[Said, int]]()
+    accepted: dict[int, float] = {}
     for said in sorted(record.said, key=lambda each: each.passed if each.up else each.at):
-        if isinstance(said.message, workers.Run):
-            last_sent[said.message.key] = said.link.peer
-        for key in {each.key for each in _reported(said.message)} - finished:
+        used = set[int]()
+        match message := said.message:
+            case workers.Run():
+                last_sent[message.key] = said.link.peer
+                used = {each.key for each in message.inputs}
+            case clients.Collected():
+                used = {each.key for each in message.values}
+            case workers.Fetched():
+                used = {message.key}
+        accepted |= dict.fromkeys(used - finished, said.at)
+        finished |= used
+        for key in {each.key for each in _reported(message)} - finished:
             if last_sent.get(key, said.link.peer) == said.link.peer:
                 finished.add(key)
             else:
                 found.add((said, key))
-    return found
+    return {(said, key): accepted.get(key, math.inf) for said, key in found}
 
 
 def check_copies(record: Record) -> Iterator[Violation]:
@@ -230,7 +243,7 @@ def check_copies(record: Record) -> Iterator[Violation]:
                         stranded.gone(link, key)
                         if not needs.is_needed(key, said):
                             continue
-                        if (report, key) in overtaken:
+                        if said.at < overtaken.get((report, key), -math.inf):
                             record.exercised["results of overtaken first runs"] += 1
                         elif old_folders.may_free(key, report, said):
                             record.exercised["copies that an old folder can't trace"] += 1

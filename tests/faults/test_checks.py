@@ -72,6 +72,15 @@ def test_a_first_result_may_be_freed_only_if_a_later_run_had_been_sent(is_late, 
     assert story.broken() == expected
 
 
+def test_a_late_first_result_that_has_been_used_may_not_be_freed():
+    story = Story()
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.say(story.b, workers.Done(ANSWER, 2, 10, 78, 77, 0.1))
+    story.tell(story.client, clients.Collected(1, [clients.Value(ANSWER, 10, 78, None, "b")]))
+    story.tell(story.b, workers.Free([(ANSWER, 2)]))
+    assert story.broken() == ["last-copy"]
+
+
 @pytest.mark.parametrize(("again", "expected"), [(76, []), (77, ["last-copy"])])
 def test_what_came_through_an_exchange_may_be_freed_only_if_its_source_changed(again, expected):
     story, exchange, user = Story(), ANSWER + 1, ANSWER + 3
