@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import threading
 import time
 
@@ -123,6 +124,19 @@ def test_a_task_outlasts_a_dismissal_that_reaches_every_process(fleet):
     assert fleet.processes["w0"].wait(120) == 0
     fleet.restart("w0")
     assert future.exception(60) is None
+
+
+def test_a_task_with_a_program_can_use_sigusr1_for_itself(fleet):
+    def start_server():
+        heard = []
+        signal.signal(signal.SIGUSR1, lambda *_: heard.append("ready"))
+        words = ["sh", "-c", "kill -USR1 $PPID; cat"]
+        with subprocess.Popen(words, stdin=subprocess.PIPE, start_new_session=True):
+            while not heard:
+                time.sleep(0.02)
+        return heard
+
+    assert fleet.start(1).submit(start_server).result(60) == ["ready"]
 
 
 @pytest.mark.parametrize("has_worked", [True])

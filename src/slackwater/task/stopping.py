@@ -55,13 +55,17 @@ def drop_tasks_handlers() -> None:
 
 
 def watch_handlers() -> None:
-    """Whoever sets a handler of a stop signal puts the gate's in front of it."""
+    """Whoever sets a handler of a stop signal puts the gate's in front of it.
+
+    But a task that handles SIGUSR1 has given it a meaning of its own, such as "save your work".
+    """
     native: Any = sys.modules["_signal"]
     set_handler = native.signal
 
     def set_and_note(number: int, handler: Any) -> Any:
         former = set_handler(number, handler)
-        if number in _STOP_SIGNALS and callable(handler):
+        is_its_own = number == signal.SIGUSR1 and handler is not _ignore
+        if number in _STOP_SIGNALS and callable(handler) and not is_its_own:
             ctypes.PyDLL(None).slackwater_end_with_programs(number, handler is not _ignore)
         if handler is _ignore:
             _displaced.discard(number)
