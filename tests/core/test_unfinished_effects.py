@@ -5,6 +5,7 @@ import pytest
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.core.worker import events
+from slackwater.core.worker.grants import MOST_WAIT_SECONDS
 from slackwater.protocol.base import Cause, Failure, Output
 from slackwater.protocol.clients import Failed
 from slackwater.protocol.memory import Holding, NeedMemory
@@ -48,6 +49,21 @@ def test_tasks_that_were_sent_together_learn_from_the_first_to_finish():
     assert acts_and_grows(node, 0, 400)
     node.now += 60
     assert not acts_and_grows(node, 1, 399)
+
+
+def test_one_that_has_stopped_growing_is_waited_for_only_once():
+    node = Busy(slots=2)
+    node.run(1), node.run(2), node.run(3)
+    assert acts_and_grows(node, 0, 700)
+    done = Result(1, CHECKSUM, 0.1, b"x", had_effect=True)
+    node.says(0, Holding(FRESH * MIB, 700 * MIB), done)
+    assert acts_and_grows(node, 0, 500)
+    assert not acts_and_grows(node, 1, 220)
+    for _ in range(2):
+        node.now += MOST_WAIT_SECONDS
+        node.says(0)
+    assert node.has(1, 220)
+    assert acts_and_grows(node, 1, node.machine.slots.at(1).allowance // MIB + 2)
 
 
 def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():

@@ -193,7 +193,9 @@ class Grants:
         if need.wanted <= slot.allowance or need.stage is Stage.STORING:
             return False
         waited = now - (slot.stuck_since or now)
-        if waited < MOST_WAIT_SECONDS and self._would_crowd(slot, wanted):
+        if waited >= MOST_WAIT_SECONDS:
+            slot.in_vain_since = now - waited
+        elif self._would_crowd(slot, wanted):
             return True
         if wanted <= slot.expected or waited > LEAST_WAIT_SECONDS / 2:
             return False
@@ -212,7 +214,10 @@ class Grants:
         return is_worth_waiting and claims > self._ledger.usable
 
     def _would_crowd(self, slot: Process, wanted: int) -> bool:
-        """A task that has had effects can't give way, so it leaves older ones room to finish."""
+        """A task that has had effects can't give way, so it leaves older ones room to finish.
+
+        But not one that has rested through a whole wait, or each step of growth would wait again.
+        """
         ledger, slots = self._ledger, self._slots
         is_large = wanted - slot.base > ledger.usable // (4 * slots.count)
         if not (is_large and slot.task and slot.task.must_go_on):
@@ -221,7 +226,8 @@ class Grants:
         for each in slots.everyone:
             is_going = each.task and not (each.is_blocked or each.has_seceded)
             if is_going and _age(each) < _age(slot):
-                to_come += self._tasks.acting.to_come(each)
+                if each.request or max(each.started, each.rose_at) > slot.in_vain_since:
+                    to_come += self._tasks.acting.to_come(each)
                 taken += each.held
             elif each is not slot:
                 taken += each.allowance

@@ -24,11 +24,13 @@ class Account:
     exposed: int = 0  # what that task's threads could fill unseen, beyond the allowance
     grew_at: float = float("-inf")  # when that task last passed both `peak` and `expected`
     grew_from: int = 0  # its `peak` until then
+    rose_at: float = float("-inf")  # when it was last granted more than its `peak`
     caches: tuple[int, int] = 0, 0  # the two largest gains that tasks have left in it
     leak: int = 0  # and the sum of all others
     request: NeedMemory | None = None  # it is waiting for this
     waiting_since: float | None = None  # for memory, inputs or room for a result
     stuck_since: float | None = None  # as the first in line, for tasks to end, with no grant
+    in_vain_since: float = float("-inf")  # the start of its last wait that ran out
     denied: bool = False  # it has been told that there is no more
     recounting: bool = False  # a Recount is on its way
     counted_at: float = float("-inf")  # unless it has been granted more since
@@ -58,5 +60,7 @@ class Account:
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held = max(need.wanted - need.free_heap, 0)
         self.free_heap, self.request = need.free_heap, None
+        if self.held > self.peak:
+            self.rose_at = now
         if self.held > max(self.peak, self.expected):
             self.peak, self.grew_from, self.grew_at = self.held, self.peak, now
