@@ -1,6 +1,7 @@
 """Tasks that would fit their worker alone, but can't start again since they have written a line."""
 
 import builtins
+import os
 
 import dask
 import pytest
@@ -28,6 +29,19 @@ def test_a_task_that_logs_fits_whatever_earlier_tasks_have_left(tmp_path, repeat
     with Rig(1, slots=1) as rig, dask.annotate(repeatable=repeatable):
         rig.client.submit(fill_a_cache).result(120)
         assert rig.client.submit(log_and_grow).result(120) == 140 * MIB
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/cache-is-filled-for-every-new-name.md"
+)
+def test_a_cache_serves_one_function_under_any_keys():
+    def predict(_):
+        builtins.model = getattr(builtins, "model", None) or b"x" * (110 * MIB)
+        return os.getpid()
+
+    cities = ["paris", "rome", "oslo", "riga", "lima"]
+    with Rig(1, slots=1) as rig:
+        assert len(set(rig.client.gather(rig.client.map(predict, cities, key=cities)))) == 1
 
 
 @OPEN
