@@ -60,12 +60,13 @@ class Census:
         self._round = 0
         self._seen: dict[Worker, Backlog] = {}  # in this round: all, or a large cluster's next part
         self._parts = 1
+        self._were_ready = Counter[UserShare]()
 
     def take(self) -> None:
         shares, dues, now = self._shares, self.dues, self._cluster.now
         elapsed, self._taken_at = now - self._taken_at if shares.contested else 0.0, now
         self.reserving = {key: each for key, each in self.reserving.items() if each.queue.first()}
-        ready = shares.ready()
+        ready = self._count_ready()
         for user in ready:
             if user.own.least and user.sent:
                 user.kept_until = now + KEPT_SECONDS
@@ -119,6 +120,12 @@ class Census:
     def is_bounded(self, user: UserShare) -> bool:
         """Whether it may be refused an idle slot."""
         return user.own.most < inf or any(each is not user.own for each in self.dues.keepers)
+
+    def _count_ready(self) -> Counter[UserShare]:
+        """A chain that is caught between two steps has nothing ready, and is excused that once."""
+        before, self._were_ready = self._were_ready, (ready := self._shares.ready())
+        caught = [user for user in before if user.is_chained and user not in ready]
+        return self._shares.ready(caught) if caught else ready
 
     def _begin_contest(self) -> None:
         self._shares.contested = True

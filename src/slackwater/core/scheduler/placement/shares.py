@@ -150,7 +150,7 @@ class Shares:
     def _sessions(self) -> dict[Session, UserShare]:
         return {session: share.user for (session, _), share in self._shares.items()}
 
-    def ready(self) -> Counter[UserShare]:
+    def ready(self, between_steps: Iterable[UserShare] = ()) -> Counter[UserShare]:
         """How many tasks each user has that are ready, or running in a slot."""
         counts = Counter[UserShare]()
         for session, user in self._sessions().items():
@@ -159,7 +159,7 @@ class Shares:
         for worker in self._pool.workers if len(counts) > 1 else ():
             for task in worker.seceded.values():
                 counts[self.of(task).user] -= 1
-        counts = +counts
+        counts = +counts | Counter(between_steps)
         self.heaviest = max((user.weight for user in counts), default=0.0)
         return counts
 
