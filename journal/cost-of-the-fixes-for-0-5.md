@@ -26,6 +26,16 @@ share libraries.
 20.3 and 20.9 s against 24.6, 22.2 and 21.3, and on 4 workers 12.4, 12.2 and 11.1 against 12.5, 13.2
 and 11.4.
 
+`1760edfe`, which starts no task before its submission is on disk, ran in turn with it too:
+
+| In the order of the runs | Preview | With the fixes |
+|---|---|---|
+| The nightly graph on 64 nodes, in seconds | 19.7, 17.7, 12.7 | 16.3, 18.2, 14.1 |
+| The same on 4 workers of 8 slots | 9.54, 10.3, 10.1 | 9.50, 9.33, 8.98 |
+| One task, in ms | 3.03, 3.30, 3.03 | 3.78, 3.87, 3.76 |
+
+So a round trip costs one more sync, a quarter more on that disk. On a busy one it went from about 16 to 26 ms.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

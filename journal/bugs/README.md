@@ -6,24 +6,36 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
+- [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
+- [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
+- [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [An exit handler that saves through a program leaves its spool, which is saved again](exit-handler-saves-a-spool-twice.md)
+- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
+- [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
+- [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
+- [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
+- [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
+- [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
+- [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
+- [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
@@ -116,6 +128,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A cancelled `await queue.get()` reordered a queue](cancelled-get-reorders-a-queue.md)
 - [A task that was cancelled after it had failed runs when its input is retried](cancelled-task-runs-after-a-retry.md)
 - [A cancelled task's thread took a value from a queue](cancelled-tasks-thread-takes-value.md)
+- [A chain loses its slot if it is counted between two steps](chain-loses-its-slot-between-steps.md)
+- [A task's change to `__registry__` is lost with no error](change-to-specially-named-data-is-lost.md)
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
@@ -206,10 +220,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [The fence misjudged whose rows an SQLite file holds](fence-misjudges-whose-rows-sqlite-holds.md)
 - [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
+- [The fence stops idle statements, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
 - [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
 - [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
 - [A fenced run still removed or overwrote finished output](fenced-run-still-harms-output.md)
+- [The fence's error blamed a file when none was involved](fences-error-names-the-wrong-cause.md)
 - [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
 - [A fetched constant was not the one that its class has](fetched-constant-is-a-copy.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
@@ -250,6 +266,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Gangs ignore the quota](gangs-ignore-the-quota.md)
 - [A plugin that patches a library and gathers rows is applied twice](gatherers-patch-is-applied-twice.md)
 - [One generator gave equal samples in separate `compute` calls](generator-repeats-across-computes.md)
+- [A get timed out after a cancelled one, though its queue had a value](get-times-out-after-a-cancelled-one.md)
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
 - [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
@@ -294,6 +311,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
 - [A worker that is killed just after an upgrade loses results that 0.3 had on disk](kill-while-unbundling-loses-results.md)
+- [A killed client's unfinished upload takes its user's state quota](killed-clients-upload-takes-the-quota.md)
 - [A killed worker could ruin a netCDF file](killed-netcdf-writer.md)
 - [A second run that was killed is not repeated if it falls to the original's holder](killed-second-run-is-skipped-at-the-holder.md)
 - [A killed worker left its tasks' programs running](killed-worker-leaves-its-programs.md)
@@ -302,6 +320,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Large exceptions took a full node past its cap](large-exceptions-pass-the-cap.md)
 - [A class's large global is hashed for each call](large-global-is-hashed-for-each-call.md)
 - [Two large partitions among 600 did not fit a task that they fit among 500](large-members-do-not-fit-their-user.md)
+- [One user's large working folder holds up everybody's scripts](large-project-holds-up-others-scripts.md)
 - [A large set needs four times its table to be stored](large-set-no-longer-fits.md)
 - [A task that fits a cap of 384 MiB is refused under one of 416](larger-cap-refuses-a-task.md)
 - [A value that only an absent worker could hold is refused](larger-worker-away-fails-scatter.md)
@@ -327,6 +346,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
+- [LightGBM's trainings are reported as `listening_at`](lightgbm-ranks-lose-their-name.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A scattered value stays lost beside a standby's whole copy](literal-stays-lost-beside-standby.md)
 - [A script's class can still have old data or globals](load-rewinds-class-elsewhere.md)
@@ -404,6 +424,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One client's task that must be redone keeps results from every other client](owed-task-holds-up-other-clients.md)
 - [A result that was made again is withheld for a task that is tied to a dead worker](owed-task-waits-for-a-dead-worker.md)
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
+- [A task that handles SIGUSR1 is killed by it, if it has a child process](own-sigusr1-kills-a-task.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
@@ -441,6 +462,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A passing read error on the spill disk deletes last copies](read-error-deletes-last-copy.md)
 - [A reader's `retry` starts another user's `once` task again](reader-retries-anothers-task.md)
 - [Each reading of a dataset grew the state folder](reading-a-dataset-grows-the-folder.md)
+- [To read a global frame raises `ClassChanged`](reading-a-frame-raises-class-changed.md)
 - [A rechunk dropped the masks of blocks with no masked cell](rechunk-drops-empty-masks.md)
 - [Workers that all got SIGTERM did not wait for their replacements](reclaimed-pool-exits-at-once.md)
 - [A reconnection deletes a result that can't be pickled](reconnection-deletes-unpicklable-result.md)
@@ -563,9 +585,11 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Some kinds of class in a script can't be sent or loaded](script-class-fails-to-load.md)
 - [A script fails if its worker's spill disk is full](script-fails-on-a-full-spill-disk.md)
 - [Scripts' output and jobs' records are lost after a full state disk](script-output-is-lost-after-a-full-disk.md)
+- [A script that has no room anywhere is queued for ever](script-past-a-quota-is-queued-for-ever.md)
 - [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
 - [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
 - [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
+- [The search for updates in place was slow, or never ended](search-for-updates-stalls.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
 - [A lost second copy is never restored if many are lost with it](second-copy-is-never-restored.md)
 - [A small held result stays on one machine if its other copy was lost with the scheduler](second-copy-is-not-restored-after-a-restart.md)
@@ -684,6 +708,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task can neither renew nor release a flock that set-up took](task-cannot-use-set-ups-flock.md)
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
 - [A task's `sys.exit` ended the user's program](task-exits.md)
+- [A task-local class's connection keeps its instances from being fetched](task-local-connection-strands-a-result.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
@@ -760,6 +785,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)
 - [Dask's writers failed on `simplecache::` and `filecache::` paths](writers-fail-on-caching-file-systems.md)
 - [A task that writes a file is refused where one like it has just run](writing-task-is-refused-on-a-small-spill-disk.md)
+- [A task with effects waits 15 s at each step of growth, beside one that has stopped growing](writing-task-waits-at-every-step.md)
 - [A worker that has joined the wrong cluster leaves its results there](wrong-cluster-takes-results.md)
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
