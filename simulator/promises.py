@@ -239,12 +239,13 @@ class SchedulerWatch:
                 held = record.held.get(key)
                 recorded = held.holders.get(record) if held and held.holders else None
                 heard = self._heard[record].get(key)
-                is_pending = (key, heard) in record.struck or self.is_put_off(record, key, heard)
-                if recorded != heard and not is_pending:
+                if chores and self._is_put_off(record, key, heard):
+                    self._touched.append((record, key))  # it is checked once its report is judged
+                elif recorded != heard and (key, heard) not in record.struck:
                     text = f"{record.name} has copy {heard} of key {key}, recorded as {recorded}"
                     raise Violation(f"promise 4: {text}")
 
-    def is_put_off(self, record: records.Worker, key: int, copy: int | None) -> bool:
+    def _is_put_off(self, record: records.Worker, key: int, copy: int | None) -> bool:
         """Its report waits while what came from the former generation is undone."""
         reports = self.put_off
         return any(w is record and (done.key, done.copy) == (key, copy) for _, w, done in reports)

@@ -180,14 +180,15 @@ def test_a_store_that_knew_nothing_of_one_restore_still_shows_the_next():
     assert not sent(served(desk))
 
 
+def memory(desk):
+    stamps = Stamps()
+    for each in desk.heard("a", Stamps):
+        stamps.merge(each)
+    return stamps
+
+
 @pytest.mark.parametrize("by_worker", [False, True])
 def test_tokens_stay_suspended_until_a_former_worker_or_an_operator_vouches(by_worker):
-    def memory(desk):
-        stamps = Stamps()
-        for each in desk.heard("a", Stamps):
-            stamps.merge(each)
-        return stamps
-
     desk = Desk()
     desk.client(1, "operator").ask("set_user", name="ann", ticket=5)
     former = memory(served(desk, 1))
@@ -235,3 +236,16 @@ def test_a_cancellation_since_the_backup_holds_for_published_work(remembers):
         remembered.merge(each)
     desk = served(Desk(backup, desk.now + 1, is_restored=True), slots=2, stamps=remembered)
     assert sent(desk) == [(other, True)]
+
+
+@pytest.mark.parametrize("was_trusted", [False, True])
+def test_a_worker_that_only_knew_suspended_tokens_vouches_for_none(was_trusted):
+    desk = Desk()
+    desk.client(1, "operator").ask("set_user", name="ann", ticket=5)
+    backup = deepcopy(desk.journal)
+    desk = served(desk.restored(), 1)
+    if was_trusted:
+        desk.client(2, "operator").ask("trust_tokens")
+    remembered, desk.journal = memory(desk), backup
+    desk = served(desk.restored(), 2, stamps=remembered)
+    assert desk.machine.accepts(5) == was_trusted

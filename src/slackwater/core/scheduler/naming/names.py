@@ -40,6 +40,7 @@ SUSPENDED = (
     "revoked since. If none is left, an operator must revoke those again, and then run "
     "`slackwater user trust`"
 )
+_SUSPENSION = Shelf.FOLDER, "suspended"  # its version is the number of such tokens
 _NO_VALUE = "one of its futures was refused or released, so the name stays as it was"
 
 
@@ -113,16 +114,22 @@ class Names:
         until a worker can tell which were revoked."""
         doubted = [each for each, _ in self._durable.folder.stamps.starts[:-1]]
         suspended = self._inherited_tickets if self._witnessed.isdisjoint(doubted[-1:]) else ()
-        self._change_folder(doubted=doubted, suspended=frozenset(suspended))
+        self._change_folder(doubted=doubted)
+        self._suspend(frozenset(suspended))
         if suspended:
             self._cluster.warnings.append(SUSPENDED)
 
     def trust_tokens(self) -> list[str]:
         """Returns the users whose tokens work again."""
         tickets, suspended = self._durable.tickets, self._durable.folder.suspended
-        if suspended:
-            self._change_folder(suspended=frozenset())
+        self._suspend(frozenset())
         return sorted(tickets[each].name for each in suspended if each in tickets)
+
+    def _suspend(self, tickets: frozenset[int]) -> None:
+        """Workers are told, as one that joins meanwhile can't vouch after another restore."""
+        if tickets != self._durable.folder.suspended:
+            self._change_folder(suspended=tickets)
+            self._set_version(*_SUSPENSION, len(tickets))
 
     def take_findings(self) -> tuple[bool, bool]:
         """Whether the latest comparisons show an old folder, and whether by an unknown restore."""
@@ -249,10 +256,11 @@ class Names:
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             last_shared = [each for each in stamps.ends() if each in ends][-1:]
-            self._witnessed.update(last_shared)
+            knows_tokens = not stamps.current.get(_digest(*_SUSPENSION))
+            self._witnessed.update(last_shared if knows_tokens else ())
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
                 self._cut_short.update(last_shared)
-                self._witnessed.update(ends)
+                self._witnessed.update(ends if knows_tokens else ())
                 self._withdraw(news, stamps.current, plugins)
         if not self._witnessed.isdisjoint(self._durable.folder.doubted[-1:]):
             self.trust_tokens()
@@ -312,7 +320,7 @@ class Names:
 
     def _versions(self) -> dict[int, int]:
         durable = self._durable
-        files = sorted(durable.files.versions.items())
+        files, suspended = sorted(durable.files.versions.items()), durable.folder.suspended
         datasets = durable.datasets.values()
         return (
             {_digest(Shelf.FILE, file.name): version for version, file in files}
@@ -322,6 +330,7 @@ class Names:
                 if not each.outdated
             }
             | {_digest(Shelf.USER, user.name): user.ticket for user in durable.tickets.values()}
+            | ({_digest(*_SUSPENSION): len(suspended)} if suspended else {})
         )
 
     def _set_version(self, shelf: Shelf, name: str, version: int) -> None:
