@@ -192,6 +192,16 @@ def test_history_is_written_however_long_a_shortage_lasts(journal, monkeypatch):
     assert len(list(journal.load())) == 20 and journal.free <= 4 * MIB
 
 
+def test_the_log_leaves_the_ballasts_room_to_the_rows(journal, folder, monkeypatch):
+    async def main():
+        for name in range(100):
+            await write(journal, [(Shelf.PAST_JOB, name, bytes(10_000))])
+
+    monkeypatch.setattr(Journal, "free", 4 * MIB)
+    uvloop.run(main())
+    assert (folder / "journal.sqlite-wal").stat().st_size < 1.5 * MIB
+
+
 def test_a_row_of_history_stays_until_its_replacement_fits(journal):
     def replacing(blob):
         return [(Shelf.PAST_JOB, 1, None), (Shelf.PAST_JOB, 1, blob)]

@@ -27,7 +27,7 @@ from slackwater.runtime.disk import Disk
 from slackwater.runtime.journal_count import COMMITS, COUNT, pack_count, unpack_count
 from slackwater.runtime.journal_errors import is_for_good, may_pass
 from slackwater.runtime.journal_rows import begin_reading, file_entries, row_checksum
-from slackwater.runtime.journal_shortage import Shortage
+from slackwater.runtime.journal_shortage import BALLAST_BYTES, Shortage
 from slackwater.runtime.journal_tail import Entry, Tail, read_tail
 from slackwater.runtime.literals import Literals
 from slackwater.runtime.recent import Recent
@@ -125,6 +125,7 @@ class Journal:
                         sync_folder(parent)
             self._resources = resources.pop_all()
         self._is_open = True
+        self._measure()
         self._tidy()
         self._writer = threading.Thread(target=self._write_calls, name="journal", daemon=True)
         self._writer.start()
@@ -438,6 +439,9 @@ class Journal:
             if idle and self._tail.entries:
                 with self.disk.writing():
                     self._file(self._commits, [], False, [])
+            if self.free <= BALLAST_BYTES:  # or the log would take the room that its rows need
+                with self.disk.writing():
+                    self._database.execute("PRAGMA wal_checkpoint(PASSIVE)")
             # While writes keep coming they reuse free pages, which is cheaper.
             if (idle or self.free < _AMPLE_BYTES) and self._unused_bytes() > _WAL_BYTES:
                 while self._unused_bytes() and self._calls.empty():
