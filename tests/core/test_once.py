@@ -1,5 +1,7 @@
 """A task that is marked `once`, and whose worker is lost."""
 
+import pytest
+
 from slackwater.core.scheduler.events import Closed, ProcessEnded
 from slackwater.protocol.clients import Options
 from slackwater.protocol.coordination import Process
@@ -17,3 +19,18 @@ def test_its_error_waits_for_no_free_slot():
     desk.handle(ProcessEnded(process))
     desk.wait(30)
     assert "may have begun on a worker that was lost" in desk.cluster.result(key).error.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/reset-link-fails-an-unbegun-once.md"
+)
+def test_it_outlasts_a_link_that_breaks_as_it_is_sent_to_an_idle_worker():
+    desk = Desk()
+    desk.worker("a")
+    key = desk.client(1).submit(options=Options(once=True))
+    desk.worker("b", process=2)
+    desk.handle(Closed("a"))
+    desk.wait(0.5)
+    desk.worker("a")
+    desk.wait(1)
+    assert desk.cluster.result(key).error is None
