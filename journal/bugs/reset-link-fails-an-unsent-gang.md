@@ -2,9 +2,9 @@
 
 Status: fixed
 
-- **Found by:** the simulator's scenarios of retries (`--retries --seed 519`)
-- **Showed as:** A rank "was lost with its worker", though it had not been sent and the worker was back at once.
-- **Cause:** A rank waits for the journal before it is sent. It leaves no stray if its link closes meanwhile, so nothing made its gang wait.
-- **Fix:** The gang gives that worker 1 s to be back, and then sends it the rank.
-- **Cost:** A gang whose worker dies at that moment fails up to 1 s later.
-- **Test:** `tests/sim/test_confirmed.py::test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_are_sent`
+- **Found by:** the simulator's scenarios of retries (`--retries --seed 519`), and an independent test of the first fix
+- **Showed as:** A rank "was lost with its worker", though it had not reached it and the worker was back at once.
+- **Cause:** A rank waits for the journal before it is sent. It leaves no stray if its link closes meanwhile, so nothing made its gang wait. Nor does one that is lost on its way to an idle worker, which has no lease.
+- **Fix:** The gang gives that worker `worker_timeout` to be back, and then sends it the rank.
+- **Cost:** A gang whose worker dies at that moment fails up to that much later.
+- **Test:** `tests/sim/test_confirmed.py::test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_arrive`

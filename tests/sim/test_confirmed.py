@@ -16,6 +16,7 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.outcomes import Outcomes
 from slackwater.core.scheduler.serving.clients import Clients
 from slackwater.core.scheduler.storing import Storing
+from slackwater.core.state.attempts import NOTING, SENT
 from slackwater.core.state.facts import Begun, Fact
 from slackwater.core.worker.departure import Departure
 from slackwater.protocol.clients import Options
@@ -37,7 +38,12 @@ def test_the_rules_hold(scenario, seed):
     chaos.run(scenario.build(seed))
 
 
-def test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_are_sent():
+@pytest.mark.parametrize("stage", [NOTING, SENT])
+def test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_arrive(stage):
+    def has_rank():
+        worker = world.scheduler.machine.cluster.workers.get("a")
+        return worker and any(run.stage == stage for run in worker.runs.values())
+
     def program(client):
         ranks = [client.task("rank", options=Options(gang=(1, 2))) for _ in range(2)]
         client.submit(ranks, ranks)
@@ -46,7 +52,7 @@ def test_a_gang_outlasts_a_link_that_breaks_before_its_ranks_are_sent():
     world = World(1)
     world.journal.sync_seconds = 0.5
     world.add_worker("a"), world.add_worker("b"), world.add_client(program)
-    assert world.run_until(lambda: world.scheduler.machine.cluster.begun, 10)
+    assert world.run_until(has_rank, 10)
     Faults(world).reset("a")
     world.run()
 

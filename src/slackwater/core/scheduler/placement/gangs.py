@@ -20,7 +20,8 @@ from slackwater.core.scheduler.placement.constraints import (
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
-from slackwater.core.scheduler.tuning import GANG_SECONDS, RECONNECT_SECONDS, RETURN_SECONDS
+from slackwater.core.scheduler.tuning import GANG_SECONDS, RETURN_SECONDS
+from slackwater.core.state.attempts import NOTING
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     FAILED,
@@ -105,6 +106,7 @@ class Gangs:
                     self._reservations.book(task, worker)
                     gang.returned.pop(task, None)
                     gang.started, gang.booked[task] = True, worker
+                    gang.since = self._cluster.now
                     booked.append(task)
             if gang.broken:
                 self._end(gang)
@@ -134,6 +136,8 @@ class Gangs:
                 return f"the rank {task.name} was released"
             if self._may_be_running(task):
                 continue
+            if task.worker and (run := task.worker.runs.get(task.key)) and run.stage == NOTING:
+                gang.since = now
             if gang.started and not task.made and IDLE < task.state < RESERVING:
                 # Its input may have left with it, and there may be no slot to make that again.
                 if now < gang.away.setdefault(task, now) + RETURN_SECONDS:
@@ -142,9 +146,12 @@ class Gangs:
                 gang.away.pop(task, None)
                 continue
             if gang.started:
-                if task in gang.booked and not self._has_begun(task):  # its link may have broken
-                    gang.returned[task] = its = self._cluster.incarnation(gang.booked[task])
-                    if not its.alive and now < gang.away.setdefault(task, now) + RECONNECT_SECONDS:
+                if task in gang.booked:  # its link may have broken before it had a lease
+                    its = self._cluster.incarnation(gang.booked[task])
+                    if not self._has_begun(task):
+                        gang.returned[task] = its
+                    is_away = its.name not in self._cluster.workers
+                    if is_away and now < gang.since + self._cluster.settings.worker_timeout:
                         continue
                 worker = gang.returned.get(task)
                 if worker is None or not worker.worth_waiting_for:
