@@ -224,7 +224,8 @@ class Admission:
         slot.output = None if offset is None else Copy(run.key, output, 0, offset=offset)
         # Memory that nothing else wants is lent too, so that few tasks ever have to ask.
         spare = (ledger.untouched if hint else ledger.available) - task.surprise
-        shares = 4 if task.is_untried else 2  # as it may come to keep what it is lent
+        # One that has an effect may keep what it is lent from the other slots.
+        shares = 4 if task.is_untried and slots.count > 1 else 2
         spare = 0 if run.overflow else spare // (shares * slots.count)
         planned = expected + slots.small_grant - slot.free_heap
         slot.grow(min(max(planned, least, spare), ledger.available))
