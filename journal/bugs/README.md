@@ -10,7 +10,7 @@ Worst first.
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
 - [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
-- [An exit handler that saves through a program leaves its spool, which is saved again](exit-handler-saves-a-spool-twice.md)
+- [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
 - [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
@@ -18,12 +18,14 @@ Worst first.
 - [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
+- [Some changes that a task makes to a class are lost with no error](some-class-changes-go-unnoticed.md)
 - [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
+- [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
@@ -207,6 +209,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An outage of etcd deletes scripts' stored output](etcd-outage-deletes-output.md)
 - [After etcd was restored, an old folder could lead](etcd-restore-old-folder-leads.md)
 - [An `ExceptionGroup` with a member that pickles badly lost all its members](exception-group.md)
+- [An exit handler that saves through a program leaves its spool, which is saved again](exit-handler-saves-a-spool-twice.md)
 - [A replaced process's exit handlers remove files that later tasks need](exit-handlers-remove-files-in-use.md)
 - [One failed future makes `as_completed` drop the other results of its batch](failed-future-loses-its-batch.md)
 - [Ranks stay failed through a retry, and start unasked at a restart](failed-gang-starts-at-a-restart.md)

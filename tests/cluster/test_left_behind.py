@@ -6,6 +6,7 @@ import subprocess
 import threading
 from importlib import import_module
 
+import pyarrow
 import pytest
 
 from slackwater import Client
@@ -79,7 +80,6 @@ def end_with(handler):
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
 
 
-@open_bug("exit-handler-saves-a-spool-twice")
 def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
     def save():
         subprocess.run(["cp", spool, tmp_path / "saved"], check=True)
@@ -90,8 +90,19 @@ def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
     assert os.listdir(tmp_path) == ["saved"]
 
 
-@open_bug("exit-handler-saves-a-spool-twice")
+@open_bug("exit-handlers-program-removes-a-file")
 def test_a_scratch_file_outlasts_an_exit_handlers_program(tmp_path):
     (scratch := tmp_path / "scratch").touch()
     end_with(lambda: subprocess.run(["rm", scratch], check=True))
     assert scratch.exists()
+
+
+@open_bug("exit-handlers-program-removes-a-file")
+def test_a_spool_that_native_code_has_saved_is_removed(tmp_path):
+    def save():
+        (tmp_path / "saved").write_bytes(pyarrow.OSFile(str(spool)).read())
+        spool.unlink()
+
+    (spool := tmp_path / "spool").write_text("row")
+    end_with(save)
+    assert os.listdir(tmp_path) == ["saved"]

@@ -1,8 +1,9 @@
 """Keeps a process that is ending from removing files, since results may name them.
 
 The user's program goes on, so on one machine its exit handlers would not have run yet. They run
-here for the rows that they save, and a removal takes place only as a part of that: of what the
-ending has read or made, or makes again. Any other seems to succeed, so that its handler goes on.
+here for the rows that they save, and a removal takes place only as a part of that: by a handler
+that has started a program, or of what the ending has read or made, or makes again. Any other seems
+to succeed, so that its handler goes on.
 """
 
 from __future__ import annotations
@@ -12,31 +13,44 @@ import ctypes
 import os
 import sys
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 _gate = ctypes.PyDLL(None)
 
 
 def spare_files() -> None:
-    """From now on. What native code removes, such as a database's journal, is its own affair."""
-    sys.addaudithook(_Sparing().hear)
+    """For the caller's handlers. What native code removes, such as a journal, is its own affair."""
+    sparing = _Sparing(sys._getframe(1))
+    sys.settrace(sparing.note_call)
+    sys.addaudithook(sparing.hear)
 
 
 class _Sparing:
-    def __init__(self) -> None:
+    def __init__(self, caller: FrameType) -> None:
+        self._caller = caller
+        self._ran_program = False  # the latest handler, so it may have saved anything
         self._used: set[Path] = set()
         self._spared: set[Path] = set()
+
+    def note_call(self, frame: FrameType, *_: object) -> None:
+        if frame.f_back is self._caller:
+            self._ran_program = False
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         call: tuple[Any, ...] = event, *arguments
         match call:
             case "os.remove" | "os.rmdir", name, folder:
                 path = _resolved(name, folder)
-                if self._used.isdisjoint([path, *path.parents]) and os.path.lexists(path):
+                has_saved = self._ran_program and sys._getframe(1) is not self._caller
+                is_used = has_saved or not self._used.isdisjoint([path, *path.parents])
+                if not is_used and os.path.lexists(path):
                     self._spared.add(path)
                     _gate.slackwater_skip_removal()
             case "open", name, _, flags if not (isinstance(name, int) or os.path.isdir(name)):
                 self._use(_resolved(name), makes=bool(flags & os.O_CREAT))
+            case "subprocess.Popen" | "os.system" | "os.posix_spawn" | "os.fork", *_:
+                self._ran_program = True
             case "sqlite3.connect", name if name:
                 self._use(_resolved(name))
             case "os.mkdir", name, _, folder:
