@@ -31,6 +31,7 @@ Worst first.
 - [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
+- [A link that is reset as a `once` task is sent fails that task](reset-link-fails-an-unbegun-once.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training's ports take no token](training-ports-take-no-token.md)
@@ -287,6 +288,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A drain leaves behind an original that waits for a second run](held-up-original-is-not-handed-over.md)
 - [An original that is back is deleted if an input's second run takes over 30 s](held-up-original-is-replaced.md)
 - [`history` searches the wrong day for a time that has a zone but no date](history-puts-zoned-time-on-wrong-day.md)
+- [Small jobs stop for good on a full state disk](history-uses-up-the-ballast.md)
 - [A stalled scheduler cuts tasks' system calls short](holding-interrupts-system-calls.md)
 - [A spill disk that stops answering hangs every worker that reads from it](hung-disk-hangs-readers.md)
 - [A plugin that hung stopped every task, and could not be withdrawn](hung-plugin-stops-every-task.md)
@@ -603,6 +605,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Persisting a frame that is made from a persisted one makes that count as delivered](second-persist-counts-as-delivery.md)
 - [Persisting a persisted collection stores all of it again](second-persist-fills-the-cluster.md)
 - [Two quick restarts of a scheduler hold every task for 300 s](second-restart-waits-for-dead-jurors.md)
+- [A second restore brings back revoked tokens](second-restore-revives-tokens.md)
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
 - [A second run that differs deletes every copy of a published dataset](second-run-deletes-a-dataset.md)
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
