@@ -4,6 +4,7 @@ import atexit
 import os
 import subprocess
 import threading
+import weakref
 from importlib import import_module
 
 import pyarrow
@@ -74,8 +75,12 @@ def test_a_working_folder_does_not_come_with_an_unpicklable_result(tmp_path):
 
 
 def end_with(handler):
+    end_after(lambda: atexit.register(handler))
+
+
+def end_after(task):
     with Rig(1) as rig:
-        pid = rig.client.submit(lambda: atexit.register(handler) and os.getpid()).result()
+        pid = rig.client.submit(lambda: (task(), os.getpid())[1]).result()
         rig.client.run(int)
         eventually(lambda: not os.path.exists(f"/proc/{pid}"))
 
@@ -105,4 +110,37 @@ def test_a_spool_that_native_code_has_saved_is_removed(tmp_path):
 
     (spool := tmp_path / "spool").write_text("row")
     end_with(save)
+    assert os.listdir(tmp_path) == ["saved"]
+
+
+def test_one_finalisers_program_lets_no_other_remove_a_file(tmp_path):
+    def save():
+        subprocess.run(["cp", spool, tmp_path / "saved"], check=True)
+        spool.unlink()
+
+    def task():
+        weakref.finalize(os, scratch.unlink)
+        weakref.finalize(os, save)  # which runs first
+
+    (spool := tmp_path / "spool").touch()
+    (scratch := tmp_path / "scratch").touch()
+    end_after(task)
+    assert sorted(os.listdir(tmp_path)) == ["saved", "scratch"]
+
+
+@open_bug("exit-handlers-program-removes-a-file")
+def test_a_scratch_file_outlasts_a_handler_whose_program_saves_nothing(tmp_path):
+    (scratch := tmp_path / "scratch").touch()
+    end_with(lambda: (subprocess.run(["true"], check=True), scratch.unlink()))
+    assert scratch.exists()
+
+
+@open_bug("exit-handlers-program-removes-a-file")
+def test_a_spool_that_another_handlers_program_has_saved_is_removed(tmp_path):
+    def task():
+        atexit.register(spool.unlink)
+        atexit.register(subprocess.run, ["cp", spool, tmp_path / "saved"])
+
+    (spool := tmp_path / "spool").touch()
+    end_after(task)
     assert os.listdir(tmp_path) == ["saved"]

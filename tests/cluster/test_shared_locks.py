@@ -64,6 +64,27 @@ def test_a_lock_passes_for_pythons_own():
         after_set_up(lambda worker: pickle.dumps(worker.guard))
 
 
+def test_a_result_may_hold_a_lock_that_set_up_made():
+    with Rig(1) as rig:
+        rig.client.run(lambda dask_worker: setattr(dask_worker, "guard", threading.Lock()))
+        held = rig.client.submit(lambda: [get_worker().guard])
+        assert rig.client.submit(lambda it: it[0] is get_worker().guard, held).result()
+
+
+def test_a_tasks_child_can_renew_a_lock_as_the_standard_library_does():
+    def task(worker):
+        def use():
+            worker.guard._at_fork_reinit()
+            sys.exit(int(worker.guard._is_owned()))
+
+        with worker.guard:
+            child = multiprocessing.get_context("fork").Process(target=use)
+            child.start(), child.join()
+        return child.exitcode
+
+    assert after_set_up(task) == 0
+
+
 def test_a_forks_thread_has_its_own_native_id():
     assert after_set_up(lambda _: threading.current_thread().native_id == threading.get_native_id())
 

@@ -12,11 +12,13 @@ import contextlib
 import ctypes
 import os
 import sys
+import weakref
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
 _gate = ctypes.PyDLL(None)
+_RUNS_FINALISERS = vars(weakref.finalize)["_exitfunc"].__func__.__code__  # each is a handler too
 
 
 def spare_files() -> None:
@@ -34,7 +36,7 @@ class _Sparing:
         self._spared: set[Path] = set()
 
     def note_call(self, frame: FrameType, *_: object) -> None:
-        if frame.f_back is self._caller:
+        if (back := frame.f_back) and (back is self._caller or back.f_code is _RUNS_FINALISERS):
             self._ran_program = False
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:

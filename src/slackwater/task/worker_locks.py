@@ -91,7 +91,11 @@ class WorkerLock:
         return type(self._original)
 
     def __reduce__(self) -> Any:
-        return self._original.__reduce__()
+        """Raises, as the original's does under any protocol but the oldest."""
+        return self._original.__reduce_ex__(2)
+
+    def _at_fork_reinit(self) -> None:
+        self._original._at_fork_reinit()
 
     def _wait_for_file(self, deadline: float) -> bool:
         with worker.blocked():
