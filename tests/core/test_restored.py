@@ -249,3 +249,18 @@ def test_a_worker_that_only_knew_suspended_tokens_vouches_for_none(was_trusted):
     remembered, desk.journal = memory(desk), backup
     desk = served(desk.restored(), 2, stamps=remembered)
     assert desk.machine.accepts(5) == was_trusted
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/worker-vouches-for-an-unknown-token.md")
+def test_a_worker_vouches_for_no_token_that_it_never_knew():
+    desk = Desk()
+    operator = desk.client(1, "operator")
+    operator.ask("set_user", name="bob", ticket=4)
+    older = deepcopy(desk.journal)
+    operator.ask("set_user", name="ann", ticket=5)
+    newer, desk.journal = deepcopy(desk.journal), older
+    desk = served(desk.restored(), 1)
+    desk.client(2, "operator").ask("trust_tokens")
+    remembered, desk.journal = memory(desk), newer
+    desk = served(desk.restored(), 2, stamps=remembered)
+    assert not desk.machine.accepts(5)

@@ -202,6 +202,15 @@ def test_the_log_leaves_the_ballasts_room_to_the_rows(journal, folder, monkeypat
     assert (folder / "journal.sqlite-wal").stat().st_size < 1.5 * MIB
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/busy-journal-has-no-ballast.md")
+def test_a_journal_that_was_never_idle_has_its_ballast(folder, monkeypatch):
+    monkeypatch.setattr(journal_module, "RETRY_SECONDS", 3600)
+    with contextlib.closing(Journal(folder)) as journal:
+        for name in range(20):
+            write_now(journal, [(0, name, b"row")])
+    assert (folder / "ballast").exists()
+
+
 def test_a_row_of_history_stays_until_its_replacement_fits(journal):
     def replacing(blob):
         return [(Shelf.PAST_JOB, 1, None), (Shelf.PAST_JOB, 1, blob)]
