@@ -4,7 +4,7 @@ Status: open
 
 - **Found by:** an independent test of the fixes to scripts' classes
 - **Showed as:** A task returns an instance, which reads the old value, after the task has assigned:
-  - a cached property of a global object, which version 0.5 carried;
+  - a cached property of a global object, or the `fill_value` of a global `SparseArray`, which version 0.5 carried;
   - an attribute of an `Enum`'s member, which 0.5 lost too.
 
   By the code, the same holds for a library's private scalars, and for data such as `__registry__` that no method of its

@@ -81,6 +81,20 @@ def test_a_late_first_result_that_has_been_used_may_not_be_freed():
     assert story.broken() == ["last-copy"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/checker-excuses-an-adopted-copy.md"
+)
+def test_nor_may_one_that_was_first_used_after_the_later_run_had_finished():
+    story = Story()
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.say(story.b, workers.Done(ANSWER, 2, 10, 78, 77, 0.1))
+    story.say(story.a, workers.Done(ANSWER, 3, 10, 78, 77, 0.1))
+    story.tell(story.a, workers.Free([(ANSWER, 3)]))
+    story.tell(story.client, clients.Collected(1, [clients.Value(ANSWER, 10, 78, None, "b")]))
+    story.tell(story.b, workers.Free([(ANSWER, 2)]))
+    assert "last-copy" in story.broken()
+
+
 @pytest.mark.parametrize(("again", "expected"), [(76, []), (77, ["last-copy"])])
 def test_what_came_through_an_exchange_may_be_freed_only_if_its_source_changed(again, expected):
     story, exchange, user = Story(), ANSWER + 1, ANSWER + 3

@@ -284,6 +284,17 @@ def change():
     return Model()
 """
     + UNNOTICED,
+    "some-class-changes-go-unnoticed, to a sparse array's fill value": """
+import pandas as pd
+RATES = pd.arrays.SparseArray([0, 1])
+class Model:
+    def look(self): return RATES.fill_value
+    def fill(self): RATES.fill_value = 5
+def change():
+    Model().fill()
+    return Model()
+"""
+    + UNNOTICED,
     "harmless-use-raises-class-changed, of a protocol": """
 import typing
 class Sized(typing.Protocol): pass
