@@ -330,3 +330,12 @@ def test_programs_may_each_rewrite_a_file_that_holds_no_rows(fleet, note):
 
     tear_down(fleet, Piping(fleet.folder))
     assert sorted(each.stem for each in fleet.folder.glob("*.row")) == ["a", "b"]
+
+
+def test_a_file_whose_rows_are_still_in_a_buffer_stays_claimed(fleet):
+    class LeavingOpen(Saving):
+        def teardown(self, worker):
+            sys.saved_rows = self.path.open("w")
+            sys.saved_rows.writelines(self.rows)
+
+    tear_down(fleet, LeavingOpen(fleet.folder / "rows"), "another's rows")

@@ -272,6 +272,32 @@ def test_a_file_that_it_empties_after_opening_it_is_its_own(worker, tmp_path):
     assert path.read_text() == "new"
 
 
+def test_it_does_not_take_a_second_line_from_a_file_that_it_updates(worker, tmp_path):
+    (path := tmp_path / "jobs").write_text("a\nb\nc\n")
+
+    def take():
+        with path.open("r+") as file:
+            rest = file.readlines()[1:]
+            file.truncate(file.seek(0))
+            file.writelines(rest)
+
+    assert is_stopped(worker, take, first_run(worker, take))
+    assert path.read_text() == "b\nc\n"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
+)
+def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_rewrites(worker, tmp_path):
+    (path := tmp_path / "count").write_text("0")
+
+    def count():
+        path.write_text(str(int(path.read_text()) + 1))
+
+    is_stopped(worker, count, first_run(worker, count))
+    assert path.read_text() == "1"
+
+
 HARMLESS = {
     "link": shell('ln -sf rows "$0.link"'),
     "link in Python": lambda path: (

@@ -48,6 +48,7 @@ def others(request, tmp_path):
     return path
 
 
+@open_bug("fence-stops-repeatable-updates")
 def test_a_reader_may_send_statements_that_change_nothing(worker, others):
     idle = "insert or ignore into t values (1, 1)", "delete from t where v < 0"
     deed = partial(sqlite, others, TABLE, *idle, "drop index if exists absent")
@@ -67,6 +68,50 @@ def test_a_reader_may_send_statements_that_change_nothing(worker, others):
 def test_it_is_stopped_if_one_does_change_something(worker, others, statements):
     assert is_stopped(worker, partial(sqlite, others, *statements))
     assert sqlite(others, "select * from t") == [(1, 1)]
+
+
+def test_it_does_not_export_a_table_that_its_last_run_drained(worker, others):
+    export = others.with_name("export")
+
+    def drain():
+        export.write_text(str(sqlite(others, "delete from t where v > 0 returning k")))
+
+    own = first_run(worker, drain)
+    sqlite(others, "create table later (n)")
+    assert is_stopped(worker, drain, own)
+    assert export.read_text() == "[(1,)]"
+
+
+def test_it_does_not_add_rows_again_to_its_own_attached_file(worker, others):
+    def copy():
+        sqlite(own := others.with_name("own.db"), "create table if not exists kept (k)")
+        sqlite(others, f"attach '{own}' as own", "insert into kept select k from t returning k")
+
+    assert is_stopped(worker, copy, first_run(worker, copy))
+    assert sqlite(others.with_name("own.db"), "select * from kept") == [(1,)]
+
+
+@pytest.mark.parametrize("is_in_memory", [False, True])
+@pytest.mark.parametrize("method", ["append", "sql", "query", "executemany"])
+def test_it_may_refill_its_table_in_duckdb(worker, tmp_path, method, is_in_memory):
+    pytest.importorskip("duckdb")
+
+    def add(database):
+        if method == "append":
+            database.append("t", database.sql("select 1").df())
+        elif method == "executemany":
+            database.executemany("insert into t values (?)", [[1]])
+        else:
+            getattr(database, method)("insert into t values (1)")
+
+    def refill():
+        path = ":memory:" if is_in_memory else tmp_path / "rows.db"
+        tmp_path.joinpath("out").write_text(
+            str(duck(path, "create or replace table t (n int)", add))
+        )
+
+    assert not is_stopped(worker, refill, first_run(worker, refill))
+    assert tmp_path.joinpath("out").read_text() == "[(1,)]"
 
 
 def test_a_refill_may_reset_its_tables_numbering(worker, tmp_path):

@@ -41,15 +41,13 @@ class Databases:
         self._effects = effects
         self._has_marked = False
         self._files: dict[str, Rows] = {}  # as they were before the run's first change
-        self._vouched = set[str]()
-        self._left_to_gate = set[str]()  # never vouched for, so the first write stops the run
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
 
     def begin_task(self, is_fenced: bool, has_written: bool) -> None:
         self._has_marked = False
         if is_fenced:
-            self._files, self._vouched, self._left_to_gate = {}, set(), set()
+            self._files.clear()
             after_import("sqlite3", self._watch_sqlite, needed_by="sqlite3")
         if is_fenced and has_written:
             after_import("duckdb", self._watch_duckdb, needed_by="duckdb")
@@ -80,19 +78,10 @@ class Databases:
                 new.add((database, table))
             is_own = (database, table) in new or (database, table) in effects.made
             if not (is_new or is_own):
-                self._stop_if_it_writes(file)
-            if file and (is_own or rows != Rows.OTHERS) and file not in self._left_to_gate:
-                self._vouched.add(file)
+                effects.overreach()
+            if file and (is_own or rows != Rows.OTHERS):
                 effects.vouch_for(file)
         return new
-
-    def _stop_if_it_writes(self, file: str) -> None:
-        """A statement may match no row. Where the gate would miss its write, it is stopped now."""
-        effects = self._effects
-        is_guarded = file and file not in self._vouched and not effects.may_overwrite
-        if not (is_guarded and effects.rows_in(file) == Rows.OTHERS):
-            effects.overreach()
-        self._left_to_gate.add(file)
 
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
@@ -137,20 +126,15 @@ class Databases:
     def _watch_sqlite(self, module: Any) -> None:
         execute = module.Cursor.execute
 
-        def link_of(sender: Any) -> Any:
-            return sender.connection if isinstance(sender, module.Cursor) else sender
-
-        def files_of(link: Any) -> dict[str, str]:
-            listed = execute(module.Cursor(link), "pragma database_list").fetchall()
-            return {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
-
         def check(sender: Any, args: Any, _: Any) -> set[object]:
             if not (self._effects.is_fenced and args and any(changes_of(text := str(args[0])))):
                 return set()
-            files = files_of(link := link_of(sender))
-            if not (file := files.get("main")):  # the gate guards any that is attached
-                return set()
+            link = sender.connection if isinstance(sender, module.Cursor) else sender
             with closing(module.Cursor(link)) as cursor:
+                listed = execute(cursor, "pragma database_list").fetchall()
+                files = {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
+                if not (file := files.get("main")):  # the gate guards any that is attached
+                    return set()
                 for each in _names(execute(cursor, "select name from sqlite_temp_master")):
                     self._effects.made.update((file, s + each.lower()) for s in ("", "temp."))
                 query = " union ".join(f'select name from "{each}".sqlite_master' for each in files)
@@ -158,19 +142,9 @@ class Databases:
                     file, text, "sqlite", lambda: _names(execute(cursor, query)), file
                 )
 
-        def call(method: Any, sender: Any, /, *args: Any, **kwargs: Any) -> Any:
-            """The gate would see a changed row only when it is committed."""
-            if not (self._left_to_gate and self._effects.is_fenced):
-                return method(sender, *args, **kwargs)
-            before = (link := link_of(sender)).total_changes
-            result = method(sender, *args, **kwargs)
-            if link.total_changes != before and files_of(link).get("main") in self._left_to_gate:
-                self._effects.overreach()
-            return result
-
         for kind in (module.Cursor, module.Connection):
             for name in ("execute", "executemany", "executescript"):
-                self._watch(kind, name, check, call)
+                self._watch(kind, name, check)
 
     def _watch_duckdb(self, module: Any) -> None:
         execute = module.DuckDBPyConnection.execute
@@ -179,7 +153,7 @@ class Databases:
             text = str(args[0] if args else kwargs.get("query", ""))
             if not (self._effects.is_fenced and any(changes_of(text))):
                 return set()
-            (file,) = execute(link, _DUCKDBS_FILE).fetchone()
+            [(file,)] = execute(link, _DUCKDBS_FILE).fetchall()  # or the connection stays busy
             if self._rows_in(file) != Rows.AS_LEFT:  # it has calls that are not read
                 return set()
             tables = partial(execute, link, _LISTINGS["duckdb"])

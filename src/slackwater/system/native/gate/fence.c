@@ -254,7 +254,9 @@ EXPORT int truncate(const char *path, off_t size) {
 EXPORT int ftruncate(int file, off_t size) {
     fence(file, RESIZING, 0);
     int error = NEXT(ftruncate)(file, size);
-    if (!error && !size && !is_second_run()) note_opened(file, 1);
+    if (error || size || is_second_run()) return error;
+    /* One that is open for reading too may get its old contents back, updated. */
+    if ((syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_WRONLY) note_opened(file, 1);
     return error;
 }
 EXPORT ssize_t writev(int file, const struct iovec *pieces, int count) {
