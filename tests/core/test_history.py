@@ -449,3 +449,16 @@ def test_every_record_of_a_long_shortage_would_outlast_a_restart():
         kept.add("ann", "tiny")
     assert kept.journal == kept.past.rows
     assert sum(each.jobs for each in kept.search().users) == kept.count
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/restarts-use-up-the-ballast.md")
+def test_restarts_in_one_shortage_give_the_history_no_more_room():
+    kept = Kept(64 * MIB)
+    kept.room = 0
+    for _ in range(4):
+        kept.past = Kept(64 * MIB).past
+        for place, row in kept.journal.items():
+            kept.past.apply(*place, row)
+        for _ in range(600):
+            kept.add("ann", "tiny", size=KIB)
+    assert kept.past.size <= LEAST_BYTES + SHORTAGE_BYTES
