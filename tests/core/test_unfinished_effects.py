@@ -100,6 +100,15 @@ def test_a_full_worker_warns_of_a_begun_task_or_fails_it(had_effect):
     assert len(node.take(Output)) == (not had_effect)
 
 
+def test_one_that_may_not_start_again_is_told_the_cap():
+    node = Busy(slots=1)
+    node.run(1)
+    assert acts_and_grows(node, 0, 100)
+    node.tell(events.SlotDied(0, -9, outgrew=True, had_effect=True))
+    (erred,) = node.machine.unrecorded.erred
+    assert "cap of 1000 MiB" in erred.failure.text
+
+
 @pytest.mark.parametrize("had_effect", [False, True])
 def test_the_scheduler_does_not_move_it(had_effect):
     desk = Desk()

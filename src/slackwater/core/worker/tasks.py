@@ -371,6 +371,8 @@ class Tasks:
         is_barred = task.run.once or (task.must_go_on and reason.is_for_memory)
         if not task.may_restart(reason) or (has_run and is_barred):
             text = last_words or f"was stopped, because {reason.words}"
+            if reason.cause is Cause.MEMORY:
+                text += f". Its worker has a cap of {self._ledger.cap / MIB:g} MiB"
             return self.end(task, Failure(reason.cause, text))
         task.reasons += (reason,)
         task.losses_when_staged, task.had_effect = -1, False
