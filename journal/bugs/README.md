@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
+- [A second run updates a file again, if it rewrites all of it](second-run-updates-a-file-again.md)
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
 - [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
@@ -32,7 +33,13 @@ Worst first.
 - [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [A link that is reset as a `once` task is sent fails that task](reset-link-fails-an-unbegun-once.md)
+- [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
+- [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
+- [On Python 3.11, the stack sampler can follow a frame that has returned](sampler-follows-a-dead-frame.md)
+- [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
+- [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
+- [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
@@ -42,6 +49,7 @@ Worst first.
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
+- [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 
 ## Stated limits
 
@@ -222,9 +230,10 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
+- [The fence left a connection to DuckDB busy](fence-leaves-duckdb-busy.md)
 - [The fence misjudged whose rows an SQLite file holds](fence-misjudges-whose-rows-sqlite-holds.md)
 - [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
-- [The fence stops idle statements, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
+- [The fence stops some refills, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
 - [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
 - [The fence stops a task that removes its repeatable download](fence-stops-the-removal-of-a-download.md)
@@ -238,6 +247,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A table that each task fills on first use can't be read](filled-table-is-taken-for-a-tally.md)
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
+- [One finaliser's program lets every other remove scratch files](finalisers-program-frees-scratch-files.md)
 - [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
@@ -364,6 +374,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
 - [A lost worker failed three times as many `once` tasks as before](long-windows-fail-more-once-tasks.md)
 - [A standby that listens on another machine's loopback counts as in step](loopback-standby-takes-over.md)
+- [A looser fence lost rows](looser-fence-loses-rows.md)
 - [An error is lost with its link, and its task runs again](lost-error-runs-the-task-again.md)
 - [A process was ended for a lost input while cards were on offer to it](lost-input-ends-a-process-with-cards.md)
 - [After a broadcast, one lost node kept the idle scheduler busy](lost-node-after-broadcast-slows-scheduler.md)
@@ -377,6 +388,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
+- [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
@@ -521,6 +533,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A backup that is restored beside its live cluster is displaced by its own empty standby](restored-copy-loses-to-empty-standby.md)
 - [A restored backup clears a finished job's output, and refills only part](restored-job-is-cut-short.md)
 - [A restored writer put old rows over a later job's](restored-writers-overwrite-later-output.md)
+- [A result that holds a lock of set-up's can't be loaded](result-cannot-hold-set-ups-lock.md)
 - [Once a result is fetched, its class's methods no longer see the script's globals](result-cuts-methods-off-from-globals.md)
 - [A fetched instance does not find its objects in its class's registry](result-is-not-in-its-registry.md)
 - [A result's folder was deleted while tasks still needed it](result-owns-a-folder.md)
