@@ -6,6 +6,7 @@ import subprocess
 import threading
 import weakref
 from importlib import import_module
+from multiprocessing.util import Finalize
 
 import pyarrow
 import pytest
@@ -144,3 +145,14 @@ def test_a_spool_that_another_handlers_program_has_saved_is_removed(tmp_path):
     (spool := tmp_path / "spool").touch()
     end_after(task)
     assert os.listdir(tmp_path) == ["saved"]
+
+
+@open_bug("exit-handlers-program-removes-a-file")
+def test_multiprocessings_finalisers_are_each_judged_alone(tmp_path):
+    def task():
+        Finalize(None, scratch.unlink, exitpriority=1)
+        Finalize(None, subprocess.run, [["true"]], exitpriority=2)  # which runs first
+
+    (scratch := tmp_path / "scratch").touch()
+    end_after(task)
+    assert scratch.exists()

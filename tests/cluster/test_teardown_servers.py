@@ -1,5 +1,6 @@
 """Teardowns that may have replaced each other's rows on a server say so, and others are quiet."""
 
+import atexit
 import contextlib
 import fcntl
 import logging
@@ -339,3 +340,19 @@ def test_a_file_whose_rows_are_still_in_a_buffer_stays_claimed(fleet):
             sys.saved_rows.writelines(self.rows)
 
     tear_down(fleet, LeavingOpen(fleet.folder / "rows"), "another's rows")
+
+
+@pytest.mark.xfail(
+    strict=False,  # teardowns that overlap may still meet the claim
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/teardown-frees-a-running-programs-file.md",
+)
+def test_a_file_whose_rows_are_still_in_a_program_stays_claimed(fleet):
+    class Sorting(Saving):
+        def teardown(self, worker):
+            with self.path.open("w") as file:
+                program = subprocess.Popen(["sort"], stdin=subprocess.PIPE, stdout=file, text=True)
+            program.stdin.writelines(self.rows)
+            atexit.register(program.communicate)
+
+    tear_down(fleet, Sorting(fleet.folder / "rows"), "another's rows")

@@ -298,6 +298,22 @@ def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_rewrites(worke
     assert path.read_text() == "1"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
+)
+def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_truncates(worker, tmp_path):
+    (path := tmp_path / "count").write_text("0")
+
+    def count():
+        with path.open("a") as file:
+            number = int(path.read_text())
+            file.truncate(0)
+            file.write(str(number + 1))
+
+    is_stopped(worker, count, first_run(worker, count))
+    assert path.read_text() == "1"
+
+
 HARMLESS = {
     "link": shell('ln -sf rows "$0.link"'),
     "link in Python": lambda path: (
