@@ -8,7 +8,6 @@ Status: open
   The later program may end before it has saved its rows.
 - **Cause:** A teardown with rows claims every file that its programs fill. A log can't be told from
   rows.
-- **Fixed in part:** A file that a teardown leaves empty and closed is free again once that teardown
-  ends.
+- **Tried:** Freeing a file that a teardown leaves empty [lost rows](teardown-frees-a-running-programs-file.md).
 - **Next:** Keep the earlier file under another name and let the program go on, so that nothing is lost.
 - **Test:** `tests/cluster/test_teardown_servers.py::test_programs_may_each_rewrite_a_file_that_holds_no_rows`

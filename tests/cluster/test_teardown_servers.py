@@ -314,14 +314,12 @@ def test_an_insert_that_yields_to_anothers_row_needs_a_scope(fleet, text):
     tear_down(fleet, Storing(path), "under one key")
 
 
-SHARED_NOTE = pytest.mark.xfail(
+@pytest.mark.xfail(
     strict=True,
     raises=TeardownError,
     reason="journal/bugs/teardowns-programs-cannot-share-a-file.md",
 )
-
-
-@pytest.mark.parametrize("note", ["", pytest.param("saving", marks=SHARED_NOTE)])
+@pytest.mark.parametrize("note", ["", "saving"])
 def test_programs_may_each_rewrite_a_file_that_holds_no_rows(fleet, note):
     class Piping(Saving):
         def teardown(self, worker):
@@ -342,11 +340,6 @@ def test_a_file_whose_rows_are_still_in_a_buffer_stays_claimed(fleet):
     tear_down(fleet, LeavingOpen(fleet.folder / "rows"), "another's rows")
 
 
-@pytest.mark.xfail(
-    strict=False,  # teardowns that overlap may still meet the claim
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/teardown-frees-a-running-programs-file.md",
-)
 def test_a_file_whose_rows_are_still_in_a_program_stays_claimed(fleet):
     class Sorting(Saving):
         def teardown(self, worker):

@@ -21,7 +21,7 @@ from typing import Any
 from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
-from slackwater.task import descriptors, servers
+from slackwater.task import servers
 
 _gate = ctypes.PyDLL(None)
 _REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
@@ -84,16 +84,9 @@ def claiming(
         for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
             with contextlib.suppress(OSError):
                 owner, _, path = os.readlink(link).partition(":")
-                if int(owner) == os.getpid() and not ("://" in path or _may_hold_rows(path)):
+                was_for_staging = not ("://" in path or os.path.exists(path))
+                if int(owner) == os.getpid() and was_for_staging:
                     os.unlink(link)
-
-
-def _may_hold_rows(path: str) -> bool:
-    """Those of a file that is still open may be in a buffer."""
-    if not os.path.exists(path):
-        return False
-    status = os.stat(path)
-    return status.st_size > 0 or (status.st_dev, status.st_ino) in descriptors.writable_files()
 
 
 def is_claiming() -> bool:
