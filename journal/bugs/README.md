@@ -36,7 +36,6 @@ Worst first.
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
-- [On Python 3.11, the stack sampler can follow a frame that has returned](sampler-follows-a-dead-frame.md)
 - [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
@@ -587,6 +586,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An s3fs handle that set-up left fails in tasks](s3-handle-is-not-fork-safe.md)
 - [A read from S3 missed what the script had just written](s3-listing-is-stale.md)
 - [`submit --id` returned the old job although its package had changed](same-id-hides-a-changed-package.md)
+- [On Python 3.11, the stack sampler can follow a frame that has returned](sampler-follows-a-dead-frame.md)
 - [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
 - [A shuffle of saved blocks waits for its team's workers for ever](saved-blocks-outwait-their-team.md)
 - [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
@@ -732,6 +732,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
 - [A teardown that replaces an earlier run's output loses the old and the new](teardown-cannot-replace-its-output.md)
+- [A teardown frees a file that its program has yet to fill](teardown-frees-a-running-programs-file.md)
 - [A plugin's teardown did not run when its worker ended](teardown-never-runs.md)
 - [Teardowns that write one dataset to S3 through Arrow overwrite each other's rows](teardowns-overwrite-a-dataset-in-s3.md)
 - [Teardowns that write one key through an unknown client overwrite each other's rows](teardowns-overwrite-a-key-in-another-store.md)

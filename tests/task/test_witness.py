@@ -10,9 +10,6 @@ from slackwater.task.witness import Witness
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 12), reason="an allocation no longer collects")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/sampler-follows-a-dead-frame.md"
-)
 def test_no_collection_begins_half_way_up_another_threads_stack():
     """Its finalisers could let that thread return from the frame that is being fetched."""
     deep, over, midway = threading.Event(), threading.Event(), []

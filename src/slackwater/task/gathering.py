@@ -24,6 +24,7 @@ from xxhash import xxh3_64_intdigest
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.libraries import LIBRARIES
+from slackwater.task.stacks import current_frames
 
 # By how their names start: pools of connections or threads, locks, and files, which are flushed.
 _NO_ROWS = (
@@ -308,8 +309,9 @@ def _is_code(value: Any) -> bool:
 
 
 def _has_work(pool: Any) -> bool:
-    frames = (sys._current_frames().get(each.ident) for each in list(pool._threads))
-    stacks = (frame for top in frames if top for frame, _ in traceback.walk_stack(top))
+    with current_frames() as frames:
+        tops = filter(None, (frames.get(each.ident) for each in list(pool._threads)))
+        stacks = [frame for top in tops for frame, _ in traceback.walk_stack(top)]
     items = (it.f_locals.get("self") for it in stacks if it.f_code.co_qualname == "_WorkItem.run")
     return pool._work_queue.qsize() > 0 or any(each and not each.future.done() for each in items)
 

@@ -18,6 +18,7 @@ from slackwater.protocol.slots import Away, Back
 from slackwater.system.imports import after_import
 from slackwater.task import file_systems, worker
 from slackwater.task.link import Link
+from slackwater.task.stacks import current_frames
 
 LOOK_SECONDS = 0.01  # between looks at a wait
 MOST_BUSY = 0.25  # of a core, for a process that only waits
@@ -97,8 +98,9 @@ class Readers:
                 return False
             main = threading.main_thread().ident or 0
             if self._away is not task:
-                if not is_reading(sys._current_frames()[main], thread == main):
-                    return False
+                with current_frames() as frames:
+                    if not is_reading(frames[main], thread == main):
+                        return False
                 if self._come_back not in task.at_end:
                     task.at_end.append(self._come_back)
                 self._away = task

@@ -19,6 +19,7 @@ from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task import descriptors, file_systems
 from slackwater.task.gathering import named
+from slackwater.task.stacks import current_frames
 from slackwater.task.worker import folder, identity
 
 # Threads that only wait, or that their libraries start again in a fork.
@@ -140,8 +141,9 @@ def _does_work(thread: threading.Thread) -> bool:
         return False
     target = getattr(thread, "_target", None) or getattr(thread, "function", None)  # a Timer's
     modules = {type(thread).__module__, getattr(target, "__module__", None) or "threading"}
-    if frame := sys._current_frames().get(thread.ident or 0):
-        modules.update(each.f_globals.get("__name__") for each, _ in traceback.walk_stack(frame))
+    with current_frames() as frames:
+        if top := frames.get(thread.ident or 0):
+            modules.update(each.f_globals.get("__name__") for each, _ in traceback.walk_stack(top))
     return not modules <= {*_IDLE, "time"}
 
 

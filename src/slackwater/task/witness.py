@@ -5,7 +5,6 @@ from __future__ import annotations
 import _thread
 import faulthandler
 import fcntl
-import gc
 import logging
 import os
 import signal
@@ -23,6 +22,7 @@ from slackwater.protocol import observing
 from slackwater.protocol.base import Output, sendable
 from slackwater.system.linux import memfd_create
 from slackwater.task.link import Link
+from slackwater.task.stacks import current_frames
 
 # A short job needs frequent samples, and a long one has plenty without them.
 FIRST_INTERVAL, LAST_INTERVAL, SLOWING = 0.01, 0.25, 1.02
@@ -113,19 +113,15 @@ class Witness:
             looked = now
 
     def _stack(self) -> str:
-        # Before Python 3.11.9, a collection during this call can deadlock (gh-106883).
-        if collecting := gc.isenabled():
-            gc.disable()
-        lines, frame = [], sys._current_frames().get(self._thread)
-        if collecting:
-            gc.enable()
-        while frame is not None and frame is not self._base:
-            code = frame.f_code
-            if code.co_name == "_find_and_load":  # the insides of an import are long and dull
-                lines = ["import\t<importlib>\t0"]
-            else:
-                lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
-            frame = frame.f_back
+        with current_frames() as frames:
+            lines, frame = [], frames.get(self._thread)
+            while frame is not None and frame is not self._base:
+                code = frame.f_code
+                if code.co_name == "_find_and_load":  # the insides of an import are long and dull
+                    lines = ["import\t<importlib>\t0"]
+                else:
+                    lines.append(f"{code.co_name}\t{code.co_filename}\t{frame.f_lineno or 0}")
+                frame = frame.f_back
         del lines[DEEPEST // 2 : -DEEPEST // 2]
         return sendable("\n".join(reversed(lines)))
 
