@@ -9,13 +9,15 @@ Status: open
   |---|---|---|
   | One of 300 MiB, after an earlier task cached 220 MiB in its process | `TaskMemoryError` | Fixed |
   | Several that each leave a program of 60 MiB running, on 256 MiB | The same, now and then | Fixed |
-  | Eight of 180 or 270 MiB, in four slots | `ClusterFull` | Fails in 1 of 20 runs, or if the first rests for over 6 s before it grows |
+  | Eight of 180 or 270 MiB, in four slots | `ClusterFull` | Finished in 15 of 15 runs, but fails if the first rests for over 6 s before it grows |
+  | Sixty of 5 to 400 MiB, in eight slots of 1 GiB | The same | Finished in 76 of 80 runs. Four had not ended after 100 s, for a cause that is not known |
   | Eight of 60 MiB, which each wait for a child of 150 MiB | The same | Open |
 - **Cause:** Memory that others hold is freed by starting a task again, and [a task with side effects no longer may](growing-task-repeats-side-effects.md). Its need is not known until after the effect.
 - **Fix:** Partly done.
   - The first task of a kind gets a new process, if earlier tasks have left over a quarter of the memory in its own.
   - It is lent half as much unasked.
-  - Of tasks with effects, the largest goes first, and each leaves room for all that larger ones may yet take (`core/worker/acting.py`). That is learnt from the first to finish, leaks included.
+  - Of tasks with effects, the largest goes first, and each leaves room for all that larger ones may yet take (`core/worker/acting.py`). That is the most that a similar task has lately needed, leaks included.
+  - If such tasks can't all run at once, they are lent nothing, and their processes give back their free heap first.
 
   What is left are tasks that already hold their memory when another's need becomes known. No order of granting helps those: their pages would have to go to disk, and [the attempt at that](growing-task-repeats-side-effects.md) gave wrong answers. They fail with an error that names the cause.
 - **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often.

@@ -66,6 +66,29 @@ def test_one_that_has_stopped_growing_is_waited_for_only_once():
     assert acts_and_grows(node, 1, node.machine.slots.at(1).allowance // MIB + 2)
 
 
+def test_a_small_task_does_not_make_it_forget_a_large_one():
+    node, done = Busy(slots=2), Result(1, CHECKSUM, 0.1, b"x", had_effect=True)
+    for key, size in (1, 700), (2, 100):
+        node.run(key)
+        (slot,) = (each.index for each in node.machine.slots.all if each.task)
+        assert acts_and_grows(node, slot, size)
+        node.says(slot, Holding(FRESH * MIB, size * MIB), done)
+    node.run(3), node.run(4)
+    assert acts_and_grows(node, 0, 300) and not acts_and_grows(node, 1, 299)
+
+
+def test_tasks_that_must_take_turns_get_no_memory_unasked():
+    node = Busy(slots=2)
+    node.run(1)
+    assert acts_and_grows(node, 0, 700)
+    node.held[0] = FRESH, 0
+    freed = Holding((FRESH + 300) * MIB, 700 * MIB, 300 * MIB)
+    node.says(0, freed, Result(1, CHECKSUM, 0.1, b"x", had_effect=True))
+    node.run(2, scratch=200), node.run(3, scratch=200)
+    assert not node.machine.slots.queue
+    assert not (node.has(0, 100) or node.has(1, 100))
+
+
 def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():
     node = Busy(slots=1)
     node.machine.store.disk.limit = MIB

@@ -202,7 +202,9 @@ class Admission:
     def _start(self, task: Task, slot: Process, may_reclaim: bool) -> bool:
         ledger, slots, run = self._ledger, self._slots, task.run
         expected = task.expected_growth()
-        if slots.is_cramped(slot, task, expected):
+        is_in_turns = self._tasks.acting.is_in_turns(task)
+        has_free_heap = slot.free_heap > slots.small_grant and not slot.shrunk
+        if (is_in_turns and has_free_heap) or slots.is_cramped(slot, task, expected):
             slots.clear(slot)
             return True
         least = LEAST_GRANT + run.bulk // 2
@@ -228,6 +230,8 @@ class Admission:
         shares = 4 if task.is_untried and slots.count > 1 else 2
         spare = 0 if run.overflow else spare // (shares * slots.count)
         planned = expected + slots.small_grant - slot.free_heap
+        if is_in_turns:
+            planned = spare = 0
         slot.grow(min(max(planned, least, spare), ledger.available))
         slots.deal(slot, task)
         return True
