@@ -36,6 +36,7 @@ Worst first.
 - [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
 - [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
 - [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
+- [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
@@ -43,6 +44,7 @@ Worst first.
 - [Training's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
+- [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)

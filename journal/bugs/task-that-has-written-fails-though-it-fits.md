@@ -10,7 +10,7 @@ Status: open
   | One of 300 MiB, after an earlier task cached 220 MiB in its process | `TaskMemoryError` | Fixed |
   | Several that each leave a program of 60 MiB running, on 256 MiB | The same, now and then | Fixed |
   | Eight of 180 or 270 MiB, in four slots | `ClusterFull` | Finished in 15 of 15 runs, but fails if the first rests for over 6 s before it grows |
-  | Sixty of 5 to 400 MiB, in eight slots of 1 GiB | The same | Finished in 76 of 80 runs. Four had not ended after 100 s, for a cause that is not known |
+  | Sixty of 5 to 400 MiB, in eight slots of 1 GiB | The same | Fails in 2 of 74 runs |
   | Eight of 60 MiB, which each wait for a child of 150 MiB | The same | Open |
 - **Cause:** Memory that others hold is freed by starting a task again, and [a task with side effects no longer may](growing-task-repeats-side-effects.md). Its need is not known until after the effect.
 - **Fix:** Partly done.
@@ -20,6 +20,6 @@ Status: open
   - If such tasks can't all run at once, they are lent nothing, and their processes give back their free heap first.
 
   What is left are tasks that already hold their memory when another's need becomes known. No order of granting helps those: their pages would have to go to disk, and [the attempt at that](growing-task-repeats-side-effects.md) gave wrong answers. They fail with an error that names the cause.
-- **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often.
+- **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often, and [those that wait for each other](writers-that-meet-wait-in-turn.md) are far slower.
 - **Way round:** `retries` or `repeatable` if the effect may be repeated, and `resources` if not. Keep temporary files in `local_directory`.
 - **Test:** `tests/cluster/test_effects_and_memory.py`. For the parts that are done, also `tests/core/test_unfinished_effects.py` and `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker`

@@ -89,6 +89,47 @@ def test_tasks_that_must_take_turns_get_no_memory_unasked():
     assert not (node.has(0, 100) or node.has(1, 100))
 
 
+def after_a_large_one(slots):
+    node = Busy(slots)
+    node.run(1)
+    assert acts_and_grows(node, 0, 700)
+    node.says(0, Holding(FRESH * MIB, 700 * MIB), Result(1, CHECKSUM, 0.1, b"x", had_effect=True))
+    return node
+
+
+def test_one_in_turn_may_have_all_that_is_free():
+    node = after_a_large_one(slots=2)
+    node.run(2), node.run(3)
+    free = node.machine.slots.at(0).allowance + node.machine.store.ledger.available
+    assert acts_and_grows(node, 0, free // MIB - 1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/writers-that-meet-wait-in-turn.md")
+def test_those_behind_one_that_rests_wait_only_once_in_all():
+    node = after_a_large_one(slots=6)
+    for key in range(2, 8):
+        node.run(key)
+    for slot in range(6):
+        acts_and_grows(node, slot, 140)
+    for _ in range(round(1.5 * MOST_WAIT_SECONDS)):
+        node.now += 1
+        node.says(0)
+    assert all(node.has(slot, 140) for slot in range(6))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
+def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
+    node = Busy(slots=2)
+    node.run(1, scratch=750)
+    acts_and_grows(node, 0, 250)
+    node.run(2, scratch=750)
+    for _ in range(120):
+        node.now += 1
+        node.tell(events.Signal.TICK)
+        node.says(0)
+    assert sorted(node.running) == [1, 2]
+
+
 def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():
     node = Busy(slots=1)
     node.machine.store.disk.limit = MIB

@@ -238,10 +238,10 @@ class Grants:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
         if slot.task is None and slot.is_idle:  # a parent stays charged for it even after its end
             return 0
-        if slot.task and self._tasks.acting.is_in_turns(slot.task):
-            return self._slots.small_grant
         ledger, shares = self._ledger, 2 * self._slots.count
         growth = need.wanted - slot.allowance
+        if slot.task and self._tasks.acting.is_in_turns(slot.task):
+            return max(min(self._slots.small_grant, (ledger.available - growth) // 2), 0)
         likely = max(slot.expected - need.wanted, (need.wanted - need.free_heap - slot.base) // 4)
         kept = growth + (slot.task.surprise if slot.task else 0)
         cheap = (ledger.untouched - kept) // shares  # it takes no warm page from the arena
