@@ -121,7 +121,7 @@ def test_those_behind_one_that_rests_wait_only_once_in_all():
 def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
     node = Busy(slots=2)
     node.run(1, scratch=750)
-    acts_and_grows(node, 0, 250)
+    node.grows(0, 250)
     node.run(2, scratch=750)
     for _ in range(120):
         node.now += 1
