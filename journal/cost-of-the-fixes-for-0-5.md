@@ -36,6 +36,10 @@ and 11.4.
 
 So a round trip costs one more sync, a quarter more on that disk. On a busy one it went from about 16 to 26 ms.
 
+`7bb742ac`, on a busier host, took 15.9, 19.9 and 16.3 s on 64 nodes against 20.3, 20.3 and 13.6, and
+12.1, 11.3 and 9.84 s on 4 workers against 11.7, 11.5 and 9.84. One task took 5.40, 4.95 and 4.61 ms
+against 4.36, 3.94 and 3.13.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

@@ -50,6 +50,7 @@ Worst first.
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
 - [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
+- [A job's progress falls back when a slower stage begins](progress-falls-back.md)
 - [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 
 ## Stated limits

@@ -32,6 +32,7 @@ def test_a_restart_blames_no_worker():
     assert not desk.cluster.jobs["1-1"].slowed_by
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/progress-falls-back.md")
 def test_progress_does_not_fall_back_at_a_slower_stage():
     desk, ann = started("a")
     reads = [ann.spec() for _ in range(10)]

@@ -46,7 +46,6 @@ class Account:
         self.served = -math.inf  # when one of its tasks was last known to have a slot
         self.changed = True  # since it was saved
         self.saved: float | None = None  # when
-        self._progress = 0, 0.0, 0.0  # as last given: its tasks, its work spent, and the share
         self._since = job.started  # up to when its levels are in its series
 
     def set_levels(self, levels: Levels | None, since: float) -> None:
@@ -77,16 +76,6 @@ class Account:
             waited = spent.memory + spent.disk + spent.copies + spent.starting
             add((spent.group, "waiting"), waited, *span)
         self.changed = True
-
-    def progress(self, tasks: int, spent: float, left: float) -> float:
-        """It falls back only for new tasks. Work that turns out longer slows it down instead."""
-        done, (former_tasks, former_spent, former) = spent / (spent + left), self._progress
-        if tasks == former_tasks:
-            added = max(spent - former_spent, 0.0)
-            done = max(done, former + (1 - former) * added / (added + left))
-            spent = former_spent + added
-        self._progress = tasks, spent, done
-        return done
 
     def recent_slots(self, now: float) -> float:
         """How many it has lately had at work, as far as workers must have reported by now."""

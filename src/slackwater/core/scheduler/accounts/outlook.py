@@ -83,7 +83,7 @@ class Outlook:
             view.obstacle, obstacle.stops_job = obstacle, not is_served
         if (work := work_of(job, self._cluster)) is None:
             return
-        view.done = account.progress(view.tasks, work.spent, work.left)
+        view.done = work.spent / (work.spent + work.left)
         is_unknown = obstacle or (view.straggler and view.straggler.task.running)
         is_unknown = is_unknown or work.guessed > MOST_GUESSED * work.left
         if is_served and not is_unknown and (slots := account.recent_slots(now)):
