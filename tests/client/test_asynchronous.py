@@ -11,7 +11,7 @@ import dask.array as da
 import pytest
 
 from slackwater import Client, Event, Lock, Queue, as_completed, get_client, get_worker, wait
-from slackwater.client import coordination
+from slackwater.client import receipts
 
 
 def with_client(test):
@@ -87,7 +87,7 @@ async def test_a_get_does_not_overtake_a_value_that_a_cancelled_one_took(client)
 
     try:
         with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(coordination._Shared, "_answer", late)
+            patch.setattr(receipts._Shared, "_answer", late)
             first = asyncio.ensure_future(queue.get())
             await asyncio.to_thread(asked.wait)
         first.cancel()

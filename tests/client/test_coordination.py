@@ -14,7 +14,7 @@ from dask.base import tokenize
 
 from slackwater import Client, ClusterError, LocalCluster
 from slackwater.cli import main
-from slackwater.client import coordination
+from slackwater.client import receipts
 from slackwater.client.coordination import Event, Lock, MultiLock, Queue, Semaphore, Variable
 
 
@@ -140,8 +140,8 @@ def test_functions_run_beside_the_scheduler_in_a_process_that_lasts(cluster, oth
 def test_only_a_call_with_a_timeout_gives_up_on_a_scheduler_that_is_away(
     cluster, client, monkeypatch
 ):
-    monkeypatch.setattr(coordination, "ANSWER_SECONDS", 0.0)
-    monkeypatch.setattr(coordination, "BRIEF_SECONDS", 0.0)
+    monkeypatch.setattr(receipts, "ANSWER_SECONDS", 0.0)
+    monkeypatch.setattr(receipts, "BRIEF_SECONDS", 0.0)
     queue, lock = Queue(client=client), Lock(client=client)
     with ThreadPoolExecutor(3) as pool:
         os.kill(cluster.scheduler_process.pid, signal.SIGSTOP)

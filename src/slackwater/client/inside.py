@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from threading import Lock
 
-from slackwater.client import coordination, defaults
+from slackwater.client import defaults, locks
 from slackwater.client.arguments import Timeout
 from slackwater.client.client import Client, default_client
 from slackwater.client.connection import Connection
@@ -35,7 +35,7 @@ def lend_client(task: worker.Task) -> Client:
         defaults.add(_client)
         if task.sets_up:  # its forks could not use the link
             task.at_end.append(_client.close)
-        task.at_end.append(coordination.release_abandoned)
+        task.at_end.append(locks.release_abandoned)
         return _client
 
 

@@ -5,9 +5,9 @@ from __future__ import annotations
 from collections.abc import Iterator
 from typing import Any
 
-from slackwater.client.coordination import _Shared
 from slackwater.client.datasets import describe
 from slackwater.client.errors import DataLost
+from slackwater.client.receipts import _Shared
 from slackwater.protocol import coordination as steps
 
 
