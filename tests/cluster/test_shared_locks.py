@@ -89,9 +89,6 @@ def test_a_forks_thread_has_its_own_native_id():
     assert after_set_up(lambda _: threading.current_thread().native_id == threading.get_native_id())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/package-keeps-set-ups-thread-id.md"
-)
 def test_a_package_that_asked_for_the_thread_id_in_set_up_gets_the_tasks(tmp_path, monkeypatch):
     (site := tmp_path / "site-packages").mkdir()
     (site / "early.py").write_text("import threading\nask = lambda: threading.get_ident()")
@@ -100,3 +97,18 @@ def test_a_package_that_asked_for_the_thread_id_in_set_up_gets_the_tasks(tmp_pat
         rig.client.run(lambda: __import__("early").ask())
         ids = rig.client.submit(lambda: {__import__("early").ask(), threading.main_thread().ident})
         assert len(ids.result()) == 1
+
+
+def test_what_set_up_bound_to_its_thread_id_is_the_tasks_too():
+    def set_up(dask_worker):
+        dask_worker.owner = threading.get_ident()
+        dask_worker.by_thread = {threading.get_ident(): "set-up's"}
+        return dask_worker.owner
+
+    def task():
+        worker, ident = get_worker(), threading.get_ident()
+        return ident == worker.owner, ident != worker.owner, worker.by_thread.pop(worker.owner)
+
+    with Rig(1) as rig:
+        assert list(map(type, rig.client.run(set_up).values())) == [int]
+        assert rig.client.submit(task).result() == (True, False, "set-up's")

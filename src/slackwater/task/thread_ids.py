@@ -12,12 +12,9 @@ import ctypes
 import functools
 import mmap
 import os
-import sys
 import threading
 from types import SimpleNamespace
 from typing import Any
-
-from slackwater.task.imports import is_installed
 
 _RECORD_BYTES = 1024  # which include the kernel's number for the thread
 _STATE_WORDS = 64  # within which a `PyThreadState` has the id, at a place that varies by version
@@ -27,28 +24,30 @@ _state = ctypes.PYFUNCTYPE(ctypes.POINTER(ctypes.c_ulong))(("PyThreadState_Get",
 _threading: Any = threading
 _real_ident = _thread.get_ident
 
-_main = SimpleNamespace(real=_real_ident(), shown=_real_ident(), copy=0)
-_asking = SimpleNamespace(in_set_up=False, is_nested=False)
-_told: dict[str, int] = {}  # by package. Django, for one, refuses a connection to any other id
+_main = SimpleNamespace(real=_real_ident(), shown=_real_ident(), copy=0, in_set_up=False)
+
+
+class _SetUpsId(int):
+    """In a fork it equals that thread's new id too, since Django, for one, refuses a connection
+    to any thread but the one that made it. As a key it stays apart, as on Dask."""
+
+    __hash__ = int.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        return other in (int(self), _main.shown)
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+    def __reduce__(self) -> Any:
+        return int, (int(self),)
 
 
 @functools.wraps(_real_ident)
 def _get_ident(*_owner: object) -> int:
     if (ident := _real_ident()) != _main.real:
         return ident
-    ident = int(_main.shown)
-    if _asking.is_nested or not (_told or _asking.in_set_up):
-        return ident
-    try:
-        _asking.is_nested = True  # an audit hook hears of `_getframe`, and may ask too
-        caller = sys._getframe(1).f_globals
-    finally:
-        _asking.is_nested = False
-    package = str(caller.get("__name__")).partition(".")[0]
-    is_ours = package in sys.stdlib_module_names or package == "slackwater"
-    if _asking.in_set_up and not is_ours and is_installed(caller):
-        return _told.setdefault(package, ident)
-    return _told.get(package, ident)
+    return _SetUpsId(_main.shown) if _main.in_set_up else int(_main.shown)
 
 
 def install() -> None:
@@ -58,12 +57,11 @@ def install() -> None:
 
 
 def before_set_up() -> None:
-    """A library that asks for the id from now on will get the same answer in forks."""
-    _asking.in_set_up = True
+    _main.in_set_up = True
 
 
 def after_fork() -> None:
-    _asking.in_set_up = False
+    _main.in_set_up = False
     wanted, access = _FIRST_ADDRESS + os.getpid() * mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE
     copy = _map(wanted, mmap.PAGESIZE, access, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
     if copy == -1:
