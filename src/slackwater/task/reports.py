@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import contextlib
 import os
 import select
@@ -22,6 +23,7 @@ class Deed(StrEnum):
     USES = "u"
     MAKES = "m"
     REMOVES = "r"
+    DISPLACES = "d"  # a file that another teardown has claimed
     RUNS = "x"  # a program, by its path or its name
     STARTS = "s"  # the answer says whether that program is to report its removals
     CONNECTS = "c"
@@ -35,20 +37,20 @@ class Reports:
         self._deeds, self._hear = "".join(deeds).encode(), hear
         self._page = writes.page or Page()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self._thread = threading.Thread(target=self._serve, daemon=True)
+        self._has_ended = threading.Event()
 
     def __enter__(self) -> None:
         self._page.listener = b"slackwater-" + os.urandom(16).hex().encode()
         self._listener.bind(b"\0" + self._page.listener)
         self._listener.listen(socket.SOMAXCONN)
         self._listener.setblocking(False)
-        self._thread.start()
+        _thread.start_new_thread(self._serve, ())  # unlisted, as a user's code may join them all
         self._page.deeds = self._deeds
 
     def __exit__(self, *_: object) -> None:
         self._page.deeds = b""
         self._listener.shutdown(socket.SHUT_RDWR)
-        self._thread.join()
+        self._has_ended.wait()
         self._listener.close()
 
     @property
@@ -69,5 +71,8 @@ class Reports:
 
     def _serve(self) -> None:
         (waiting := select.poll()).register(self._listener, select.POLLIN)
-        while waiting.poll()[0][1] == select.POLLIN:
-            self.catch_up()
+        try:
+            while waiting.poll()[0][1] == select.POLLIN:
+                self.catch_up()
+        finally:
+            self._has_ended.set()
