@@ -12,12 +12,9 @@ from multiprocessing.util import Finalize
 import pyarrow
 import pytest
 
-from slackwater import Client
+from slackwater import Client, get_client
+from slackwater.task.settings import Settings
 from tests.cluster.rig import MIB, Rig, eventually
-
-
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 @pytest.mark.parametrize(
@@ -25,22 +22,23 @@ def open_bug(name):
     [
         ("os", lambda it: it.getcwd(), lambda it: it.chdir("/proc")),
         ("numpy", lambda it: it.geterr(), lambda it: it.seterr(all="raise")),
-        pytest.param(
+        (
             "pandas",
             lambda it: it.get_option("display.precision"),
             lambda it: it.set_option("display.precision", 1),
-            marks=open_bug("library-options-reach-another-client"),
         ),
-        pytest.param(
+        (
             "dask.config",
             lambda it: it.get("array.chunk-size"),
             lambda it: it.set({"array.chunk-size": "1kB"}),
-            marks=open_bug("library-options-reach-another-client"),
         ),
     ],
     ids=["folder", "numpy", "pandas", "dask"],
 )
 def test_a_tasks_setting_does_not_reach_another_client(module, read, change):
+    def look(*_):
+        return read(import_module(module))
+
     def meddle():
         before = read(library := import_module(module))
         change(library)
@@ -52,7 +50,10 @@ def test_a_tasks_setting_does_not_reach_another_client(module, read, change):
     ):
         rig.client.run(lambda: bool(import_module(module)))
         before = rig.client.submit(meddle).result()
-        assert other.submit(lambda: read(import_module(module))).result() == before
+        assert other.submit(look).result() == before
+        rig.client.publish_dataset(kept=(kept := rig.client.submit(threading.Lock)))
+        assert other.submit(look, other.get_dataset("kept"), pure=False).result() == before
+        assert rig.client.submit(look, kept, pure=False).result() != before
 
 
 def test_importing_numpy_changes_no_setting():
@@ -61,13 +62,25 @@ def test_importing_numpy_changes_no_setting():
         assert other.submit(os.getpid).result() == pid
 
 
+def test_neither_dasks_imports_nor_a_tasks_client_change_a_setting():
+    def task():
+        settings = Settings()
+        import_module("dask.dataframe"), import_module("dask.array"), import_module("dask.bag")
+        with import_module("dask").config.set(scheduler="sync"):
+            get_client()
+        Client(get_client().scheduler.address)
+        return settings.have_changed()
+
+    with Rig(1, cap=512 * MIB) as rig:
+        assert not rig.client.submit(task).result()
+
+
 def test_a_task_may_leave_its_process_in_a_folder_that_is_gone(tmp_path):
     (folder := tmp_path / "gone").mkdir()
     with Rig(1) as rig:
         assert rig.client.submit(lambda: os.chdir(folder) or folder.rmdir() or 1).result() == 1
 
 
-@open_bug("library-options-reach-another-client")
 def test_a_working_folder_does_not_come_with_an_unpicklable_result(tmp_path):
     with Rig(1) as rig, Client(rig.client.scheduler.address, set_as_default=False) as other:
         kept = rig.client.submit(lambda: os.chdir(tmp_path) or threading.Lock())

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
-from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.base import Cause, Failure, session_of
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
@@ -47,7 +47,7 @@ from slackwater.task.mapping import ArenaMap
 from slackwater.task.outputs import SpillFile
 from slackwater.task.prefault import Prefaulter
 from slackwater.task.readers import Readers
-from slackwater.task.settings import lasting_settings
+from slackwater.task.settings import Settings
 from slackwater.task.setup import SetUp
 from slackwater.task.stopping import (
     cancel_timers,
@@ -90,7 +90,7 @@ class Slot:
         self._readers = Readers(self._link)
         self._ending = Ending()
         self._zombies_counted_at = 0.0
-        self._settings = lasting_settings()
+        self._settings = Settings()
         program.laps.waited = self._waited
 
     def serve(self) -> NoReturn:
@@ -159,6 +159,7 @@ class Slot:
                 self._close(order)
 
     def _close(self, order: Close) -> NoReturn:
+        self._settings.before_ending()
         self._setup.variables.lift()
         self._link.send(self._setup.plugins.close(order.owes))
         if order.has_served:
@@ -205,9 +206,11 @@ class Slot:
         self._prefaulter.begin_task()
         if order.sets_up:
             self._setup.begin()
+        self._settings.serve(session_of(order.key))
         if order.context is not None:
             is_whole = self._setup.use(order.context)
-            self._kept.code, self._settings = order.context.code, lasting_settings()
+            self._kept.code = order.context.code
+            self._settings.after_set_up()
             if may_end and not is_whole:
                 link.task = None
                 allowance.rest(task_has_ended=True)
@@ -253,8 +256,7 @@ class Slot:
         with link.lock:
             self._console.end_task(left_traces)
             link.task = None
-        if not order.sets_up and (settings := lasting_settings()) != self._settings:
-            self._settings = settings
+        if not order.sets_up and self._settings.have_changed():
             link.send(SettingsChanged())
         if outcome is None:
             return self._leave_task()
