@@ -40,3 +40,14 @@ def test_another_version_is_refused_by_name(tmp_path, found, use):
     refusal = done.stderr.splitlines()[-1]
     assert done.returncode and f"can't work with dask {found} " in refusal, done.stderr
     assert "pip install 'dask=={}.{}.*'".format(*version.NEWEST) in refusal
+
+
+def test_dasks_cache_of_divisions_can_be_counted_and_emptied(client):
+    import dask.dataframe as dd
+    from dask.dataframe.dask_expr._shuffle import divisions_lru
+
+    divisions_lru.data = type(divisions_lru.data)()
+    assert len(divisions_lru) == 0
+    with client.as_current():
+        assert dd.from_dict({"x": [3, 1, 4, 2]}, 2).set_index("x").divisions
+    assert len(divisions_lru) == len(divisions_lru.data) == 1

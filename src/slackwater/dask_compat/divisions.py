@@ -13,8 +13,13 @@ kit: ContextVar[bytes] = ContextVar("kit", default=b"")  # of the innermost `job
 
 
 class _ByKit:
+    """Acts as the cache itself, but for the names of its entries."""
+
     def __init__(self, cache: Any) -> None:
-        self._cache = cache
+        vars(self)["_cache"] = cache
+
+    def __len__(self) -> int:
+        return len(self._cache)
 
     def __contains__(self, key: object) -> bool:
         return _named(key) in self._cache
@@ -27,6 +32,9 @@ class _ByKit:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._cache, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        setattr(self._cache, name, value)
 
     def get(self, key: object) -> Any:
         return self._cache.get(_named(key))
