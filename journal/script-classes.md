@@ -84,7 +84,7 @@ tree and a triangulation. Their caches are left out, as are cached properties an
 A stamp still counts each part's edits. That says which of a result's objects are copies of the script's own, so that
 `door.state is State.ON` holds after an edit to another attribute.
 
-Classes in what version 0.5 stored keep its order by parts, and its dicts' entries (`serialization/tallies.py`). Its unfinished tasks
+Classes in what version 0.4 stored keep its order by parts, and its dicts' entries (`serialization/tallies.py`). Its unfinished tasks
 do not raise `ClassChanged`.
 
 ## Cost

@@ -4,7 +4,7 @@ Status: fixed
 
 - **Found by:** an independent test of the fixes to scattered values
 - **Showed as:** The only worker is killed, and the value's file in the state folder is damaged.
-  `result` was still waiting after 130 s, where 0.5 gave `DataLost` at once.
+  `result` was still waiting after 130 s, where 0.4 gave `DataLost` at once.
 - **Cause:** `Failures.fail_damaged` waits for the absent holder, though its process has ended.
   `Absences` counts only time in which some worker is heard, and the client asks again without end.
 - **Fix:** While there is no worker, the wait goes by the clock, since the reader shows that the

@@ -3,13 +3,17 @@
 Status: open
 
 - **Found by:** an independent test of the fixes to scripts' classes
-- **Showed as:** These were right in version 0.5, and now need `__task_local__` if the task returns an instance:
-  - a class whose first base is a `Protocol`, and whose `__init__` is another base's;
-  - a method that calls `seed` and then `random`, both imported from `random`;
-  - `max()` of a global sparse matrix whose indices are not sorted;
-  - a helper under `toolz.memoize`, and a missing key of a global `defaultdict`.
-- **Cause:** Python or the library does write to the class or the global, though the script has no assignment.
-- **Fix:** Not yet. To ignore the copied `__init__` could leave it with old globals. Next: leave out of a task's digest the
-  generators that `task/draws.py` watches.
-- **Cost:** none
-- **Test:** `tests/serialization/test_class_changes.py`, `test_an_open_bug`
+- **Showed as:** These were right in version 0.4, and need `__task_local__` if the task returns an instance:
+  - a read of a missing key of a global `defaultdict`;
+  - a helper under `toolz.memoize` that returns more than a number or text;
+  - a library's object that caches objects in plain attributes. Of 37 more that were tried, three do: SQLAlchemy's `Table`,
+    a Dask frame and SciPy's `ShortTimeFFT`.
+- **Cause:** Python or the library does write to the global, though the script has no assignment.
+- **Fix:** None is exact for those. `COUNTS[word]` leaves the same dict behind as `COUNTS[word] = 0`, which puts a word in a
+  vocabulary, so to pass one would lose the other in silence. These no longer raise:
+  - The `__init__` that Python copies into a class whose first base is a `Protocol`. It is not sent, and goes when its base is loaded again.
+  - A generator that each method seeds before it draws. If a method may go on from where another left it, the task still fails.
+  - A sparse matrix that has put its entries in order, and a number or text that `toolz.memoize` has kept.
+- **Cost:** A sparse matrix that is out of order is copied to be hashed.
+- **Test:** `tests/serialization/test_class_changes.py`: `test_an_open_bug`, and the cases of a protocol, a generator, a memoized
+  number and a library's object

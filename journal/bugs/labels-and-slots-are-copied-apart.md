@@ -4,7 +4,7 @@ Status: fixed
 
 - **Found by:** an independent test of the clients
 - **Showed as:** `series.get(station)` gave None in a task that took both. An object with slots and
-  its own hash became two if it was passed twice. Version 0.5's `submit` was right.
+  its own hash became two if it was passed twice. Version 0.4's `submit` was right.
 - **Cause:** The search for shared objects skipped such classes, and pandas' labels and categories.
 - **Fix:** It looks into them.
 - **Cost:** Labels that are objects are read once more, in a call with a second such argument.

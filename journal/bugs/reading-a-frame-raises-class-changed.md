@@ -4,7 +4,7 @@ Status: fixed
 
 - **Found by:** an independent test of the fixes to scripts' classes
 - **Showed as:** A method merged with a global frame that had an `Int64` or `boolean` column, and its task failed. So did a
-  read of a global groupby, dtype or holiday calendar, and a division by a `decimal.Context`. Version 0.5 was right.
+  read of a global groupby, dtype or holiday calendar, and a division by a `decimal.Context`. Version 0.4 was right.
 - **Cause:** pandas pickles `_cache`, which holds its cached properties, and a context pickles its flags.
 - **Fix:** A task's digest leaves them out.
 - **Cost:** none

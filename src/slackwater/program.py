@@ -19,7 +19,7 @@ from contextvars import ContextVar
 from types import BuiltinFunctionType, CoroutineType
 from typing import TYPE_CHECKING, Any
 
-from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize, views
+from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize, enums, views
 from slackwater.serialization.values import buffer_spans, pickle_bytes
 from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
@@ -136,6 +136,8 @@ def _awaited(coroutine: Any) -> Any:
 def keep_class_attributes() -> None:
     """Lets what the latest task added to classes live on, as set-up should."""
     _added_attributes.clear()
+    for kind in pickled_classes():
+        enums.keep_attributes(kind)
 
 
 def pickled_classes() -> list[type]:

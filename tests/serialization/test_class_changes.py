@@ -130,6 +130,9 @@ USES = [
     (pd.Int64Dtype(), "it.kind"),
     (USFederalHolidayCalendar(), "it.holidays('2020', '2021')"),
     (decimal.Context(3), "it.divide(1, 3)"),
+    (scipy.sparse.csr_array(([1, 2, 3], [1, 0, 1], [0, 3])), "it.max()"),
+    (scipy.sparse.coo_array(([1, 2, 3], ([1, 0, 1], [0, 0, 0]))), "it.max()"),
+    (scipy.sparse.csc_matrix(([1, 2], [1, 0], [0, 2])), "it.max()"),
 ]
 for IT, use in USES:
     class Model:
@@ -142,6 +145,106 @@ RIDGE = Ridge()
 class Model:
     def __init__(self): RIDGE.fit([[0], [1]], [0, 1])
 assert "the global RIDGE" in str(client.submit(Model).exception())
+""",
+    "a cache counts once it is assigned": """
+import pandas as pd, scipy.sparse, uuid
+class Settings:
+    @functools.cached_property
+    def rate(self): return uuid.uuid4().int
+    @functools.cached_property
+    def sizes(self): return [self, self.rate]
+(known := Settings()).sizes
+for IT, use, change in [
+    (Settings(), "it.rate", "it.rate = 5"),
+    (Settings(), "it.sizes; del it.rate", "it.rate += 1"),
+    (Settings(), "it.sizes", "it.sizes.append(1)"),
+    (known, "it.sizes", "it.rate = 5"),
+    (known, "it.sizes", "del it.rate"),
+    (pd.arrays.SparseArray([0, 1]), "it.sum()", "it.fill_value = 5"),
+    (scipy.sparse.csr_array(([1, 2], [1, 0], [0, 2])), "it.max()", "it.indices[:] = 0, 1"),
+]:
+    class Model:
+        def __init__(self, code): exec(code, {"it": IT})
+    assert not client.submit(Model, use).exception(), use
+    assert "the global IT" in str(client.submit(Model, change).exception()), change
+""",
+    "an enum's members are part of it": """
+import enum
+class Level(enum.Enum):
+    LOW = 1
+    @functools.cached_property
+    def label(self): return self.name.lower()
+    def change(self):
+        self.rate = 5
+        return self
+    def look(self): return getattr(self, "rate", None)
+assert client.submit(lambda: Level.LOW.label and Level.LOW).result() is Level.LOW
+earlier = sent(Level.LOW)
+for rate in None, 1, 2, None:
+    vars(Level.LOW).update(rate=rate) if rate else vars(Level.LOW).pop("rate", None)
+    for Level.__task_local__ in [False, True] * 3:
+        changed = client.submit(Level.LOW.change, pure=False)
+        if Level.__task_local__:
+            assert client.submit(lambda each: each.look(), changed).result() == rate
+            assert changed.result().look() == rate
+        else:
+            assert "Level.LOW" in str(changed.exception())
+    assert client.submit(lambda each: each.look(), earlier).result() == rate
+    assert client.submit(lambda _: Level.LOW.look(), earlier).result() == rate
+""",
+    "a protocol's first instance changes nothing": """
+import typing
+class Sized(typing.Protocol): pass
+class Base:
+    def __init__(self): self.size = SIZE
+class Model(Sized, Base): pass
+SIZE = 0
+earlier = client.submit(Model)
+for SIZE in range(1, 8):
+    assert client.submit(lambda each: type(each)(), earlier).result().size == SIZE
+    assert client.submit(Model).result().size == (SIZE if SIZE < 4 else Model().size)
+""",
+    "a generator that is always seeded first holds nothing": """
+import numpy as np
+from random import Random, random, seed
+OWN, LEGACY = Random(), np.random.RandomState()
+class Model:
+    def __init__(self, number):
+        OWN.seed(number)
+        LEGACY.seed(number)
+        seed(number or 9)
+        self.numbers = [random() + OWN.random() + LEGACY.rand() for _ in range(2)]
+for number, model in enumerate(client.gather(client.map(Model, range(3)))):
+    assert model.numbers == Model(number).numbers
+class Stream:
+    def __init__(self, number): seed(number)
+    def draw(self): return random()
+class Sometimes:
+    def __init__(self, number):
+        if number: seed(number)
+        random()
+class Chained:
+    def __init__(self, number): seed(random())
+for kind in Stream, Sometimes, Chained:
+    assert "the global random" in str(client.submit(kind, 1).exception())
+""",
+    "a memoized number is no change": """
+import toolz
+rate, names = toolz.memoize(lambda day: day * 2), toolz.memoize(lambda day: [])
+class Model:
+    def __init__(self, day): self.rate = rate(day)
+    def add(self): return names(1).append("a") or self
+assert [each.rate for each in client.gather(client.map(Model, range(3)))] == [0, 2, 4]
+assert "closure" in str(client.submit(Model(1).add).exception())
+""",
+    "a class may cache a model for a task that returns no instance": """
+class Scorer:
+    model = None
+    @classmethod
+    def score(cls, row):
+        cls.model = cls.model or {"weight": 2}
+        return row * cls.model["weight"]
+assert client.gather(client.map(Scorer.score, range(3))) == [0, 2, 4] and Scorer.score(3) == 6
 """,
     "to write to a frame does, whatever its type": """
 import pandas as pd
@@ -185,18 +288,19 @@ Model.__task_local__ = False  # so the result stays in its process
 assert client.submit(lambda each: bool(each.database), client.submit(Model, pure=False)).result()
 """,
     "what set-up adds to a class stays": """
-import cloudpickle
+import cloudpickle, enum
 from slackwater import WorkerPlugin, get_client
-COUNT = 0
+COUNT, Kind = 0, enum.Enum("Kind", "A")
 class Table(WorkerPlugin):
     def setup(self, worker):
         global COUNT
-        Table.rows, COUNT = [1], COUNT + 1
+        Table.rows, Kind.A.rows, COUNT = [1], [2], COUNT + 1
     def teardown(self, worker): pass
 client.register_plugin(Table(), name="table")
 try:
     for _ in range(8):
         assert client.submit(lambda: (Table.rows, Table()), pure=False).result()[0] == [1]
+        assert client.submit(lambda: (Kind.A.rows, Kind.A), pure=False).result()[0] == [2]
 finally:
     client.unregister_worker_plugin("table")
 """,
@@ -256,64 +360,33 @@ def test_a_tasks_change(cluster, case):
 UNNOTICED = """
 from slackwater import ClassChanged
 future = client.submit(change)
-assert type(future.exception()) is ClassChanged or future.result().look() == 5
+assert type(future.exception()) is ClassChanged or (future.result() or Model()).look() == 5
 """
 HARMLESS = "assert not client.submit(Model).exception()"
 
 OPEN = {
-    "some-class-changes-go-unnoticed, to an enum's member": """
-import enum
-class Level(enum.Enum):
-    LOW = 1
-    def __init__(self, _): self.rate = 0
+    "class-change-without-an-instance-is-lost": """
+class Model:
+    rate = 0
     def look(self): return self.rate
-def change():
-    Level.LOW.rate = 5
-    return Level.LOW
+def change(): Model.rate = 5
 """
     + UNNOTICED,
-    "some-class-changes-go-unnoticed, to a cached property": """
-class Settings:
-    @functools.cached_property
-    def rate(self): return 0
-SETTINGS = Settings()
+    "some-class-changes-go-unnoticed": """
+import sklearn.base
+ESTIMATOR = sklearn.base.BaseEstimator()
+ESTIMATOR._rate = 0
 class Model:
-    def look(self): return SETTINGS.rate
+    def look(self): return ESTIMATOR._rate
 def change():
-    SETTINGS.rate = 5
+    ESTIMATOR._rate = 5
     return Model()
 """
     + UNNOTICED,
-    "some-class-changes-go-unnoticed, to a sparse array's fill value": """
-import pandas as pd
-RATES = pd.arrays.SparseArray([0, 1])
+    "harmless-use-raises-class-changed": """
+RATES = collections.defaultdict(int)
 class Model:
-    def look(self): return RATES.fill_value
-    def fill(self): RATES.fill_value = 5
-def change():
-    Model().fill()
-    return Model()
-"""
-    + UNNOTICED,
-    "harmless-use-raises-class-changed, of a protocol": """
-import typing
-class Sized(typing.Protocol): pass
-class Base:
-    def __init__(self): pass
-class Model(Sized, Base): pass
-"""
-    + HARMLESS,
-    "harmless-use-raises-class-changed, of a generator": """
-from random import random, seed
-class Model:
-    def __init__(self): self.number = seed(1) or random()
-"""
-    + HARMLESS,
-    "harmless-use-raises-class-changed, of a sparse matrix": """
-import scipy.sparse
-WEIGHTS = scipy.sparse.csr_array(([1, 2], [1, 0], [0, 2]))
-class Model:
-    def __init__(self): self.most = WEIGHTS.max()
+    def __init__(self): self.rate = RATES["a"]
 """
     + HARMLESS,
 }

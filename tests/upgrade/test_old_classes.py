@@ -1,4 +1,4 @@
-"""Scripts' classes in what version 0.5 stored, which hold tasks' changes."""
+"""Scripts' classes in what version 0.4 stored, which hold tasks' changes."""
 
 from tests.serialization.test_script_classes import run
 

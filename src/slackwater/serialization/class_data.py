@@ -17,7 +17,7 @@ from contextvars import ContextVar
 from typing import Any, TypeVar
 
 from slackwater.protocol.base import COUNTER_BITS
-from slackwater.serialization import registries, tallies
+from slackwater.serialization import protocols, registries, tallies
 from slackwater.serialization.class_parts import METHODS, Parts, is_global
 from slackwater.serialization.class_versions import (
     Ledger,
@@ -205,6 +205,7 @@ def set_later_parts(usual: Setter, stamp: bytes, kind: type, state: Any) -> None
     arrival = (arrivals or {}).get(kind) or Arrival(kind, unpacked(stamp))
     arrival.attributes = state[0]
     if arrival.is_taken:
+        protocols.forget_copies(kind)
         usual(kind, state)
     if arrivals is None:
         settle([arrival], None)
@@ -238,6 +239,8 @@ def _ids_in(kind: type) -> dict[str, int]:
 def _set_each(kind: type, attributes: dict[str, Any]) -> None:
     for name, each in attributes.items():
         if vars(kind).get(name, attributes) is not each:
+            if name == "__init__":
+                protocols.forget_copies(kind)
             type.__setattr__(kind, name, each)
 
 

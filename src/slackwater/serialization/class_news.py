@@ -120,7 +120,7 @@ def take_news(news: tuple[News, ...]) -> None:
 
 
 def catch_up(news: tuple[tuple[str, bytes], ...]) -> None:
-    """The payloads of version 0.5 name this function. They bring only the edited parts."""
+    """The payloads of version 0.4 name this function. They bring only the edited parts."""
     for name, data in news:
         if (kind := _if_met(name)) is not None:
             versions, values = deserialize(memoryview(data), copy=True)

@@ -9,14 +9,24 @@ import enum
 import gc
 from collections.abc import Mapping
 from types import FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
-from slackwater.serialization import contents
+from slackwater.serialization import contents, protocols
 from slackwater.serialization.tables import SCALARS
 
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
 _PYTHONS_OWN = "__module__", "__doc__", "__qualname__", "__firstlineno__", "__slots__"
 _NEVER_DATA = {*_PYTHONS_OWN, "__hash__", "__annotations__", "__slotnames__"}
+_MEMOIZED = "memoize.<locals>.memof"
+MEMBERS_OWN = "_name_", "_value_", "_sort_order_"
+_NOT_ADDED = *MEMBERS_OWN, "__objclass__", "_inverted_"
+
+
+class Member(NamedTuple):
+    """Of an Enum. Anywhere but in its own class, it stands only for its name."""
+
+    itself: Any
+    attributes: dict[str, Any]  # those that the script has given it
 
 
 class Parts:
@@ -24,11 +34,13 @@ class Parts:
 
     def __init__(self, kind: type, attributes: Mapping[str, Any]) -> None:
         self.values = {n: each for n, each in attributes.items() if is_data(kind, n, each)}
+        self.members = members_of(kind)
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
+        self._memos: set[int] = set()  # the ids of the dicts that `toolz.memoize` fills
         code: list[Any] = []
         met: set[int] = set()
         named: set[str] = set()
-        methods = sorted(methods_of(attributes).items())
+        methods = sorted(methods_of(protocols.own_of(kind, attributes)).items())
         stack = [function for _, each in methods for function in contents.functions_of(each)]
         while stack:
             if type(each := stack.pop()) is not FunctionType or contents.has_name(each):
@@ -36,6 +48,8 @@ class Parts:
             elif id(each) not in met:
                 met.add(id(each))
                 code.append(each.__code__)
+                if each.__code__.co_qualname == _MEMOIZED:
+                    self._note_memo(each)
                 named.update(each.__code__.co_names)
                 stack += gc.get_referents(*each.__closure__ or ())
                 stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
@@ -57,6 +71,22 @@ class Parts:
                 self._namespaces.setdefault(part, []).append(namespace)
         return code
 
+    def _note_memo(self, function: FunctionType) -> None:
+        if function.__globals__.get("__name__") == "toolz.functoolz":
+            cells = dict(
+                zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
+            )
+            self._memos.add(id(cells["cache"].cell_contents))
+
+    def code_without_memos(self) -> list[Any]:
+        """The methods, less the memoized results that nothing can have changed since."""
+        return [
+            {key: result for key, result in each.copy().items() if type(result) not in SCALARS}
+            if id(each) in self._memos and type(each) is dict
+            else each
+            for each in self.values[METHODS]
+        ]
+
     def set_global(self, part: str, value: Any) -> None:
         for namespace in self._namespaces.get(part, ()):
             self.values[part] = namespace[part.rpartition(" ")[2]] = value
@@ -64,6 +94,14 @@ class Parts:
     def delete_global(self, part: str) -> None:
         for namespace in self._namespaces.get(part, ()):
             namespace.pop(part.rpartition(" ")[2], None)
+
+
+def members_of(kind: type) -> dict[str, Member]:
+    members: Any = kind.__members__.values() if isinstance(kind, enum.EnumMeta) else ()
+    return {
+        each._name_: Member(each, {n: v for n, v in vars(each).items() if n not in _NOT_ADDED})
+        for each in members
+    }
 
 
 def is_global(part: str) -> bool:

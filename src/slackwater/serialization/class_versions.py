@@ -12,10 +12,11 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from typing import Any
 
-from slackwater.serialization.class_parts import Parts
+from slackwater.serialization import seeded
+from slackwater.serialization.class_parts import METHODS, Parts
 from slackwater.serialization.glances import Watch
 
-Stamp = dict[str, tuple[Any, ...]]  # two counts for each part, and more if version 0.5 wrote it
+Stamp = dict[str, tuple[Any, ...]]  # two counts for each part, and more if version 0.4 wrote it
 NEVER = 0, 0
 
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
@@ -73,8 +74,12 @@ class Ledger:
         return sorted({name for name, _ in self._loaded.items() ^ self._latest.items()})
 
     def _digests(self, parts: Parts, task: int | None) -> dict[str, bytes | None]:
-        values = parts.values.items()
-        return {name: self._watches[name].digest(each, task is None) for name, each in values}
+        values: dict[str, Any] = parts.values | parts.members
+        if task is not None:
+            values[METHODS] = parts.code_without_memos()
+            for name in seeded.parts_in(parts):
+                values[name] = type(values[name]), getattr(values[name], "__name__", "")
+        return {n: self._watches[n].digest(each, task is None) for n, each in values.items()}
 
 
 ledgers: weakref.WeakKeyDictionary[type, Ledger] = weakref.WeakKeyDictionary()

@@ -18,7 +18,7 @@ from collections.abc import Callable
 from types import MemberDescriptorType
 from typing import Any, NamedTuple, TypeVar
 
-from slackwater.serialization import class_data, enums, second_loads, sentinels
+from slackwater.serialization import class_data, enums, protocols, second_loads, sentinels
 
 T = TypeVar("T")
 
@@ -83,12 +83,14 @@ def reduce(usual: Callable[[Any], Any], value: Any) -> Any:
     if not isinstance(value, type) or reduced is NotImplemented or len(reduced) < 3:
         return reduced
     make, arguments, (attributes, slots) = reduced[:3]
-    setter = class_data.setter(reduced[5], value)
+    setter = reduced[5]
     if isinstance(value, enum.EnumMeta):
         (make, arguments), setter = enums.mended(value, (make, arguments), setter)
     else:
         make, arguments = known_or_made, (make, *_as_defined(value, *arguments))
-        attributes = {name: each for name, each in attributes.items() if not _is_slot(value, each)}
+        own = protocols.own_of(value, attributes)
+        attributes = {name: each for name, each in own.items() if not _is_slot(value, each)}
+    setter = class_data.setter(setter, value)
     names = [name for name in _EARLY if attributes.get(name)]
     if value.__base__ is tuple and attributes.keys() >= {"__new__", "_fields", "_make"}:
         names.append("__new__")

@@ -58,8 +58,12 @@ def functions_of(attribute: Any) -> list[Any]:
 
 def names_in(function: FunctionType) -> list[str]:
     """Of the globals that it uses."""
-    names = _cloudpickle()._extract_code_globals(function.__code__)
-    return sorted(name for name in names if name in function.__globals__)
+    return sorted(name for name in globals_in(function.__code__) if name in function.__globals__)
+
+
+def globals_in(code: CodeType) -> Iterable[str]:
+    names: Iterable[str] = _cloudpickle()._extract_code_globals(code)
+    return names
 
 
 def globals_of(function: FunctionType) -> list[Any]:

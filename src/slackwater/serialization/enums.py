@@ -9,11 +9,12 @@ from __future__ import annotations
 import datetime
 import functools
 import sys
+import weakref
 from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
-from slackwater.serialization import class_data
+from slackwater.serialization.class_parts import MEMBERS_OWN, members_of
 
 # The types whose instances can be made with none of a subclass's code, and how to read one.
 _BASES: dict[type, Any] = {
@@ -22,14 +23,14 @@ _BASES: dict[type, Any] = {
 _TIMES: tuple[type, ...] = datetime.date, datetime.datetime, datetime.time, datetime.timedelta
 _BASES |= {kind: lambda member, kind=kind: kind.__reduce__(member)[1] for kind in _TIMES}
 _BASES[object] = lambda _: ()
-_ENUMS_OWN = "_name_", "_value_", "_sort_order_"
-_DERIVED = "__objclass__", "_inverted_"
+_of_set_up: weakref.WeakKeyDictionary[type, dict[str, set[str]]] = weakref.WeakKeyDictionary()
 
 
 def mended(kind: Any, made: tuple[Any, Any], setter: Any) -> tuple[tuple[Any, Any], Any]:
     """Takes and gives the call that makes the class, and what sets its attributes."""
     members = kind.__members__
-    extras = {each._name_: own for each in members.values() if (own := _extras(each))}
+    extras = {name: own for name, (_, own) in members_of(kind).items() if own}
+    setter = functools.partial(set_attributes, extras, setter)
     has_constructor = any(
         "__new_member__" in vars(e) and e.__module__ != "enum" for e in kind.__mro__
     )
@@ -40,7 +41,7 @@ def mended(kind: Any, made: tuple[Any, Any], setter: Any) -> tuple[tuple[Any, An
     hides_a_name = any(name in vars(base) for base in kind.__mro__[1:] for name in members)
     if (base := _built_in_base(kind)) in _BASES and not hides_a_name:
         parts = [
-            (name, _BASES[base](each), {n: v for n, v in vars(each).items() if n in _ENUMS_OWN})
+            (name, _BASES[base](each), {n: v for n, v in vars(each).items() if n in MEMBERS_OWN})
             for name, each in members.items()
         ]
         own = {name: each for name, each in vars(kind).items() if type(each) is int}  # flags' masks
@@ -48,11 +49,7 @@ def mended(kind: Any, made: tuple[Any, Any], setter: Any) -> tuple[tuple[Any, An
         made = with_members, (base, parts, own, make, bases, name, qualname, {}, *rest)
     else:
         made = make, (bases, name, qualname, values, *rest)
-    return made, functools.partial(set_attributes, extras, setter)
-
-
-def _extras(member: Any) -> dict[str, Any]:
-    return {name: each for name, each in vars(member).items() if name not in _ENUMS_OWN + _DERIVED}
+    return made, setter
 
 
 def _built_in_base(kind: type) -> Any:
@@ -79,10 +76,18 @@ def with_members(
     return kind
 
 
+def keep_attributes(kind: type) -> None:
+    """No later load removes those that its members have now."""
+    if members := members_of(kind):
+        _of_set_up[kind] = {name: set(each.attributes) for name, each in members.items()}
+
+
 def set_attributes(extras: dict[str, Any], setter: Any, kind: Any, state: Any) -> None:
     """Stored values name this function."""
     members = kind.__members__
-    for name, attributes in extras.items():
-        own = vars(members[name])
-        own |= attributes | own if class_data.is_client() else attributes
+    for name, (member, present) in members_of(kind).items():
+        attributes = extras.get(name, {})
+        for gone in present.keys() - attributes.keys() - _of_set_up.get(kind, {}).get(name, set()):
+            del vars(member)[gone]
+        vars(member).update(attributes)
     setter(kind, ({name: each for name, each in state[0].items() if name not in members}, state[1]))

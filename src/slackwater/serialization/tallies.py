@@ -1,4 +1,4 @@
-"""Opens the classes in what version 0.5 stored, when tasks' changes travelled part by part."""
+"""Opens the classes in what version 0.4 stored, when tasks' changes travelled part by part."""
 
 from __future__ import annotations
 

@@ -1,0 +1,150 @@
+"""Tells what an object notes in itself as it is read from what a task does to it.
+
+A cached property is a cache while it holds what it computed. Nothing but a watch on the property
+shows that, since an assignment leaves the same behind.
+"""
+
+from __future__ import annotations
+
+import copy
+import functools
+import sys
+import weakref
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from slackwater.serialization import canonical
+from slackwater.serialization.tables import SCALARS
+
+_REDUCERS = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"
+
+
+class _Traits(NamedTuple):
+    cached: set[str]  # its cached properties
+    shown: set[str]  # the private names behind its other properties
+    is_installed: bool  # as a library is
+    is_state: bool  # its pickle holds no more than that
+
+
+_traits: weakref.WeakKeyDictionary[type, _Traits] = weakref.WeakKeyDictionary()
+_waiting: weakref.WeakValueDictionary[int, Caches] = weakref.WeakValueDictionary()
+_compute: Any = functools.cached_property.__get__
+
+
+class Caches:
+    """Those of the objects in one value, from the time that it is first looked at."""
+
+    def __init__(self, digest: Callable[[Any, Caches], bytes | None]) -> None:
+        self.is_first_look = True
+        self._digest = digest
+        self._empty: dict[int, set[str]] = {}  # by each object's id: the properties not yet read
+        self._computed: dict[tuple[int, str], bytes | None] = {}  # since then, with their digests
+        self._lazy: set[tuple[type, str]] = set()  # private names that some object had not set
+
+    def parts_of(self, value: Any) -> list[Any] | None:
+        """All but its caches. None if only its pickle shows what it holds."""
+        return _parts_of(value, self.fields_of)
+
+    def parts_in_cache(self, value: Any) -> list[Any] | None:
+        """For what a property has computed, which may refer to objects that are looked at apart."""
+        return [id(value)] if id(value) in self._empty else _parts_of(value, _public_fields)
+
+    def fields_of(self, value: Any, state: dict[str, Any]) -> list[Any]:
+        kind, traits = type(value), _traits_of(type(value))
+        if self.is_first_look:
+            self._lazy.update((kind, name) for name in traits.shown if state.get(name) is None)
+            if traits.cached:
+                self._empty[id(value)], _waiting[id(self)] = traits.cached - state.keys(), self
+                _watch_properties()
+        names = [name for name in traits.shown & state.keys() if (kind, name) not in self._lazy]
+        names += traits.cached & state.keys()
+        if traits.is_installed:  # which may go on to fill the objects that it caches
+            names = [name for name in names if type(state[name]) in SCALARS]
+        rest = [(n, state[n]) for n in sorted(names) if not self._is_computed(value, n, state[n])]
+        return _public_fields(value, state) + rest
+
+    def note_computed(self, owner: Any, name: str, value: Any) -> None:
+        counts = type(value) in SCALARS or not _traits_of(type(owner)).is_installed
+        if counts and name in self._empty[id(owner)]:
+            self._computed[id(owner), name] = self._digest(value, self)
+
+    def __contains__(self, owner: Any) -> bool:
+        return id(owner) in self._empty
+
+    def _is_computed(self, owner: Any, name: str, value: Any) -> bool:
+        key = id(owner), name
+        return key in self._computed and self._computed[key] == self._digest(value, self)
+
+
+@functools.cache
+def _watch_properties() -> None:
+    def get(cached: Any, instance: Any, owner: Any = None) -> Any:
+        value = _compute(cached, instance, owner)
+        for reference in _waiting.valuerefs():
+            if (caches := reference()) is not None and instance in caches:
+                caches.note_computed(instance, cached.attrname, value)
+        return value
+
+    functools.cached_property.__get__ = get  # type: ignore[assignment, method-assign]
+
+
+def _parts_of(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[Any] | None:
+    kind: type = type(value)
+    if hiding := _DATA.keys() & canonical.names_of(kind):
+        return _DATA[hiding.pop()](value)
+    cached, _, is_installed, is_state = _traits_of(kind)
+    if not (is_state and (cached or is_installed) and hasattr(value, "__dict__")):
+        return None
+    if type(state := value.__getstate__()) is not dict and state is not None:
+        return None
+    return fields_of(value, state or {})
+
+
+def _public_fields(value: Any, state: dict[str, Any]) -> list[Any]:
+    """Leaves out cached properties, and a library's private scalars, such as "is sorted"."""
+    cached, _, is_installed, _ = _traits_of(type(value))
+    return [
+        (name, each)
+        for name, each in state.items()
+        if name not in cached
+        and not (is_installed and str(name).startswith("_" if type(each) in SCALARS else "__"))
+        and not (name == "_cache" and is_of_pandas(type(value)))  # all its cached properties
+    ]
+
+
+def _traits_of(kind: Any) -> _Traits:
+    if (found := _traits.get(kind)) is None:
+        members = {name: each for base in kind.__mro__[-2::-1] for name, each in vars(base).items()}
+        cached = {n for n, each in members.items() if type(each) is functools.cached_property}
+        path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
+        is_installed = "-packages/" in path and kind.__module__ != "__main__"
+        shown = {f"_{n}" for n, each in members.items() if is_installed and type(each) is property}
+        is_state = members.keys().isdisjoint(_REDUCERS)
+        found = _traits[kind] = _Traits(cached, shown, is_installed, is_state)
+    return found
+
+
+def is_of_pandas(kind: type) -> bool:
+    return str(kind.__module__).startswith("pandas")
+
+
+def _sparse_matrix(matrix: Any) -> list[Any]:
+    """Many methods put its entries in order, in place."""
+    if not (tidy := copy.copy(matrix)).has_canonical_format:  # to ask that sets a flag
+        (tidy := copy.deepcopy(matrix)).sum_duplicates()
+    return _public_fields(tidy, vars(tidy))
+
+
+# Their pickles hold caches of other kinds.
+_DATA: dict[tuple[str, str], Callable[[Any], list[Any]]] = {
+    ("decimal", "Context"): lambda it: [it.prec, it.rounding, it.Emin, it.Emax, dict(it.traps)],
+    ("numpy", "MaskedArray"): lambda array: [array.data, array.mask, array.fill_value],
+    ("scipy", "_coo_base"): _sparse_matrix,
+    ("scipy", "_cs_matrix"): _sparse_matrix,
+    ("scipy", "Delaunay"): lambda mesh: [mesh.points],
+    ("sklearn", "BinaryTree64"): lambda tree: [*tree.get_arrays()],
+    ("xarray", "Dataset"): lambda data: [dict(data.variables), data.attrs],
+    ("xarray", "DataArray"): lambda data: [data.name, data.variable, dict(data.coords.variables)],
+    ("xarray", "Variable"): lambda variable: [variable.dims, variable.attrs, variable._data],
+    ("xarray", "PandasIndexingAdapter"): lambda adapter: [adapter.array],
+}
