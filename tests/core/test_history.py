@@ -451,7 +451,6 @@ def test_every_record_of_a_long_shortage_would_outlast_a_restart():
     assert sum(each.jobs for each in kept.search().users) == kept.count
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/restarts-use-up-the-ballast.md")
 def test_restarts_in_one_shortage_give_the_history_no_more_room():
     kept = Kept(64 * MIB)
     kept.room = 0

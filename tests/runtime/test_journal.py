@@ -202,7 +202,6 @@ def test_the_log_leaves_the_ballasts_room_to_the_rows(journal, folder, monkeypat
     assert (folder / "journal.sqlite-wal").stat().st_size < 1.5 * MIB
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/busy-journal-has-no-ballast.md")
 def test_a_journal_that_was_never_idle_has_its_ballast(folder, monkeypatch):
     monkeypatch.setattr(journal_module, "RETRY_SECONDS", 3600)
     with contextlib.closing(Journal(folder)) as journal:

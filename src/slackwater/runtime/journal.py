@@ -454,8 +454,7 @@ class Journal:
                 with self.disk.writing():
                     os.fdatasync(self._written)
                 self._commits_synced = self._commits
-            if idle:
-                self._shortage.prepare(self.free)
+            self._shortage.prepare(self.free)
         if idle or not self.free:
             self._measure()
 

@@ -26,17 +26,17 @@ class Shortage:
     def __init__(self, ballast: Path) -> None:
         self.put_off: dict[tuple[int, int], bytes] = {}
         self.is_on = False
-        self._ballast = ballast
+        self._ballast, self._is_made = ballast, ballast.exists()
 
     def begin(self) -> None:
-        self.is_on = True
+        self.is_on, self._is_made = True, False
         self._ballast.unlink(missing_ok=True)
 
     def limit(self, free: int) -> int:
         return min(free, BALLAST_BYTES) if self.is_on else free
 
     def prepare(self, free: int) -> None:
-        if free > 4 * BALLAST_BYTES and not self._ballast.exists():
+        if free > 4 * BALLAST_BYTES and not self._is_made:
             self._make_ballast(BALLAST_BYTES)
 
     def adjust(self, writes: list[list[Entry]], is_failing: bool) -> None:
@@ -69,3 +69,4 @@ class Shortage:
                 self._ballast.unlink()
                 raise
             file.truncate(BALLAST_BYTES)
+        self._is_made = True

@@ -64,7 +64,7 @@ class PastJobs:
         self._sizes = Counter[Kind]()
         self._unwritten = OrderedDict[Place, bool]()  # with whether the journal has an older row
         self._next_expiry = -inf
-        self._is_short = False  # the disk, of room
+        self._is_short: bool | None = None  # the disk, of room, once that is known
 
     def job(self, name: int) -> StoredJob | None:
         found = self.rows.get((Shelf.PAST_JOB, name))
@@ -122,7 +122,10 @@ class PastJobs:
             share = max(int(DISK_SHARE * (room + self.size)), LEAST_BYTES)
             self._allowed = min(self._settings.history_size, share)
         elif not self._is_short:
-            self._allowed = min(self._allowed, max(self.size + SHORTAGE_BYTES, LEAST_BYTES))
+            limit = self.size + SHORTAGE_BYTES
+            if self._is_short is None:  # so that every restart in one shortage finds one limit
+                limit = self.size + -self.size % SHORTAGE_BYTES
+            self._allowed = min(self._allowed, max(limit, LEAST_BYTES))
         self._is_short = room <= 0
         self._expire(now)
         evicted = 0
