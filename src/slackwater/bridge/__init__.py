@@ -18,7 +18,7 @@ import slackwater
 from slackwater import unsupported
 from slackwater.bridge import boosting, netcdf, optuna, timings
 from slackwater.dask_compat.diverting import divert, divert_class, divert_context, stand_in_for
-from slackwater.system.imports import Change, after_import, refuse_unknown_versions
+from slackwater.system.imports import Change, after_import, imported, refuse_unknown_versions
 
 Original = Callable[..., Any]
 
@@ -131,7 +131,7 @@ def _divert_xarray(xarray: Any) -> None:
 
 def _default() -> Any:
     """Our default client, unless one of dask.distributed's has become the default since."""
-    defaults = sys.modules.get("slackwater.client.defaults")
+    defaults = imported("slackwater.client.defaults")
     if defaults is None or (client := defaults.current()) is None or _real_is_default():
         return None
     refuse_unknown_versions()
@@ -295,7 +295,7 @@ def _register_backends(joblib: Any) -> None:
 
 def _is_dask_scheduler() -> bool:
     """Whether `.compute()` would run on one of our clusters."""
-    if (client := sys.modules.get("slackwater.client")) is None:
+    if (client := imported("slackwater.client")) is None:
         return False
     scheduler = sys.modules["dask.base"].get_scheduler()
     return isinstance(getattr(scheduler, "__self__", None), client.Client)

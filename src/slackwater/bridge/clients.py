@@ -7,7 +7,6 @@ and its `super()` reaches our client. One that is for Dask's scheduler loads non
 from __future__ import annotations
 
 import contextlib
-import sys
 from datetime import timedelta
 from functools import cache
 from typing import Any
@@ -21,6 +20,7 @@ from slackwater.dask_compat.diverting import by_name, stand_in_for, with_base_re
 from slackwater.net import scheduler_file
 from slackwater.net.addresses import normal_addresses
 from slackwater.net.strangers import is_slackwater
+from slackwater.system.imports import imported
 
 ASKING_SECONDS = 1.0  # in a coroutine, whose loop may be the one that must answer
 
@@ -44,7 +44,7 @@ def connect(original: Any, real: type, client: Any, args: Any, kwargs: dict[str,
 
 def _known_token(address: object) -> str | None:
     """Of an open client of that cluster. A task has no other way to get one."""
-    defaults = sys.modules.get("slackwater.client.defaults")
+    defaults = imported("slackwater.client.defaults")
     for known in list(defaults.everyone) if defaults and isinstance(address, str) else ():
         with contextlib.suppress(ValueError):
             if known.status != "closed" and known.is_at(address):
@@ -58,7 +58,7 @@ def _is_ours(address: object, options: dict[str, Any]) -> bool:
         with contextlib.suppress(TimeoutError, SettingError):
             return bool(scheduler_file.read(path, timeout))
     if not isinstance(address, str):
-        clusters = sys.modules.get("slackwater.client.local_cluster")
+        clusters = imported("slackwater.client.local_cluster")
         return clusters is not None and isinstance(address, clusters.LocalCluster)
     try:
         addresses = normal_addresses(address)

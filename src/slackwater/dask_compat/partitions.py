@@ -14,7 +14,6 @@ from __future__ import annotations
 import datetime
 import gc
 import operator
-import sys
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -43,6 +42,7 @@ from xxhash import xxh3_128_digest
 from slackwater.dask_compat.diverting import divert
 from slackwater.serialization import contents, deserialize, native, serialize
 from slackwater.serialization.values import fingerprint
+from slackwater.system.imports import imported
 
 MOST_NAMES = 10_000
 LEAST_COMMON = 100  # objects that items share, for which one record serves them all
@@ -222,7 +222,7 @@ class _State:
             return True
         if type(self.owner) is np.ndarray:
             return bool(self.owner.flags.writeable)
-        pandas = sys.modules.get("pandas")
+        pandas = imported("pandas")
         return pandas is not None and isinstance(self.owner, pandas.DataFrame | pandas.Series)
 
     def renewed(self) -> _State:

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Hashable
 from functools import cache
 from typing import Any
 
 import dask
 
-from slackwater.system.imports import refuse_unknown_versions
+from slackwater.system.imports import imported, refuse_unknown_versions
 
 try:
     from dask._expr import Expr, HLGExpr, SingletonExpr
@@ -40,7 +39,7 @@ def name_of_expression(expr: Any) -> Hashable:
 
 def column_operations() -> tuple[type, ...]:
     """Dataframe expressions that work row by row. None are in use unless their module is loaded."""
-    frames = sys.modules.get("dask.dataframe.dask_expr._expr")
+    frames = imported("dask.dataframe.dask_expr._expr")
     return () if frames is None else (frames.Elemwise, frames.Filter)
 
 
@@ -55,11 +54,12 @@ def slicing_functions() -> tuple[Any, Any]:
 
 def real_client_is_default() -> bool:
     """Whether a real client has become the default, or this is a real worker's task."""
-    if "distributed.worker" not in sys.modules:
+    worker, client = imported("distributed.worker"), imported("distributed.client")
+    if worker is None or client is None:
         return False
-    if sys.modules["distributed.worker"]._worker_cvar.get(None) is not None:
+    if worker._worker_cvar.get(None) is not None:
         return True
-    has_client = sys.modules["distributed.client"]._get_global_client() is not None
+    has_client = client._get_global_client() is not None
     return has_client and dask.config.get("scheduler", None) == "dask.distributed"
 
 

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import json
 import os
-import sys
 import warnings
 from collections.abc import Mapping
 from typing import Any
+
+from slackwater.system.imports import imported
 
 _INHERITED = "DASK_INTERNAL_INHERIT_CONFIG"  # Dask reads this as it is imported
 _MOST_BYTES = 128 * 1024 - len(_INHERITED) - 2  # Linux's limit for one variable
@@ -16,7 +17,7 @@ _NOT_FOR_TASKS = frozenset({"scheduler", "pool", "delayed_optimize", "slackwater
 
 
 def with_dask_settings(environment: Mapping[str, str]) -> dict[str, str]:
-    if (config := sys.modules.get("dask.config")) is None:
+    if (config := imported("dask.config")) is None:
         return dict(environment)
     settings = _as_json({k: v for k, v in config.config.items() if k not in _NOT_FOR_TASKS})
     if len(packed := config.serialize(settings)) > _MOST_BYTES:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import sys
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any
 
@@ -12,6 +11,7 @@ from slackwater.dask_compat.expansion.sizes import layered_parts
 from slackwater.dask_compat.partitions import copied as copied
 from slackwater.dask_compat.partitions import delayed_bags
 from slackwater.dask_compat.partitions import listed as listed
+from slackwater.system.imports import imported
 
 IsPartition = Callable[[Hashable], bool]
 _FROM_DELAYED = "bag-from-delayed-"
@@ -23,7 +23,7 @@ def partitions_of(graph: Any) -> IsPartition | None:
 
     A delayed call in a bag's graph makes a partition only if `from_delayed` takes it.
     """
-    if (core := sys.modules.get("dask.bag.core")) is None:
+    if (core := imported("dask.bag.core")) is None:
         return None
     own, others, calls, sources = set[str](), set[str](), set[Any](), set[Any]()
     for part in () if isinstance(graph, Mapping) else layered_parts(graph):

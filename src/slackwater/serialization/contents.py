@@ -10,7 +10,6 @@ import importlib
 import itertools
 import marshal
 import pickle
-import sys
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from operator import length_hint
@@ -20,6 +19,7 @@ from typing import Any
 from xxhash import xxh3_64, xxh3_64_digest
 
 from slackwater.serialization.tables import SCALARS
+from slackwater.system.imports import imported
 
 _WITHOUT_REFERENCES = 2  # a version of marshal's format
 _ITEMS_AT_ONCE = 4096
@@ -89,7 +89,7 @@ def within(roots: Iterable[Any], closed: Container[int] = ()) -> Iterator[Any]:
                 stack += _held_by(each)
                 continue
             stack += gc.get_referents(each)
-            numpy = sys.modules.get("numpy")
+            numpy = imported("numpy")
             if numpy and issubclass(type(each), numpy.ndarray) and each.dtype.hasobject:
                 stack.append(numpy.ndarray.tolist(each))
 

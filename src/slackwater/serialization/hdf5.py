@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import importlib
 import os
-import sys
 from typing import Any
+
+from slackwater.system.imports import imported
 
 
 def is_handle(kind: type) -> bool:
-    h5py = sys.modules.get("h5py")
+    h5py = imported("h5py")
     return h5py is not None and kind in (h5py.File, h5py.Group, h5py.Dataset)
 
 

@@ -17,6 +17,8 @@ import threading
 from collections.abc import Callable, Hashable
 from typing import Any
 
+from slackwater.system.imports import imported
+
 MODULES = ("dask.utils", "xarray.backends.locks")  # each has a class SerializableLock
 
 _process_tokens: set[Hashable] = set()  # of locks that are known to guard only their process
@@ -141,7 +143,7 @@ def _is_reentrant(lock: Any) -> bool:
 @functools.lru_cache(maxsize=1)
 def _library_tokens(_modules_loaded: int) -> set[Hashable]:
     """Of the locks that are globals of installed packages."""
-    kinds = {sys.modules[name].SerializableLock for name in MODULES if name in sys.modules}
+    kinds = {module.SerializableLock for module in map(imported, MODULES) if module}
     folders = ("site-packages", "dist-packages", sysconfig.get_path("purelib"))
     tokens: set[Hashable] = set()
     for module in list(sys.modules.values()):

@@ -6,7 +6,6 @@ import copyreg
 import functools
 import gc
 import operator
-import sys
 import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
@@ -15,6 +14,7 @@ from typing import Any
 
 from slackwater.serialization import contents
 from slackwater.serialization.tables import SCALARS
+from slackwater.system.imports import imported
 
 Pair = tuple[Any, Any]  # an original, and its loaded copy
 
@@ -144,7 +144,7 @@ def _swap_in_array(numpy: Any, array: Any, swapped: Callable[[Any], Any]) -> Non
 
 
 def _swap_in(holder: Any, swapped: Callable[[Any], Any]) -> None:
-    numpy = sys.modules.get("numpy")
+    numpy = imported("numpy")
     if numpy and isinstance(holder, numpy.ndarray) and holder.dtype.hasobject:
         _swap_in_array(numpy, numpy.ndarray.view(holder, numpy.ndarray), swapped)
     if not _differ(map(swapped, held := gc.get_referents(holder)), held):

@@ -7,11 +7,10 @@ dask.dataframe is imported, so left alone the answer would depend on what a proc
 from __future__ import annotations
 
 import functools
-import sys
 from importlib.util import find_spec
 from typing import Any
 
-from slackwater.system.imports import after_import
+from slackwater.system.imports import after_import, imported
 
 _OPTION = "compute.use_numexpr"
 _wanted = True  # as pandas starts
@@ -26,7 +25,7 @@ def _is_installed() -> bool:
 def uses_numexpr() -> bool:
     if not _is_installed():
         return False
-    return bool(sys.modules["pandas"].get_option(_OPTION)) if "pandas" in sys.modules else _wanted
+    return bool(pandas.get_option(_OPTION)) if (pandas := imported("pandas")) else _wanted
 
 
 def use_numexpr(wanted: bool) -> None:

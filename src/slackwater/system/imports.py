@@ -36,6 +36,12 @@ def after_import(name: str, change: Change, needed_by: str = "") -> None:
         sys.meta_path.insert(0, _Finder)
 
 
+def imported(name: str) -> Any:
+    """The module, or None until its import has ended, as another thread may be half way."""
+    module = sys.modules.get(name)
+    return None if getattr(getattr(module, "__spec__", None), "_initializing", False) else module
+
+
 def refuse_unknown_versions() -> None:
     """Raises if the code that led to this call relies on a change that could not be made."""
     for needed_by, refusal in list(_misfits.items()):

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import sys
 from collections.abc import Iterator
 from types import FunctionType
 from typing import Any
@@ -14,6 +13,7 @@ from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import is_for_us
 from slackwater.dask_compat.marks import Mark, Marked, current_mark
 from slackwater.dask_compat.writing.arguments import Finder, calls_in
+from slackwater.system.imports import imported
 
 
 def install(core: Any) -> None:
@@ -63,7 +63,7 @@ def _place(array: Any) -> object:
 
 
 def is_zarr(array: Any) -> bool:
-    return (zarr := sys.modules.get("zarr")) is not None and isinstance(array, zarr.Array)
+    return (zarr := imported("zarr")) is not None and isinstance(array, zarr.Array)
 
 
 def location(array: Any) -> str:
