@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from tests.cluster.test_kits import package, reader
 
 NO_ROOM = """
@@ -18,9 +16,6 @@ os.mkdir = mkdir
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RuntimeError, reason="journal/bugs/package-fails-on-a-full-spill-disk.md"
-)
 def test_a_task_whose_package_cannot_be_linked_goes_to_another_worker(fleet, tmp_path):
     client = fleet.start(1)
     (site := tmp_path / "site").mkdir()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import filecmp
 import importlib.util
 import os
@@ -42,6 +43,7 @@ class Code:
         self.own_path: list[str] = []  # what comes before the installed modules
         self._path: list[str] = []
         self._unlinked = ""  # why one of the user's own files is missing
+        self.lacks_room = False  # on the disk, for its link
         self.local_directory = os.path.join(self._folder, "local")
         self._make_local_directory()
         os.dup2(opened := os.open("/proc/self/fd", os.O_PATH), _VIEW, inheritable=False)  # reserved
@@ -165,7 +167,7 @@ class Code:
         self._link_files()  # the parent's links go when it does
 
     def _link_files(self) -> None:
-        self._unlinked = ""
+        self._unlinked, self.lacks_room = "", False
         self._make_local_directory()
         if not (self._files or self._path):
             return
@@ -190,6 +192,7 @@ class Code:
             except OSError as error:
                 if file in own:
                     self._unlinked = f"the uploaded {os.path.basename(file)} can't be used: {error}"
+                    self.lacks_room = error.errno in (errno.ENOSPC, errno.EDQUOT)
             with contextlib.suppress(OSError):
                 # Bytecode may lie elsewhere, and Python tells versions only by second and size.
                 os.unlink(importlib.util.cache_from_source(link))
