@@ -8,6 +8,7 @@ import sys
 from functools import partial
 
 from slackwater.serialization import class_data, locks
+from slackwater.system import library_options
 from slackwater.system.imports import after_import
 from slackwater.system.kinship import adopt_orphans, die_with_parent
 from slackwater.task import enums, thread_ids, worker_locks
@@ -67,6 +68,7 @@ def main(
             name, partial(locks.share_with_cluster, in_task=lambda: bool(this_worker.task))
         )
     after_import("cloudpickle.cloudpickle", enums.restore_on_load)
+    library_options.apply_on_import()
     class_data.begin_task(0)
     del sys.argv[1:]  # user code that parses its arguments should find none
     Slot(own_link, gate, own_arena, int(arena_bytes), spill_path, files, board).serve()

@@ -75,9 +75,11 @@ class PandasOptions(_Options):
     def _begin(self, pandas: Any) -> None:
         config = pandas._config.config
         self._registered, self._tree = config._registered_options, config._global_config
+        self._first = dict(_leaves(self._tree))
 
     def _usual(self) -> dict[_Key, Any]:
-        return {tuple(name.split(".")): it.defval for name, it in self._registered.copy().items()}
+        options = self._registered.copy().items()
+        return {tuple(name.split(".")): each.defval for name, each in options} | self._first
 
     def _is_ours(self, name: str, value: Any) -> bool:
         """That one is set for each task by system/arithmetic.py."""
