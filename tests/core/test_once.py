@@ -1,7 +1,5 @@
 """A task that is marked `once`, and whose worker is lost."""
 
-import pytest
-
 from slackwater.core.scheduler.events import Closed, ProcessEnded
 from slackwater.protocol.clients import Options
 from slackwater.protocol.coordination import Process
@@ -21,9 +19,6 @@ def test_its_error_waits_for_no_free_slot():
     assert "may have begun on a worker that was lost" in desk.cluster.result(key).error.text
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/reset-link-fails-an-unbegun-once.md"
-)
 def test_it_outlasts_a_link_that_breaks_as_it_is_sent_to_an_idle_worker():
     desk = Desk()
     desk.worker("a")

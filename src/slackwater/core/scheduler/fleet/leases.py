@@ -154,6 +154,12 @@ class Leases:
             terms.stamp = cluster.now
         cluster.tell(worker, Lease(renew.asked, seconds, cluster.now))
 
+    def anticipate(self, worker: Worker) -> None:
+        """Counts the lease that an idle worker is about to ask for. If its link breaks first, it
+        has that long to come back and say that it never began what it was sent."""
+        cluster = self._cluster
+        worker.lease_ends = max(worker.lease_ends, cluster.now + cluster.settings.worker_timeout)
+
     def inherit(self, worker: Worker) -> None:
         """It has joined with runs, perhaps under an earlier scheduler's lease."""
         inherited = self._cluster.started + self._inherited_lease

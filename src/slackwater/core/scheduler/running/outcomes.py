@@ -122,6 +122,8 @@ class Outcomes:
             and run_of(task, number, urgent, self._cluster, False)
         ):
             attempt.stage = ON_SENDING[attempt.stage]
+            if task.is_once:
+                self._states.strays.leases.anticipate(worker)
             self._cluster.tell(worker, run)
         else:
             self._gangs.returned(task, worker)
