@@ -120,3 +120,21 @@ def test_a_call_that_takes_a_maps_rows_can_open_files(fleet, count):
 
     with joblib.parallel_config(backend="slackwater", client=client):
         assert joblib.Parallel(2)([joblib.delayed(total)(list(table))]) == [count]
+
+
+def test_a_call_gets_an_arguments_new_contents_while_an_earlier_one_is_unfinished(fleet):
+    weights, go_on, first = np.zeros(300_000), fleet.folder / "go on", []
+
+    def score(weights, is_late):
+        eventually(lambda: go_on.exists() or not is_late)
+        return weights.mean()
+
+    with backend(fleet):
+        calls = [joblib.Parallel(return_as="generator", batch_size=1) for _ in range(2)]
+        unfinished = []
+        for call in calls:
+            unfinished.append(call(joblib.delayed(score)(weights, late) for late in (False, True)))
+            first.append(next(unfinished[-1]))
+            weights += 1
+        go_on.touch()
+        assert (first, [list(each) for each in unfinished]) == ([0, 1], [[0], [1]])

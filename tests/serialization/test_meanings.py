@@ -177,3 +177,26 @@ def test_arrow_text_past_32_bit_offsets_is_exchanged_and_stored_in_chunks(monkey
     for each in (joined, deserialize(memoryview(serialize(joined).tobytes()))):
         chunks = each.text.array.__arrow_array__().chunks
         assert each.equals(frame) and max(chunk.buffers()[2].size for chunk in chunks) <= 40
+
+
+OPENED_AND_FITTED = """
+import sys, xarray
+from sklearn.feature_extraction.text import TfidfVectorizer
+from slackwater.serialization import serialize_result
+
+for name in sys.argv[1:]:
+    model = TfidfVectorizer(stop_words=["the"]).fit(["the file", name])
+    for value in xarray.open_dataset(name), xarray.open_dataset(name).load(), model:
+        print(serialize_result(value).meaning)
+"""
+
+
+def test_addresses_and_random_names_within_libraries_objects_are_of_no_account(tmp_path):
+    import xarray
+
+    for number, name in enumerate(names := ["one.nc", "two.nc"]):
+        xarray.Dataset({"a": ("x", [number, 5])}).to_netcdf(tmp_path / name)
+    command = [sys.executable, "-c", OPENED_AND_FITTED, *names]
+    runs = [subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) for _ in range(2)]
+    first, second = (each.communicate()[0].split() for each in runs)
+    assert first == second and len(set(first)) == 6

@@ -100,9 +100,13 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     def terminate(self) -> None:
         self.reset_batch_stats()
 
-    def stop_call(self) -> None:
-        self._sent.clear()  # the user may change an argument before the next call
+    def start_call(self) -> None:
+        """The user may have changed an argument, even one of a call that is still unfinished."""
+        earlier, self._sent = self._sent, {}  # to which that call's thread may yet add
+        earlier.clear()
         self._kept.clear()
+
+    stop_call = start_call
 
     def _share_function(self, function: Any) -> Any:
         if isinstance(function, MethodType | BuiltinMethodType):

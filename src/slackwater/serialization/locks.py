@@ -83,7 +83,7 @@ def share_with_cluster(module: Any, in_task: Callable[[], bool]) -> None:
     original, state_of = kind.__init__, kind.__getstate__
 
     def share(self: Any) -> None:
-        if not (isinstance(self.lock, ClusterLock) or _guards_one_process(self)):
+        if not (isinstance(self.lock, ClusterLock) or guards_one_process(self)):
             lock = ClusterLock(self.token, self.lock, in_task, _is_reentrant(self))
             self.lock = kind._locks[self.token] = lock
 
@@ -125,13 +125,13 @@ def for_one_process(kind: Any, token: Hashable | None = None, is_reentrant: bool
 
 
 def reduce_lock(lock: Any) -> Any:
-    if not _guards_one_process(lock):
+    if not guards_one_process(lock):
         return NotImplemented
     arguments = type(lock), lock.token
     return for_one_process, (*arguments, True) if _is_reentrant(lock) else arguments
 
 
-def _guards_one_process(lock: Any) -> bool:
+def guards_one_process(lock: Any) -> bool:
     return lock.token in _process_tokens or lock.token in _library_tokens(len(sys.modules))
 
 

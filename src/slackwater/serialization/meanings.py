@@ -28,6 +28,7 @@ from slackwater.serialization import (
     canonical,
     class_data,
     frames,
+    locks,
     masks,
     native,
     picklers,
@@ -238,6 +239,24 @@ def _task_state(state: Any) -> Any:
     return tuple, (state.type.value, state.message, value)
 
 
+def _vectorizer(model: Any) -> Any:
+    """It keeps the address of its stop words, so as to check them only once."""
+    state = {name: each for name, each in model.__getstate__().items() if name != "_stop_words_id"}
+    return tuple, (type(model), state)
+
+
+def _file_manager(manager: Any) -> Any:
+    """It has a random name in its process's cache of open files."""
+    if type(state := manager.__getstate__()) is not tuple:
+        return NotImplemented
+    return tuple, (type(manager), [each for each in state if each is not manager._manager_id])
+
+
+def _lock(lock: Any) -> Any:
+    """A library's own has a random name in each process."""
+    return (tuple, (type(lock),)) if locks.guards_one_process(lock) else NotImplemented
+
+
 _SIMPLE = {
     "builtins.int": Treatment(hex),  # of over 64 bits
     "builtins.str": Treatment(methodcaller("encode", errors="surrogatepass")),
@@ -263,6 +282,10 @@ _REDUCERS: dict[tuple[str, str], canonical.Reducer] = {
     ("pyarrow", "Array"): lambda array: (tuple, (array.type, arrow.digest_of([array]))),
     ("pyarrow", "ChunkedArray"): lambda a: (list, (a.type, arrow.digest_of(a.iterchunks()))),
     ("scipy", "UnivariateSpline"): _spline,
+    ("sklearn", "CountVectorizer"): _vectorizer,
+    ("sklearn", "HashingVectorizer"): _vectorizer,
+    ("xarray", "CachingFileManager"): _file_manager,
+    ("xarray", "SerializableLock"): _lock,
     ("slackwater", "Packed"): lambda packed: (int, (packed.meaning or packed.checksum(),)),
     ("slackwater", "Timing"): lambda _: (float, ()),
     # It holds pickles, whose bytes may make equal sources look unlike. Both views are right.
