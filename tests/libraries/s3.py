@@ -18,6 +18,7 @@ class S3(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.objects = {}  # by key
+        self.metadata = {}  # by key: the headers that a user gave
         self.uploads = {}  # unfinished ones: their parts by number, by id
         self.commits = []  # (key, bytes) of every object that there has ever been
         self.before = self.after = lambda method, key: None
@@ -83,6 +84,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             return 200, self.listing(), {}
         data = self.server.objects[self.key]
         headers = {"ETag": _tag(data), "Last-Modified": "Thu, 01 Jan 2026 00:00:00 GMT"}
+        headers |= self.server.metadata.get(self.key, {})
         if span := self.headers.get("Range"):
             first, last = span.removeprefix("bytes=").split("-")
             return 206, data[int(first) : int(last or len(data)) + 1], headers
@@ -110,6 +112,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         if "uploadId" in self.query:
             self.server.uploads[self.query["uploadId"]][int(self.query["partNumber"])] = data
         elif self.key:
+            self.keep_metadata()
             self.commit(data)
         return 200, answer, {"ETag": _tag(data)}
 
@@ -131,6 +134,10 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         else:
             self.server.objects.pop(self.key, None)
         return 204, "", {}
+
+    def keep_metadata(self):
+        given = {name: text for name, text in self.headers.items() if "x-amz-meta-" in name.lower()}
+        self.server.metadata[self.key] = given
 
     def commit(self, data):
         self.server.objects[self.key] = data

@@ -1,6 +1,9 @@
 """The edges of the search for writers that replace what their graph reads."""
 
+import os
 import shutil
+import signal
+from contextlib import nullcontext
 
 import dask
 import dask.array as da
@@ -10,10 +13,13 @@ import pandas as pd
 import pytest
 import xarray as xr
 
+from slackwater import ResultDiverged
 from slackwater.dask_compat.writing.arguments import Finder
 from tests.libraries.s3 import S3
-from tests.libraries.test_appending import ROWS, frame, runs_once
+from tests.libraries.test_appending import runs_once
 from tests.libraries.test_unsafe_targets import runs_any_once
+
+HERE = {"scheduler": "sync"}
 
 
 def open_bug(name):
@@ -33,21 +39,59 @@ def test_a_coordinate_named_array_is_not_taken_for_a_wrapped_array(default):
     assert not runs_once(da.store(source, dask.delayed(np.zeros)(4), compute=False))
 
 
-@open_bug("unseen-update-applies-twice")
-def test_an_update_whose_paths_a_function_builds_runs_once(default, tmp_path):
-    frame().to_parquet(tmp_path)
-    rows = dd.from_map(lambda n: pd.read_parquet(f"{tmp_path}/part.{n}.parquet"), [0], meta=ROWS)
-    assert runs_any_once(rows.assign(a=rows.a + 1).to_parquet(tmp_path, compute=False))
+def lost_once_written(rows, note, *others):
+    """The first task that takes these rows dies when it has run, just before it would report."""
+
+    def doom(part):
+        if not note.exists():
+            note.touch()
+            from slackwater.task.worker import task
+
+            task.at_end.append(lambda: [os.kill(e, signal.SIGKILL) for e in (*others, os.getpid())])
+        return part
+
+    return rows.map_partitions(doom, meta=rows._meta)
 
 
-@open_bug("unseen-update-applies-twice")
-def test_an_update_of_a_persisted_frame_runs_once(default, tmp_path):
-    frame().to_parquet(tmp_path)
-    rows = (dd.read_parquet(tmp_path) + 1).persist()
-    assert runs_any_once(rows.to_parquet(tmp_path, compute=False))
+def test_an_update_whose_paths_a_function_builds_applies_once(default, tmp_path):
+    dd.from_pandas(old := pd.DataFrame({"a": [1]}), 1).to_parquet(folder := tmp_path / "rows")
+    rows = dd.from_map(lambda n: pd.read_parquet(f"{folder}/part.{n}.parquet"), [0], meta=old)
+    (rows + 1).to_parquet(folder)
+    lost_once_written(rows + 1, tmp_path / "died").to_parquet(tmp_path / "copy")
+    assert pd.read_parquet(tmp_path / "copy").a.tolist() == [3]
+    with pytest.raises(RuntimeError, match="would update it twice"):
+        lost_once_written(rows + 1, tmp_path / "died again").to_parquet(folder)
+    assert pd.read_parquet(folder).a.tolist() == [3]
 
 
-@open_bug("copy-between-stores-runs-once")
+def test_an_update_through_another_address_of_its_store_applies_once(default, tmp_path):
+    with S3() as s3:
+        s3.objects["0.csv"] = b"a\n1\n"
+        alias = s3.options | {"endpoint_url": s3.options["endpoint_url"] + "/"}
+        rows = dd.read_csv(url := "s3://bucket/*.csv", storage_options=alias)
+        rows = lost_once_written(rows + 1, tmp_path / "died")
+        with pytest.raises(RuntimeError, match="would update it twice"):
+            rows.to_csv(url, index=False, storage_options=s3.options)
+        assert s3.objects["0.csv"] == b"a\n2\n"
+
+
+@pytest.mark.parametrize("changes_what_it_read", [False, True])
+def test_an_update_of_a_persisted_frame_applies_once(fleet, changes_what_it_read):
+    old = pd.DataFrame({"a": np.ones(5_000), "b": 0})
+    dd.from_pandas(old, 1).to_parquet(folder := fleet.folder / "rows", compute_kwargs=HERE)
+    fleet.scheduler()
+    fleet.worker("w0", cap="1GiB")
+    client = fleet.client(set_as_default=True)
+    rows = (dd.read_parquet(folder, columns=["a"]) + changes_what_it_read).persist()
+    rows = lost_once_written(rows, note := fleet.folder / "died", fleet.processes["w0"].pid)
+    written = client.compute(rows.to_parquet(folder, compute=False))
+    fleet.processes["w0"].wait(120)
+    fleet.worker("w0", cap="1GiB")
+    with pytest.raises(ResultDiverged) if changes_what_it_read else nullcontext():
+        written.result(120)
+    assert note.exists() and set(pd.read_parquet(folder).a) == {1 + changes_what_it_read}
+
+
 def test_a_copy_to_the_same_names_in_another_store_is_no_update(default):
     with S3() as source, S3() as target:
         source.objects["0.csv"] = b"a\n1\n"

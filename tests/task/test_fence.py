@@ -2,6 +2,7 @@
 
 import ctypes
 import fcntl
+import fileinput
 import logging.handlers
 import os
 import shutil
@@ -285,9 +286,6 @@ def test_it_does_not_take_a_second_line_from_a_file_that_it_updates(worker, tmp_
     assert path.read_text() == "b\nc\n"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
-)
 def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_rewrites(worker, tmp_path):
     (path := tmp_path / "count").write_text("0")
 
@@ -298,9 +296,6 @@ def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_rewrites(worke
     assert path.read_text() == "1"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
-)
 def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_truncates(worker, tmp_path):
     (path := tmp_path / "count").write_text("0")
 
@@ -312,6 +307,29 @@ def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_truncates(work
 
     is_stopped(worker, count, first_run(worker, count))
     assert path.read_text() == "1"
+
+
+def edit_in_place(path):
+    with fileinput.input(path, inplace=True) as lines:
+        for line in lines:
+            print(line * (lines.lineno() > 1), end="")
+
+
+@pytest.mark.parametrize("take", [shell('sed -i 1d "$0"'), edit_in_place])
+def test_it_does_not_take_a_second_line_by_way_of_another_file(worker, tmp_path, take):
+    (path := tmp_path / "jobs").write_text("a\nb\nc\n")
+    deed = partial(take, path)
+    assert is_stopped(worker, deed, first_run(worker, deed))
+    assert path.read_text() == "b\nc\n"
+
+
+def test_it_may_read_back_what_it_has_written(worker, tmp_path):
+    (path := tmp_path / "part").write_text("old")
+
+    def write_and_check():
+        path.write_text("rows"), path.read_text(), replace(path), path.read_text()
+
+    assert not is_stopped(worker, write_and_check, first_run(worker, write_and_check))
 
 
 HARMLESS = {
@@ -573,6 +591,19 @@ def test_it_writes_over_its_own_object_until_another_has(worker, put):
         store.objects["out/part"] = b"head and rows"
         assert is_stopped(worker, deed, own)
         assert store.objects["out/part"] == b"head and rows"
+
+
+def test_it_does_not_update_an_object_again(worker):
+    def add(options):
+        import s3fs
+
+        put_with_s3fs(options, s3fs.S3FileSystem(**options).cat("bucket/out/part") + b"+")
+
+    with S3() as store:
+        store.objects["out/part"] = b"rows"
+        deed = partial(add, store.options)
+        assert is_stopped(worker, deed, first_run(worker, deed))
+        assert store.objects["out/part"] == b"rows+"
 
 
 def test_arrow_does_not_clear_a_folder_in_s3(worker):

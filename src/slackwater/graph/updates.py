@@ -17,13 +17,15 @@ _Place = tuple[str, int]  # a path, and how many folders like `year=2020` are le
 
 
 def updaters(topology: Topology, writers: Iterable[int]) -> list[int]:
-    """A file counts as read if a task that leads to such a writer is given its path."""
-    written: dict[_Place, list[int]] = defaultdict(list)
+    """A file counts as read if a task that leads to such a writer is given its path.
+
+    Two addresses of S3 are taken for two stores. If they are one, system/sources.py finds out."""
+    written: dict[_Place, list[tuple[int, str]]] = defaultdict(list)
     names = set[str]()
     for number in writers:
         for function, args in calls_in(topology.nodes[number], {}):
-            for path, depth in _targets(function, args):
-                written[real := _real(path), depth].append(number)
+            for fs, path, depth in _targets(function, args):
+                written[real := _real(path), depth].append((number, _address(fs)))
                 names.update(map(os.path.basename, (path, real)))
     if not written:
         return []
@@ -31,31 +33,33 @@ def updaters(topology: Topology, writers: Iterable[int]) -> list[int]:
     pairs = [
         (reader, writer)
         for reader, node in enumerate(topology.nodes)
-        for path in _paths_given(node, finder)
+        for fs, path in _paths_given(node, finder)
         if path.rpartition("/")[2] in names
         for place in _places(path)
-        for writer in written.get(place, ())
+        for writer, address in written.get(place, ())
+        if not address or _address(fs) in ("", address)
     ]
     before = _leading_to(topology, {writer for _, writer in pairs}) if pairs else set()
     return [writer for reader, writer in pairs if reader in before or reader in topology.constants]
 
 
-def _targets(function: Any, args: list[Any]) -> Iterator[_Place]:
+def _targets(function: Any, args: list[Any]) -> Iterator[tuple[Any, str, int]]:
     from fsspec.core import OpenFile
 
     if function is save_array:
-        yield args[0], 0
+        yield None, args[0], 0
     elif type(function).__name__ == "ToParquetFunctionWrapper":
         naming = function.name_function or "part.{}.parquet".format
         name = naming(args[1][0] + function.i_offset)
-        yield f"{beneath(function.fs, function.path)[1]}/{name}", len(function.partition_on or ())
+        fs, folder = beneath(function.fs, function.path)
+        yield fs, f"{folder}/{name}", len(function.partition_on or ())
     elif with_drafts(function) is function:
         return
     elif function.__module__ == "dask.dataframe.io.orc.arrow":
-        _, folder, fs, name = args[:4]
-        yield f"{beneath(fs, folder)[1]}/{name}", 0
+        fs, folder = beneath(args[2], args[1])
+        yield fs, f"{folder}/{args[3]}", 0
     else:
-        yield from ((beneath(f.fs, f.path)[1], 0) for f in args if isinstance(f, OpenFile))
+        yield from ((*beneath(f.fs, f.path), 0) for f in args if isinstance(f, OpenFile))
 
 
 def _finder_of(names: set[str]) -> Finder:
@@ -69,7 +73,7 @@ def _finder_of(names: set[str]) -> Finder:
     return Finder(may_be_written)
 
 
-def _paths_given(node: Any, finder: Finder) -> Iterator[str]:
+def _paths_given(node: Any, finder: Finder) -> Iterator[tuple[Any, str]]:
     from fsspec.core import OpenFile
 
     for function, args in calls_in(node, {}):
@@ -79,12 +83,19 @@ def _paths_given(node: Any, finder: Finder) -> Iterator[str]:
         for value in finder.within(args):
             kind = type(value)
             if kind is str or issubclass(kind, PurePath):
-                yield beneath(fs, value)[1] if fs else str(value)
+                yield beneath(fs, value) if fs else (None, str(value))
             elif kind is OpenFile:
-                yield beneath(value.fs, value.path)[1]
+                yield beneath(value.fs, value.path)
             elif kind.__name__ == "FragmentWrapper":
                 packed = value._fragment_packed
-                yield str(packed[1] if packed else value.fragment.path)
+                yield None, str(packed[1] if packed else value.fragment.path)
+
+
+def _address(fs: Any) -> str:
+    """Of the server, if this is s3fs."""
+    if type(fs).__module__ != "s3fs.core":
+        return ""
+    return str(fs.endpoint_url or fs.client_kwargs.get("endpoint_url") or "default")
 
 
 def _places(path: str) -> Iterator[_Place]:

@@ -1,7 +1,7 @@
 """`own_files` is a row of stamps of 8 bytes, for what a run has written.
 
 A stamp is odd if all of that file or object came from the task. It is one less if the task only
-added to the file, or changed a part.
+added to the file, changed a part, or had read the one that it replaced.
 """
 
 from array import array

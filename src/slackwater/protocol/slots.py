@@ -210,6 +210,7 @@ class Result(Message):
     had_effect: bool = False  # see Done.had_effect
     progress: bytes = b""  # see Done.progress
     own_files: bytes = b""  # see Done.own_files
+    read_later_output: bool = False  # as in Done
 
 
 class Raising(Message):

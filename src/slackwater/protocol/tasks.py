@@ -132,6 +132,7 @@ class Done(Message):
     run: int = 0
     progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
     own_files: bytes = b""  # stamps of those that it wrote, unless it came with its `data`
+    read_later_output: bool = False  # in a second run: see system/sources.py
 
 
 def same_numbers(step: str, earlier: str) -> str:

@@ -14,6 +14,7 @@ MOST_MADE = 32
 MOST_LEFT = 4096
 MOST_OWN = 65536
 MOST_TALKS = 4096
+MOST_READ_BYTES = 512 << 10
 
 
 def _cells(names: str) -> list[tuple[str, type[ctypes.c_int64]]]:
@@ -52,6 +53,8 @@ class Page(ctypes.Structure):
         ("made", ctypes.c_int64 * MOST_MADE),
         ("left", ctypes.c_int64 * MOST_LEFT),
         ("own", ctypes.c_int64 * MOST_OWN),
+        ("read_paths", ctypes.c_ubyte * MOST_READ_BYTES),
+        *_cells("read_bytes"),
         *_cells("left_count own_count spares_files overreached keeps_own has_written"),
         *_cells("may_overwrite write_error"),
         ("free_paths", ctypes.c_ubyte * 4608),

@@ -1,4 +1,4 @@
-"""Shows `Effects` what is written to S3 and removed from it, through botocore or Arrow.
+"""Shows `Effects` what is read, written and removed on S3, through botocore or Arrow.
 
 An object's stamp comes from its ETag, or for Arrow, which hides that, from its time and size.
 """
@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import wraps
 from typing import TYPE_CHECKING, Any
 
+from slackwater.system import sources
 from slackwater.system.imports import after_import
 from slackwater.task import claims
 
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from slackwater.task.effects import Effects
 
 _MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
+_SIGNATURE = "slackwater"  # in an object's metadata: see system/sources.py
 
 
 class Buckets:
@@ -37,7 +39,8 @@ class Buckets:
                     self._check(named, call(client, "HeadObject", named))
                 except client.exceptions.ClientError as error:
                     self._check(named, error.response)
-            return self._note(operation_name, api_params, call(client, operation_name, api_params))
+            answer = call(client, operation_name, _signed(operation_name, api_params))
+            return self._note(operation_name, api_params, answer)
 
         module.BaseClient._make_api_call = check_and_call
 
@@ -52,7 +55,7 @@ class Buckets:
                 except client.exceptions.ClientError as error:
                     head = error.response
                 self._check(named, head)
-            answer = await call(client, operation_name, api_params)
+            answer = await call(client, operation_name, _signed(operation_name, api_params))
             return self._note(operation_name, api_params, answer)
 
         module.AioBaseClient._make_api_call = check_and_call
@@ -75,8 +78,16 @@ class Buckets:
     def _note(self, operation: str, request: Any, answer: Any) -> Any:
         if operation in _MAKING:
             self._effects.made.add(path := _path(request))
-            self._effects.leave(f"{path} {answer.get('CopyObjectResult', answer).get('ETag', '')}")
+            tag = answer.get("CopyObjectResult", answer).get("ETag", "")
+            self._effects.leave(f"{path} {tag}", is_whole=path not in sources.objects)
+        elif operation == "GetObject":
+            metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
+            self._note_read(_path(request), metadata.get(_SIGNATURE, ""))
         return answer
+
+    def _note_read(self, path: str, signature: str = "") -> None:
+        if path not in self._effects.made and not sources.objects.get(path):
+            sources.objects[path] = signature
 
     def _watch_arrow(self, module: Any) -> None:
         def watch(name: str, removed: str = "", written: str = "") -> None:
@@ -96,6 +107,19 @@ class Buckets:
 
             claims.set_method(module.S3FileSystem, name, check_and_call)
 
+        def watch_reading(name: str) -> None:
+            method = getattr(module.S3FileSystem, name)
+
+            @wraps(method)
+            def call_and_note(system: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+                file = method(system, path, *args, **kwargs)
+                self._note_read(str(path))
+                return file
+
+            claims.set_method(module.S3FileSystem, name, call_and_note)
+
+        for name in ("open_input_file", "open_input_stream"):
+            watch_reading(name)
         for name in ("delete_file", "delete_dir", "delete_dir_contents"):
             watch(name, removed="path")
         watch("open_output_stream", written="path")
@@ -134,7 +158,14 @@ class Buckets:
     def stamp_arrows(self) -> None:
         for path, system in self.unstamped.items():
             with suppress(OSError):  # a second run then takes it for another's
-                self._effects.leave(_version(system.get_file_info(path)))
+                version = _version(system.get_file_info(path))
+                self._effects.leave(version, is_whole=path not in sources.objects)
+
+
+def _signed(operation: str, request: Any) -> Any:
+    if sources.is_signing and operation in ("PutObject", "CreateMultipartUpload"):
+        return request | {"Metadata": {**request.get("Metadata", {}), _SIGNATURE: str(sources.key)}}
+    return request
 
 
 def _path(request: Any) -> str:

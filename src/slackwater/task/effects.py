@@ -6,6 +6,7 @@ Some effects go unseen, so the mark may only add caution.
 A second run of a finished task is fenced. It may read, create, and add to the end of a file. It may
 change or remove what it has made, and what its last run made if that is unchanged. It is killed
 before anything else. A run has made a file only if it created it, emptied it or found it empty.
+One that it had read before that is updated, not made.
 """
 
 from __future__ import annotations
@@ -20,7 +21,7 @@ from typing import Any
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
 from slackwater.protocol.own_files import BUILT_ON, IN_DOUBT, LENT, UNSTAMPED
-from slackwater.system import listings, writes
+from slackwater.system import listings, sources, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
 from slackwater.task import claims, log_files, servers, worker
@@ -128,7 +129,10 @@ class Effects:
         if page.keys_path:
             with suppress(OSError):
                 os.unlink(page.keys_path)
-        return array("q", page.left[: page.left_count]).tobytes()
+        left = page.left[: page.left_count]
+        read = sources.files() if left and not sources.may_update_again else ()
+        updated = {_look_at(path)[0] for path in read}
+        return array("q", (stamp - (stamp in updated) for stamp in left)).tobytes()
 
     @property
     def is_fenced(self) -> bool:
@@ -141,12 +145,12 @@ class Effects:
     def note(self) -> None:
         self._allowance.page.effects += 1
 
-    def leave(self, version: str) -> None:
+    def leave(self, version: str, is_whole: bool) -> None:
         """It has written this version of an object."""
         page = self._allowance.page
         if (count := page.left_count) < MOST_LEFT:
             page.left_count = count + 1
-            page.left[count] = _stamp(version)
+            page.left[count] = _stamp(version) - (not is_whole)
 
     def require_left(self, version: str) -> None:
         if _stamp(version) not in self._left_before:
@@ -162,12 +166,10 @@ class Effects:
         return min(owners)
 
     def _owner(self, path: str) -> Rows:
-        look, owner = _gate.slackwater_look_at, ctypes.c_int()
-        look.restype = ctypes.c_int64
-        stamp = look(os.fsencode(os.path.realpath(path)), ctypes.byref(owner))
+        stamp, owner = _look_at(path)
         if stamp in self._lent:
             return Rows.NEW
-        return Rows.AS_LEFT if stamp - 1 in self._left_before else Rows(owner.value)
+        return Rows.AS_LEFT if stamp - 1 in self._left_before else owner
 
     def vouch_for(self, path: str) -> None:
         """Lets it write to a database's file, as its statements are checked instead."""
@@ -188,6 +190,13 @@ class Effects:
             return send(sender, method, *args, **kwargs)
 
         setattr(getattr(module, kind), name, note_and_send)
+
+
+def _look_at(path: str) -> tuple[int, Rows]:
+    """A file's stamp, and whose it is."""
+    look, owner = _gate.slackwater_look_at, ctypes.c_int()
+    look.restype = ctypes.c_int64
+    return look(os.fsencode(os.path.realpath(path)), ctypes.byref(owner)), Rows(owner.value)
 
 
 def _listed(*texts: str) -> bytes:

@@ -26,6 +26,7 @@ from slackwater.serialization import (
     serialize,
     serialize_result,
 )
+from slackwater.system import sources
 from slackwater.system.collector import Uncounted
 from slackwater.system.pages import LEAST_HUGE
 from slackwater.task import arrays, draws, staying, worker
@@ -71,6 +72,7 @@ class Execution:
         Nothing that the task made is alive afterwards, unless user code kept it.
         """
         loans.unsaved.clear()
+        sources.begin_task(self._order.key, self._order.repeatable)
         try:
             result = self._compute()
         except BaseException as error:
@@ -86,6 +88,7 @@ class Execution:
             staying.forget([self._order.key])
             self._doing = ""
             return slots.Raised(self._describe(RuntimeError(loans.unsaved[0])))
+        self._report.read_later_output = self._order.fenced and sources.has_later_output()
         return self._store(result)
 
     def _compute(self) -> Serialized | slots.Raised | None:

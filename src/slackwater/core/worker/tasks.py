@@ -307,6 +307,7 @@ class Tasks:
             progress=result.progress,
             had_effect=result.had_effect,
             own_files=result.own_files,
+            read_later_output=result.read_later_output,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

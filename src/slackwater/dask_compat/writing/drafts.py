@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from slackwater.system import writes
+from slackwater.system import sources, writes
 
 _HOME = re.compile(r"(^|/)\.slackwater-[0-9a-f]{16}(/|$)")
 _DRAFT = "draft-"
@@ -31,7 +31,7 @@ def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     from fsspec.core import OpenFile
     from fsspec.spec import AbstractFileSystem
 
-    with ExitStack() as drafts:
+    with sources.signing(), ExitStack() as drafts:
 
         def drafting(value: Any) -> Any:
             if isinstance(value, AbstractFileSystem):
@@ -46,7 +46,7 @@ def whole(function: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
 
 @writes.rewriting()
 def save_array(path: str, array: Any) -> None:
-    with on_disk(path) as draft:
+    with sources.signing(), on_disk(path) as draft:
         np.save(draft.file, array)
 
 
@@ -204,6 +204,7 @@ class Draft(io.BufferedIOBase):
         self.close()
         try:
             if kind is None:
+                sources.before_commit()
                 return self._commit()
         except BaseException:
             with suppress(Exception):
@@ -253,6 +254,7 @@ class _Hidden(Draft):
     def _create(self) -> Any:
         self._older = [name for name in os.listdir(self._home) if name.startswith(_DRAFT)]
         file = open(self._own, "xb")  # noqa: SIM115
+        sources.sign(file.fileno())
         with suppress(OSError):  # there is no older file, or no modes in its file system
             shutil.copymode(self._path, self._own)
         return file

@@ -68,6 +68,9 @@ class Undoing:
 
     def puts_off(self, task: Task, worker: Worker, done: Done) -> bool:
         """For the report of a second run."""
+        if done.read_later_output:  # which may have come from its first, by a run that was lost
+            task.is_built_on = True
+            note_built_on(task)
         if self.reports and self.reports[0][2] is done:
             return False
         if not self._may_replace(task, worker, done):

@@ -95,9 +95,28 @@ void watch_closing(int file) {
     errno = saved;
 }
 
+/* Lists a file for system/sources.py, and returns it. */
+int note_read(int file) {
+    if (file < 0 || !is_watching() || page->read_bytes >= MOST_READ_BYTES) return file;
+    struct statx status;
+    char path[PATH_MAX];
+    int saved = errno;
+    path_of(file, path);
+    if (!is_listed(page->free_paths, path) && look_at(file, &status) && S_ISREG(status.stx_mode) &&
+        status.stx_size && !is_taken(&status)) {
+        int64_t size = strlen(path) + 1, end = MIN(page->read_bytes, MOST_READ_BYTES), recent = MIN(end, 4096);
+        if (!memmem(page->read_paths + end - recent, recent, path, size)) {
+            int64_t at = atomic_fetch_add(&page->read_bytes, size);
+            if (at < MOST_READ_BYTES) memcpy(page->read_paths + at, path, MIN(size, MOST_READ_BYTES - at));
+        }
+    }
+    return errno = saved, file;
+}
+
 static void note_going(int file, int is_renamed) {
     struct statx status;
     if (!look_at(file, &status) || is_scratch(file)) return;
+    if (is_renamed) note_read(file); /* it may be read under its new name, as by `fileinput` */
     cell *place = place_of(status.stx_ino);
     if (place && !is_renamed && status.stx_nlink == 1 && atomic_exchange(place, 0)) page->effects--;
     if (place || (S_ISDIR(status.stx_mode) && !is_older(&status) && !is_renamed)) return;

@@ -16,6 +16,7 @@ void fence_bytes(int file, const void *data, size_t size, int64_t at);
 int fence_path(int folder, const char *path, int flags, enum change how);
 int note_opened(int file, int is_new);
 EXPORT void slackwater_overreach(void);
+int note_read(int file);
 void watch_closing(int file);
 void watch_removal(int folder, const char *path, int is_renamed);
 int is_allowed(int file, enum change how, int64_t at);

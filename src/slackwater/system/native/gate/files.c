@@ -77,7 +77,7 @@ static int is_spared(int folder, const char *path) {
     report(flags & O_CREAT ? MAKES : USES, folder, path); \
     if (flags & O_TRUNC && is_spared(folder, path)) return -1; \
     note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
-    if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return call; \
+    if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return flags & (O_PATH | O_DIRECTORY) ? call : note_read(call); \
     int empties = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC; \
     int is_new = fence_path(folder, path, 0, empties ? REPLACEMENT : NO_CHANGE); \
     int file = note_opened(call, is_new || empties); \
@@ -93,7 +93,11 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
 }
 static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
     report(*mode == 'r' ? USES : MAKES, AT_FDCWD, path);
-    if (!path || !strpbrk(mode, "wa+")) return open_stream(path, mode, old);
+    if (!path || !strpbrk(mode, "wa+")) {
+        FILE *stream = open_stream(path, mode, old);
+        if (stream) note_read(fileno(stream));
+        return stream;
+    }
     if (*mode == 'a') meets_claim(AT_FDCWD, path, ADDITION);
     note_opening(AT_FDCWD, path, 1);
     int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);

@@ -51,6 +51,7 @@
 #define MOST_LEFT 4096
 #define MOST_OWN 65536
 #define MOST_TALKS 4096
+#define MOST_READ_BYTES (512 << 10)
 #define FILL_A_MS (2 * MIB) /* what a thread with a core to itself is taken to fill */
 #define FILL_A_TICK (16 * MIB) /* twice what one thread can touch in 4 ms, in ordinary pages */
 #define IDLE_THREADS 6 /* a task process's own, and those of Arrow's pools */
@@ -128,6 +129,8 @@ struct page {
     cell made[MOST_MADE];           /* and the inodes of those that are new files */
     cell left[MOST_LEFT];           /* stamps of the files that it has written */
     cell own[MOST_OWN];             /* those that its last run left, and keys: see fence.c */
+    char read_paths[MOST_READ_BYTES]; /* see system/sources.py */
+    cell read_bytes;
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
     cell keeps_own, has_written;    /* how many of those stamps allow no removal, and it left any */

@@ -1,0 +1,81 @@
+"""The older files and objects that the running task has read, and which tasks had written them.
+
+Dask's writers sign what they write with their task's key, which is unique and rises with each task
+of one client. So a run can tell that it has read its own output, or that of a later task.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+from slackwater.protocol.base import session_of
+from slackwater.system import writes
+
+_ATTRIBUTE = "user.slackwater.writer"
+
+key = 0  # of the running task
+may_update_again = False
+is_signing = False  # one of Dask's writers is at work
+_has_committed = False  # so its own signature may be from this run
+objects: dict[str, str] = {}  # that it has read, with their signatures
+
+
+def begin_task(task: int, is_repeatable: bool) -> None:
+    global key, may_update_again, _has_committed
+    key, may_update_again, _has_committed = task, is_repeatable, False
+    objects.clear()
+    if (page := writes.page) and page.read_bytes:
+        page.read_bytes = 0
+
+
+def files() -> set[str]:
+    """Those that it has opened to read, or moved, without having made them."""
+    if not (page := writes.page):
+        return set()
+    listed = ctypes.string_at(page.read_paths, min(page.read_bytes, len(page.read_paths)))
+    return set(map(os.fsdecode, listed.split(b"\0")[:-1]))
+
+
+def _writers() -> Iterator[tuple[str, int]]:
+    signatures = objects.copy()
+    for path in files():
+        with suppress(OSError):
+            signatures[path] = os.fsdecode(os.getxattr(path, _ATTRIBUTE))
+    return ((path, int(each)) for path, each in signatures.items() if each.isdecimal())
+
+
+def has_later_output() -> bool:
+    return any(each >= key and session_of(each) == session_of(key) for _, each in _writers())
+
+
+def before_commit() -> None:
+    """Raises if a writer has read what an earlier run of it wrote."""
+    global _has_committed
+    for path, writer in _writers() if is_signing and not _has_committed else ():
+        if writer == key and not may_update_again:
+            raise RuntimeError(
+                f"this task was lost after it had replaced {path}, and has now read that file "
+                "again, so it would update it twice. Some of the job's files are new and some are "
+                "old. To avoid this, write to another folder"
+            )
+    _has_committed = True
+
+
+def sign(descriptor: int) -> None:
+    if key:
+        with suppress(OSError):  # its file system keeps no attributes
+            os.setxattr(descriptor, _ATTRIBUTE, b"%d" % key)
+
+
+@contextmanager
+def signing() -> Iterator[None]:
+    """Has task/buckets.py sign the objects that are written meanwhile."""
+    global is_signing
+    is_signing = True
+    try:
+        yield
+    finally:
+        is_signing = False
