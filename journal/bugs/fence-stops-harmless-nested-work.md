@@ -1,6 +1,6 @@
 # The fence stops nested work that harms nothing
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to restores and second runs' children
 - **Showed as:** A finished task that uses its client loses its large result. Its second run fails
@@ -15,7 +15,13 @@ Status: open
 - **Cause:** Files belong to one task, and names to one run. So a parent and its children are
   strangers, to each other and to their forerunners. A writer with notes is refused whatever its
   target.
-- **Next step:** Have children report their stamps to their parent's record, and lend them the
-  parent's. Record which task last set each name. Let a writer with notes go on if its target is
-  new. Undoing the fence would bring back a silent loss.
-- **Test:** the first expected failure in `tests/cluster/test_fenced_families.py`
+- **Fix:** The owner is a family: a task with all that it has submitted, over all its runs
+  (`core/scheduler/again/families.py`). Children's stamps are journalled with each ancestor, and lent
+  to its second run and that run's children. Those also tell each other what they make. Names record
+  the families that set them. A writer with notes goes on if its target is new, or is a file of the
+  family's that it replaces. A finished child's own second run gets nothing from its siblings.
+- **Cost:** A new fact in the state folder, of up to 32 KiB for a parent. A parent whose children
+  wrote files now counts as having side effects. A family may not replace a file or a name whose
+  older value it has read, as that would repeat an update.
+  [Three harmless cases](fence-stops-some-rewrites-by-children.md) are still stopped.
+- **Test:** `tests/cluster/test_fenced_families.py`

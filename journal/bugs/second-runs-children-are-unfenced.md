@@ -10,8 +10,7 @@ Status: fixed
 - **Fix:** A fenced run's client marks its tasks `Options.fenced`, which is journalled with them.
   The run is stopped before it submits a `once` task or a writer with notes, or changes a name that
   it did not make.
-- **Cost:** One field in the protocol and the state folder. Children own nothing of their
-  forerunners', so one that rewrites its file in place fails with `DataLost`, as does a second run
-  that reports progress in a variable. `retry` of a restored parent does not lift a fence that
+- **Cost:** One field in the protocol and the state folder. At first it also [stopped harmless
+  work](fence-stops-harmless-nested-work.md). `retry` of a restored parent does not lift a fence that
   stopped its child: the job must be submitted again.
 - **Test:** `tests/cluster/test_fenced_children.py`

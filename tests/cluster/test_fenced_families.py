@@ -1,86 +1,282 @@
-"""Where the fence around a second run and its tasks stops too much, or too little."""
+"""A second run and its tasks may change what only they have used, and nothing else.
 
+Each case is a generator. It yields the step of a parent task, then acts between that task's runs,
+and after a second `yield` checks what is left. All cases share one cluster and one lost worker.
+"""
+
+import shutil
+import sqlite3
 import subprocess
 import sys
-from contextlib import suppress
+import time
+from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
+import dask.array as da
 import dask.dataframe as dd
 import pandas as pd
 import pytest
 
-from slackwater import DataLost, Event, Queue, Variable, worker_client
+from slackwater import Client, DataLost, Event, Queue, Variable, get_client, worker_client
 from tests.cluster.fleet import TOKEN
 
 LARGE = 1_000_000
 
 
-def run_once(client, step):
-    def parent():
+def failures_of_second_runs(fleet, cases):
+    def parent(step):
         with worker_client() as own:
             step(own)
         return bytes(LARGE)
 
-    large = client.submit(parent)
-    if error := large.exception(60):
-        pytest.fail(f"the first run failed: {error!r}")
-    return large
-
-
-@pytest.mark.xfail(strict=True, raises=DataLost, reason="fence-stops-harmless-nested-work")
-@pytest.mark.parametrize("how", ["rewrite", "scratch", "handover", "new csv", "progress"])
-def test_a_second_run_may_change_what_only_its_family_has_written(fleet, how):
-    client, folder = fleet.start(1), fleet.folder
-
-    def step(own):
-        if how == "rewrite":
-            own.submit((folder / "out").write_text, "same").result()
-        elif how == "scratch":
-            with TemporaryDirectory(dir=folder) as scratch:
-                own.submit(Path(scratch, "part").write_text, "part").result()
-        elif how == "handover":
-            (path := Path(mkdtemp(dir=folder), "input")).write_text("input")
-            own.submit(path.unlink).result()
-        elif how == "new csv":
-            frame = dd.from_pandas(pd.DataFrame({"n": [1, 2]}), 2)
-            frame.to_csv(f"{mkdtemp(dir=folder)}/all.csv", single_file=True)
-        else:
-            for percent in (50, 100):
-                Variable("progress").set(percent)
-
-    large = run_once(client, step)
+    client, futures, going = fleet.start(1, cap="2GiB", slots=2), {}, []
+    for case in cases:
+        (folder := fleet.folder / case.__name__).mkdir()
+        going.append(case(client, folder / "out"))
+        futures[case.__name__] = future = client.submit(parent, next(going[-1]), pure=False)
+        assert future.exception(120) is None, case
+    for each in going:
+        next(each, None)
     fleet.restart("w0")
-    assert len(large.result(60)) == LARGE
+    errors = {name: client.submit(len, each).exception(120) for name, each in futures.items()}
+    for each in going:
+        next(each, None)
+    return {name: type(error) for name, error in errors.items() if error}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fence-misses-queues-and-programs")
-@pytest.mark.parametrize("how", ["put", "get", "clear", "program"])
-def test_a_second_run_disturbs_nothing_that_came_later(fleet, how):
-    client, path = fleet.start(1), fleet.folder / "out"
+def frame():
+    return dd.from_pandas(pd.DataFrame({"n": [1, 2]}), 2)
+
+
+def by_a_program(address, statement):
     program = (
         "import pathlib, slackwater\n"
-        f"with slackwater.Client({fleet.address!r}, token={TOKEN!r}) as client:\n"
-        f"    client.submit(pathlib.Path({str(path)!r}).write_text, 'first').result()"
+        f"with slackwater.Client({address!r}, token={TOKEN!r}) as client:\n    {statement}"
     )
+    return lambda _: subprocess.run([sys.executable, "-c", program], check=True)
 
-    def step(_):
-        if how == "put":
-            Queue("work").put("first")
-        elif how == "get":
-            Queue("work").get()
-        elif how == "clear":
-            Event("ready").clear()
-        else:
-            subprocess.run([sys.executable, "-c", program], check=True)
 
-    (work := Queue("work", client)).put("first")
-    large = run_once(client, step)
-    work.put("later")
-    (ready := Event("ready", client)).set()
-    path.write_text("later")
-    waiting = work.qsize()
+def test_a_second_run_may_change_the_files_that_only_its_family_has_written(fleet):
+    table = frame()
+
+    def rewrite(_, out):
+        yield lambda own: own.submit(out.write_text, "same").result()
+
+    def grandchild(_, out):
+        def child():
+            get_client().submit(out.write_text, "inner").result()
+
+        yield lambda own: (own.submit(child).result(), out.write_text("outer"))
+
+    def scratch(_, out):
+        def step(own):
+            with TemporaryDirectory(dir=out.parent) as folder:
+                own.submit(Path(folder, "part").write_text, "part").result()
+
+        yield step
+
+    def handover(_, out):
+        yield lambda own: (out.write_text("input"), own.submit(out.unlink).result())
+
+    def siblings(_, out):
+        yield lambda own: own.submit(
+            lambda _: out.unlink(), own.submit(out.write_text, "x")
+        ).result()
+
+    def csv(_, out):
+        yield lambda _: table.assign(at=time.time()).to_csv(str(out), single_file=True)
+
+    def parquet(_, out):
+        yield lambda _: (shutil.rmtree(out, ignore_errors=True), table.to_parquet(out))
+
+    def zarr(_, out):
+        yield lambda _: da.ones(4, chunks=2).to_zarr(out, mode="w")
+
+    def new_table(_, out):
+        yield lambda _: table.to_sql("t", f"sqlite:///{mkdtemp(dir=out.parent)}/db")
+
+    def filled_database(_, out):
+        def execute(path, statement):
+            with closing(sqlite3.connect(path)) as connection, connection:
+                connection.execute(statement)
+
+        def step(own):
+            with TemporaryDirectory(dir=out.parent) as folder:
+                execute(f"{folder}/db", "CREATE TABLE t (n)")
+                own.submit(execute, f"{folder}/db", "INSERT INTO t VALUES (1)").result()
+
+        yield step
+
+    def own_client(_, out):
+        def step(_, address=fleet.address):
+            with Client(address, token=TOKEN, set_as_default=False) as own:
+                own.submit(out.write_text, "same").result()
+
+        yield step
+
+    cases = [rewrite, grandchild, scratch, handover, siblings, csv, parquet, zarr, new_table]
+    assert failures_of_second_runs(fleet, [*cases, filled_database, own_client]) == {}
+
+
+def test_a_second_run_may_use_the_names_that_only_its_family_has_changed(fleet):
+    def progress(client, _):
+        yield lambda own: (Variable("at").set(50), own.submit(Variable("at").set, 100).result())
+        assert Variable("at", client).get() == 100
+
+    def shared_future(*_):
+        def step(own):
+            Variable("data").set(future := own.submit(abs, -1))
+            own.publish_dataset(data=future, override=True)
+            assert own.submit(lambda: Variable("data").get().result()).result() == 1
+
+        yield step
+
+    def private_queue(*_):
+        yield lambda own: (own.submit(Queue("own").put, 1).result(), Queue("own").get())
+
+    def private_event(*_):
+        yield lambda own: (Event("go").clear(), own.submit(Event("go").set).result())
+
+    def waiting_item(client, _):
+        yield lambda _: Queue("waiting").put("first")
+        yield
+        assert Queue("waiting", client).get(batch=True) == ["first"]
+
+    def taken_item(client, _):
+        yield lambda own: own.submit(Queue("taken").put, "first").result()
+        yield Queue("taken", client).get()
+        assert not Queue("taken", client).qsize()
+
+    cases = [progress, shared_future, private_queue, private_event, waiting_item, taken_item]
+    assert failures_of_second_runs(fleet, cases) == {}
+
+
+def test_a_second_run_disturbs_nothing_that_came_later(fleet):
+    table = frame()
+
+    def put(client, _):
+        yield lambda _: Queue("times").put(time.time())
+        yield Queue("times", client).get()
+        assert not Queue("times", client).qsize()
+
+    def get(client, _):
+        (work := Queue("work", client)).put("first")
+        yield lambda own: own.submit(Queue("work").get).result()
+        yield work.put("later")
+        assert work.get(batch=True) == ["later"]
+
+    def clear(client, _):
+        yield lambda _: (Event("ready").clear(), Event("ready").set())
+        yield Event("ready", client).set()
+        assert Event("ready", client).is_set()
+
+    def signal(client, _):
+        yield lambda _: Event("done").set()
+        yield Event("done", client).clear()
+        assert not Event("done", client).is_set()
+
+    def counter(client, _):
+        (count := Variable("count", client)).set(0)
+        yield lambda own: own.submit(count.set, count.get() + 1).result()
+        yield
+        assert count.get() == 1
+
+    def status(client, _):
+        yield lambda _: [Variable("status").set(each) for each in ("busy", "done")]
+        yield Variable("status", client).set("busy")
+        assert Variable("status", client).get() == "busy"
+
+    def csv(_, out):
+        yield lambda _: table.to_csv(str(out), single_file=True)
+        yield out.write_text("later")
+        assert out.read_text() == "later"
+
+    def update(_, out):
+        def step(own):
+            text = out.read_text()
+            out.unlink()
+            own.submit(out.write_text, text + "x").result()
+
+        out.write_text("x")
+        yield step
+        yield
+        assert out.read_text() == "xx"
+
+    def siblings_update(_, out):
+        def add(text):
+            out.write_text(text + "x")
+
+        out.write_text("x")
+        yield lambda own: own.submit(add, own.submit(out.read_text)).result()
+        yield
+        assert out.read_text() == "xx"
+
+    def parents_update(_, out):
+        out.write_text("x")
+        yield lambda own: out.write_text(own.submit(out.read_text).result() + "x")
+        yield
+        assert out.read_text() == "xx"
+
+    def childs_update(_, out):
+        out.write_text("x")
+        yield lambda own: own.submit(out.write_text, out.read_text() + "x").result()
+        yield
+        assert out.read_text() == "xx"
+
+    def more_csv(_, out):
+        yield lambda _: table.to_csv(str(out), single_file=True, mode="a")
+        yield
+        assert len(pd.read_csv(out)) == 2
+
+    def more_rows(_, out):
+        yield lambda _: table.to_sql("t", f"sqlite:///{out}", if_exists="append")
+        yield
+        with closing(sqlite3.connect(out)) as connection:
+            assert len(connection.execute("SELECT * FROM t").fetchall()) == 2
+
+    def programs_name(client, _):
+        yield by_a_program(fleet.address, "slackwater.Variable('out').set('first')")
+        yield Variable("out", client).set("later")
+        assert Variable("out", client).get() == "later"
+
+    def programs_task(_, out):
+        write = f"pathlib.Path({str(out)!r}).write_text"
+        yield by_a_program(fleet.address, f"client.submit({write}, 'first').result()")
+        yield out.write_text("later")
+        assert out.read_text() == "later"
+
+    cases = [put, get, clear, signal, counter, status, csv, more_csv, more_rows, programs_name]
+    cases += [update, siblings_update, parents_update, childs_update]
+    stopped = {case.__name__: DataLost for case in cases}
+    failures = failures_of_second_runs(fleet, [*cases, programs_task])
+    assert failures == {**stopped, "programs_task": subprocess.CalledProcessError}
+
+
+def test_a_childs_own_second_run_does_not_undo_its_sibling(fleet):
+    client, out = fleet.start(1), fleet.folder / "out"
+
+    def parent():
+        with worker_client() as own:
+            first = own.submit(lambda: (out.write_text("first"), bytes(LARGE)))
+            own.submit(lambda _: out.write_text("later"), first).result()
+            own.publish_dataset(first=first)
+        return bytes(LARGE)
+
+    assert (held := client.submit(parent)).exception(60) is None
     fleet.restart("w0")
-    with suppress(DataLost):
-        large.result(60)
-    assert (work.qsize(), ready.is_set(), path.read_text()) == (waiting, True, "later")
+    assert isinstance(client.submit(len, client.get_dataset("first")).exception(60), DataLost)
+    assert out.read_text() == "later", held
+
+
+@pytest.mark.xfail(strict=True, raises=DataLost, reason="fence-stops-some-rewrites-by-children")
+def test_a_second_run_may_rewrite_a_file_that_its_child_added_to(fleet):
+    def add(path):
+        with path.open("a") as file:
+            file.write("row")
+
+    def table(_, out):
+        yield lambda own: (out.write_text("header"), own.submit(add, out).result())
+
+    for error in failures_of_second_runs(fleet, [table]).values():
+        raise error("it was stopped")

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Hashable
-from functools import partial
 from typing import Any
 
 from slackwater.client.arguments import Timeout, seconds
@@ -17,7 +16,6 @@ from slackwater.client.receipts import HolderSilent, _is_asynchronous, _Shared, 
 from slackwater.client.results import Deadline
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.coordination import Item
-from slackwater.system import writes
 
 __all__ = ["Event", "HolderSilent", "Lock", "MultiLock", "Queue", "Semaphore", "Variable"]
 
@@ -28,7 +26,7 @@ Lock.__module__ = MultiLock.__module__ = Semaphore.__module__ = __name__
 class Event(_Shared):
     """A flag that can be waited for."""
 
-    _kind = "event"
+    _kind, _is_fenced = "event", True
 
     def __init__(self, name: Hashable = None, client: Any = None) -> None:
         super().__init__(name, client)
@@ -50,14 +48,13 @@ class Event(_Shared):
 class Variable(_Shared):
     """Keeps a small value, or a future, until it is deleted."""
 
-    _kind = "variable"
+    _kind, _is_fenced = "variable", True
 
     def __init__(self, name: Hashable = None, client: Any = None) -> None:
         super().__init__(name, client)
 
     def set(self, value: Any, timeout: Timeout = None) -> None:
         data, leases = describe(value, self.client)
-        writes.changing_name((Variable, self._label), partial(self._described, timeout), data)
         step = steps.Set(self._label, Item(data, list(leases)), owned=True)
         if not self._do(step, timeout).done:
             raise TimeoutError(f"the {self._label} could not be set within {timeout}")
@@ -70,18 +67,13 @@ class Variable(_Shared):
         return result.values[0]
 
     def delete(self) -> None:
-        writes.changing_name((Variable, self._label), self._described, None)
         self._do(steps.Clear(self._label))
-
-    def _described(self, timeout: Timeout = None) -> bytes | None:
-        values = self._do(steps.Read(self._label), timeout, waits=False).values
-        return describe(values[0], self.client)[0] if values else None
 
 
 class Queue(_Shared):
     """Hands each small value or future that is put to one getter, in order."""
 
-    _kind = "queue"
+    _kind, _is_fenced = "queue", True
 
     def __init__(self, name: Hashable = None, client: Any = None, maxsize: int = 0) -> None:
         super().__init__(name, client)

@@ -20,8 +20,9 @@ from slackwater.client.provenance import check_made_with, made_with
 from slackwater.dask_compat.private import SingletonExpr
 from slackwater.protocol.clients import Publish, Unpublish, name_taken
 from slackwater.protocol.environments import LIBRARIES
+from slackwater.protocol.families import FENCED_OFF
 from slackwater.serialization import bytecode, class_data, classes
-from slackwater.system import writes
+from slackwater.system import family, writes
 
 _NO_DEFAULT: Any = object()
 
@@ -48,10 +49,13 @@ class Sharing(Connection):
                 raise KeyError(name_taken(label))
         for label, value in kwargs.items():
             description, leases = describe(value, self)
-            self._changing(label, description)
+            change = Publish(
+                UNNUMBERED, label, list(leases), description, override, family.author()
+            )
             try:
-                session.commit(Publish(UNNUMBERED, label, list(leases), description, override))
+                session.commit(change)
             except ClusterError as error:
+                stop_if_fenced_off(error)
                 if str(error) == name_taken(label):  # another client took it just first
                     raise KeyError(str(error)) from None
                 raise
@@ -84,8 +88,9 @@ class Sharing(Connection):
         return value
 
     def _look_up(self, name: str, allow_older: bool) -> bytes | None:
+        question = {"name": name, "allow_older": allow_older, "by": family.author()}
         try:
-            return bytes(self.session.ask("dataset", {"name": name, "allow_older": allow_older})[1])
+            return bytes(self.session.ask("dataset", question)[1])
         except ClusterError as error:
             if str(error) == f"no dataset is named {name!r}":
                 return None
@@ -98,11 +103,11 @@ class Sharing(Connection):
         """Removes names. Clients that have already got the data keep it."""
         refuse("unpublish_dataset", unsupported)
         for label in name if isinstance(name, list) else [name]:
-            self._changing(str(label), None)
-            self.session.commit(Unpublish(UNNUMBERED, str(label)))
-
-    def _changing(self, name: str, description: bytes | None) -> None:
-        writes.changing_name((Publish, name), lambda: self._look_up(name, False), description)
+            try:
+                self.session.commit(Unpublish(UNNUMBERED, str(label), family.author()))
+            except ClusterError as error:
+                stop_if_fenced_off(error)
+                raise
 
     @property
     def datasets(self) -> Datasets:
@@ -134,6 +139,11 @@ class Datasets(MutableMapping[str, Any]):
 
     def __len__(self) -> int:
         return len(self._client.list_datasets())
+
+
+def stop_if_fenced_off(error: BaseException) -> None:
+    if isinstance(error, ClusterError) and str(error) == FENCED_OFF and writes.is_fenced():
+        writes.overreach()
 
 
 def describe(value: Any, client: Connection) -> tuple[bytes, dict[int, Lease]]:

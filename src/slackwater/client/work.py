@@ -34,9 +34,10 @@ from slackwater.graph import Batch, Compiled, compile_calls, compile_graph, comp
 from slackwater.graph.batch import REDUCE_HANDLE, notice
 from slackwater.graph.marks import with_mark
 from slackwater.protocol.base import Failure
-from slackwater.protocol.clients import Contain, Options, Submit
+from slackwater.protocol.clients import Contain, Options, ShareFiles, Submit
+from slackwater.protocol.families import Author
 from slackwater.serialization import Serialized
-from slackwater.system import writes
+from slackwater.system import family, writes
 from slackwater.task.worker import seceded
 
 Call = tuple[Hashable, tuple[Any, ...], dict[str, Any]]  # key, args, kwargs
@@ -123,8 +124,11 @@ class Job:
         self._owners += batch.owners
         for task in batch.tasks if session.logs else ():
             task.options = replace(task.options or Options(), logs=session.logs)
-        for task in batch.tasks if writes.is_fenced() else ():
-            task.options = _fenced(task.options or Options())
+        if by := family.author():
+            for task in batch.tasks:
+                task.options = _as_child(task.options or Options(), by)
+            if by.is_fenced and (news := family.news()):
+                session.send(ShareFiles(UNNUMBERED, by.task, news))
         submit = Submit(
             UNNUMBERED,
             self._number,
@@ -357,13 +361,15 @@ def _at_depth(client: Connection, options: Options | None) -> Options | None:
     return replace(options or Options(), depth=client.depth, parent=client.parent)
 
 
-def _fenced(options: Options) -> Options:
-    """For a task that a fenced run submits, as its last run may have."""
+def _as_child(options: Options, by: Author) -> Options:
+    """What a fenced run submits is fenced too, as its last run may have submitted the same."""
     if options.sets_up or options.incidental:
         return options
-    if options.once or options.opens:
+    if options.parent != by.task:
+        options = replace(options, submitter=by.task)
+    if by.is_fenced and options.once:
         writes.overreach()
-    return replace(options, fenced=True)
+    return replace(options, fenced=True) if by.is_fenced else options
 
 
 def _survey(client: Connection) -> tuple[int, int]:

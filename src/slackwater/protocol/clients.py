@@ -19,6 +19,7 @@ from slackwater.protocol.base import (
     Rejected,
 )
 from slackwater.protocol.coordination import Coordinate, HeldLease, Process
+from slackwater.protocol.families import Author, Bequest, Heritage
 from slackwater.protocol.parts import Part
 
 Key = Annotated[int, Meta(ge=0, le=(1 << 63) - 1)]
@@ -72,6 +73,7 @@ class Options(Record):
     writes: bool = False  # has an effect: not repeated once finished, but may start again before
     opens: bool = False  # the notes by which a write adds each row once, and clears at its end
     fenced: bool = False  # a fenced run submitted it, so an earlier one may have done so too
+    submitter: Key = 0  # as `parent`, if that task or its program used a client of its own
 
 
 class Literal(Record):
@@ -176,10 +178,19 @@ class Publish(Change):
     keys: list[int]
     description: bytes  # opened only by clients
     override: bool = True  # or else it is refused if the name is taken
+    by: Author | None = None
 
 
 class Unpublish(Change):
     name: str
+    by: Author | None = None
+
+
+class ShareFiles(Change):
+    """Comes before a fenced run's Submit, so that its children may change what it has made."""
+
+    task: Key
+    news: Heritage
 
 
 class UploadFile(Change):
@@ -341,10 +352,10 @@ _Tasks = (
     Submit | Want | Release | Cancel | Detach | Retry | Reset | Collect | Delivered | SeenFinished
 )
 _Names = Publish | Unpublish | UploadFile | Coordinate | Settle
-FromClient = (ClientHello | _Tasks | _Names | Contain) | (
+FromClient = (ClientHello | _Tasks | _Names | Contain | ShareFiles) | (
     Ask | Goodbye | Ping | Confirmed | Unreadable | Part | CloseJob | Unseen
 )
-ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed) | (
+ToClient = (ClientWelcome | Rejected | Ack | Finished | Failed | JobFailed | Bequest) | (
     Collected | Answer | Output | Ping | Refused | Stalled | Part | Retried | CloseJob | Lost
 )
 

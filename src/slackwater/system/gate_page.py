@@ -56,7 +56,7 @@ class Page(ctypes.Structure):
         ("read_paths", ctypes.c_ubyte * MOST_READ_BYTES),
         *_cells("read_bytes"),
         *_cells("left_count own_count spares_files overreached keeps_own has_written"),
-        *_cells("may_overwrite write_error"),
+        *_cells("may_overwrite write_error task lapsing lapsing_end"),
         ("free_paths", ctypes.c_ubyte * 4608),
         ("cache_paths", ctypes.c_ubyte * 4608),
         ("log_suffixes", ctypes.c_ubyte * 32),

@@ -6,17 +6,31 @@ import ctypes
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
+from functools import cache
 
 from slackwater.system.gate_page import MOST_OWN, Page
 
 page: Page | None = None  # in a task process
 parts: list[int] = []  # stamps of the files that a fenced task's last run changed only in part
-made = set[object]()  # the run's own objects, tables and names
+made = set[object]()  # the run's own objects and tables
 is_in_doubt = False  # see protocol.own_files.IN_DOUBT
 
 
+@cache
+def _programs_page() -> Page | None:
+    """The gate is loaded only in what a task has started."""
+    if (find := getattr(ctypes.PyDLL(None), "slackwater_page", None)) is None:
+        return None
+    find.restype = ctypes.c_void_p
+    return Page.from_address(address) if (address := find()) else None
+
+
+def tasks_page() -> Page | None:
+    return page or _programs_page()
+
+
 def is_fenced() -> bool:
-    return page is not None and bool(page.spares_files)
+    return (found := tasks_page()) is not None and bool(found.spares_files)
 
 
 def overreach() -> None:
@@ -24,14 +38,17 @@ def overreach() -> None:
     ctypes.PyDLL(None).slackwater_overreach()
 
 
-def changing_name(name: object, look_up: Callable[[], bytes | None], new: bytes | None) -> None:
-    """A fenced run may change only a variable or a dataset that it made. None is no value."""
-    if not is_fenced() or name in made:
-        return
-    if (old := look_up()) is None:
-        made.add(name)
-    elif old != new:
+def opening_notes(is_harmless: Callable[[], bool]) -> None:
+    """New notes know nothing of an earlier run's write, yet their writer's steps are `unfenced`."""
+    if is_in_doubt and is_fenced() and not is_harmless():
         overreach()
+
+
+def owns(path: str) -> bool:
+    """Whether a fenced run may replace this file."""
+    owner = ctypes.c_int()
+    ctypes.PyDLL(None).slackwater_look_at(os.fsencode(os.path.realpath(path)), ctypes.byref(owner))
+    return bool(owner.value)
 
 
 @contextmanager

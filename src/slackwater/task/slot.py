@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from slackwater import program
 from slackwater.config.limits import KIB, MAX_FILE_BYTES
 from slackwater.protocol.base import Cause, Failure, session_of
+from slackwater.protocol.families import Heritage, attach, detach
 from slackwater.protocol.libraries import Import
 from slackwater.protocol.observing import LONG_SECONDS, timed
 from slackwater.protocol.slots import (
@@ -32,6 +33,7 @@ from slackwater.protocol.slots import (
 )
 from slackwater.serialization import pack_exception
 from slackwater.serialization.exceptions import shorten_exception
+from slackwater.system import family
 from slackwater.system.kinship import has_many_zombies
 from slackwater.system.linux import trim_heap
 from slackwater.task import finalisers, forking, staying, worker
@@ -219,7 +221,9 @@ class Slot:
         task.has_elders, staying.is_touched = order.has_elders, False
         finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
-        self._effects.begin_task(order.fenced, order.own_files)
+        heritage, own_files = detach(order.own_files)
+        self._effects.begin_task(order.fenced, own_files)
+        family.begin_task(allowance.page, order.key, heritage, worker.folder.path)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():
             obstacle = f"a task can't run on the worker {worker.get_worker().name}, as {obstacle}"
@@ -230,6 +234,7 @@ class Slot:
         else:
             outcome = Execution(order, link, allowance, self._kept).run()
         had_effect = self._effects.end_task()
+        allowance.page.task = 0
         if left_traces := allowance.left_traces():
             cancel_timers()
         drop_tasks_handlers()
@@ -265,7 +270,9 @@ class Slot:
         outcome.tainted |= tainted
         if isinstance(outcome, Result):
             outcome.had_effect = had_effect
-            if had_effect and (outcome.data is None or order.repeatable):
+            if family.is_child and ((news := family.news()) or had_effect):
+                outcome.own_files = attach(news or Heritage(), self._effects.own_files())
+            elif had_effect and (outcome.data is None or order.repeatable):
                 outcome.own_files = self._effects.own_files()
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:

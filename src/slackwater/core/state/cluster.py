@@ -9,6 +9,7 @@ from itertools import islice
 
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.state.attempts import ON_STOP
+from slackwater.core.state.family import Family
 from slackwater.core.state.history import History
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.native import laid_out, native
@@ -64,6 +65,7 @@ class Cluster:
         self.finishing_runs: dict[int, int] = {}  # see Fact.RUN
         self.erred_runs: dict[int, int] = {}  # see Fact.ERRED
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
+        self.families: dict[int, Family] = {}  # see Fact.FAMILY
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.checkpointed: dict[Result, str] = {}  # and why. They linger, for write 0 if no other
         self.workers: dict[str, Worker] = {}  # by name
@@ -116,7 +118,7 @@ class Cluster:
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
             *(self.progress, self.finishing_runs, self.erred_runs, self.begun),
-            *(self.requested_copies, self.guest_copies),
+            *(self.families, self.requested_copies, self.guest_copies),
         )
 
     @property

@@ -7,6 +7,7 @@ from enum import IntEnum
 from functools import partial
 
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.family import Family
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch, Job, Meaning, Result, Task
 from slackwater.core.state.stored import Shelf, decode
@@ -44,6 +45,7 @@ class Fact(IntEnum):
     RUN = 26  # the number of the one that finished it, if an earlier scheduler had its task too
     OWN_FILES = 27  # what a second run may change: see Done.own_files
     ERRED = 28  # the number of its latest run whose error has been counted
+    FAMILY = 29  # more of what its family has done: see `family.Deed`
 
 
 class Remaking(IntEnum):
@@ -98,6 +100,9 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
             _apply_kept(result, value)
         elif fact == Fact.PROGRESS:
             cluster.progress[task.key] = value
+            _charge(task.batch, len(value))
+        elif fact == Fact.FAMILY:
+            cluster.families.setdefault(task.key, Family()).add(value)
             _charge(task.batch, len(value))
         elif fact == Fact.OWN_FILES:
             task.own_files = value

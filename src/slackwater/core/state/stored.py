@@ -96,6 +96,13 @@ class StoredWants(Struct, array_like=True):
     keys: set[int]
 
 
+class Signature(Struct, array_like=True):
+    """Of a value that a task gave to a name: see `scheduler.naming.authorship`."""
+
+    lineage: list[int]
+    head: int  # the task whose second run it came from, or 0
+
+
 class StoredDataset(Struct, array_like=True, tag="Publish"):
     unused_seq: int
     name: str
@@ -104,6 +111,7 @@ class StoredDataset(Struct, array_like=True, tag="Publish"):
     unused_override: bool = True
     user: str = ""  # unknown in format 1, so such a dataset is anyone's
     outdated: bool = False  # the name is known to have changed after this folder was copied
+    signature: Signature | None = None
 
 
 class StoredFile(Struct, array_like=True, tag="UploadFile"):
@@ -134,6 +142,7 @@ class StoredItem(Struct, array_like=True):
     keys: list[int]
     owned: bool = False
     outdated: bool = False  # as for a dataset
+    signature: Signature | None = None
 
 
 class StoredReceipt(Struct, array_like=True):

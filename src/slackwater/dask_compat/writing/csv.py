@@ -12,7 +12,7 @@ from typing import Any
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
 from slackwater.dask_compat.writing import jobs, stages
-from slackwater.dask_compat.writing.drafts import beneath, is_disk, open_draft
+from slackwater.dask_compat.writing.drafts import beneath, check_target, is_disk, open_draft
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.system import cached_files, writes
@@ -81,6 +81,7 @@ def _written(token: Any, name: str, parts: list[_Part], copies: list[str]) -> An
 def begin(file: Any, token: str) -> _Begun:
     if "x" in file.mode and file.fs.exists(file.path):
         raise FileExistsError(file.path)
+    check_target(file.fs, file.path, replaces="a" not in file.mode)
     if is_disk(file.fs) and file.fs.auto_mkdir:
         os.makedirs(os.path.dirname(file.path), exist_ok=True)
     stage = Stage(file.fs, file.path, token)

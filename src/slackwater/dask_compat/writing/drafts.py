@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from slackwater.system import sources, writes
+from slackwater.system import family, sources, writes
 
 _HOME = re.compile(r"(^|/)\.slackwater-[0-9a-f]{16}(/|$)")
 _DRAFT = "draft-"
@@ -111,6 +111,13 @@ def is_disk(fs: Any) -> bool:
 
 def protocols(fs: Any) -> set[str]:
     return {fs.protocol} if isinstance(fs.protocol, str) else set(fs.protocol)
+
+
+def check_target(fs: Any, path: str, replaces: bool) -> None:
+    """A second run's writer may begin on a new file, or replace one that its family left."""
+    writes.opening_notes(
+        lambda: not fs.exists(path) or (replaces and is_disk(fs) and writes.owns(path))
+    )
 
 
 def home_of(path: str) -> str:
@@ -270,6 +277,7 @@ class _Hidden(Draft):
                 os.unlink(os.path.join(self._home, name))
         try:
             shutil.move(self._own, self._path, shutil.copyfile)  # a mounted bucket can't rename
+            family.stamp(self._path)
         except FileNotFoundError:
             if not os.path.exists(self._path):  # or else a later run has written it
                 raise

@@ -17,10 +17,10 @@ from dask.task_spec import Alias
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.switch import declaring, is_for_us
 from slackwater.dask_compat.writing import jobs, stages
-from slackwater.dask_compat.writing.drafts import sync, sync_name
+from slackwater.dask_compat.writing.drafts import check_target, sync, sync_name
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
-from slackwater.system import writes
+from slackwater.system import family, writes
 
 _NEW, _BUILT = "new", "built"
 
@@ -75,12 +75,13 @@ def _planned(original: Any, options: dict[str, Any]) -> tuple[list[str], list[tu
 
 
 def _written(token: Any, path: str, parts: list[tuple[Any, dict[str, Any]]], lock: Any) -> Any:
-    begun = call(begin, path, jobs.after(parts[0][0], token))
+    begun = call(begin, path, jobs.after(parts[0][0], token), parts[0][1]["mode"])
     staged = [call(stage_hdf, part, begun, path, at, each) for at, (part, each) in enumerate(parts)]
     return call(end, path, call(commit_hdf, path, begun, staged, parts[0][1]["mode"], lock))
 
 
-def begin(path: str, token: str) -> str:
+def begin(path: str, token: str, mode: str = "a") -> str:
+    check_target(_disk(), path, replaces=mode == "w")
     Stage(_disk(), path, token).begin()
     return token
 
@@ -118,6 +119,7 @@ def commit_hdf(path: str, token: str, staged: list[None], mode: str, lock: Any) 
             shutil.copymode(path, new)
         stage.note(_BUILT)
         os.replace(new, path)
+        family.stamp(path)
         sync_name(path)
     return token
 

@@ -53,6 +53,13 @@ class Ledger:
         finally:
             engine.dispose()
 
+    def lacks(self, table: str) -> bool:
+        import sqlalchemy as sa
+
+        with self.connected() as connection:
+            return not sa.inspect(connection).has_table(table, self._schema)
+
+    @writes.unfenced()
     def drop(self, token: str) -> None:
         with self.connected() as connection, connection.begin():
             self.table(token).drop(connection, checkfirst=True)
@@ -77,7 +84,7 @@ def _to_sql(original: Any, /, *args: Any, **kwargs: Any) -> Any:
         parts = frame.to_delayed()
 
     def build(token: Any) -> list[Any]:
-        begun = call(begin, ledger, token)
+        begun = call(begin, ledger, token, options["name"])
         last = table = call(to_sql, frame._meta, ledger, begun, _TABLE, options, None)
         appending, counts = options | {"if_exists": "append"}, []
         for step, part in enumerate(parts):
@@ -93,6 +100,7 @@ def _to_sql(original: Any, /, *args: Any, **kwargs: Any) -> Any:
     return None
 
 
+@writes.unfenced()
 def can_be_kept(ledger: Ledger, token: str) -> bool:
     """Tries one in a transaction, which it takes back."""
     table = ledger.table(token)
@@ -113,8 +121,9 @@ def can_be_kept(ledger: Ledger, token: str) -> bool:
     return False
 
 
-def begin(ledger: Ledger, token: str) -> str:
-    with ledger.connected() as connection, connection.begin():
+def begin(ledger: Ledger, token: str, target: str = "") -> str:
+    writes.opening_notes(partial(ledger.lacks, target))
+    with writes.unfenced(), ledger.connected() as connection, connection.begin():
         ledger.table(token).create(connection, checkfirst=True)
     return token
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.again.descent import is_for_its_only_taker, too_late
+from slackwater.core.scheduler.again.families import Families
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.offspring import Offspring
 from slackwater.core.scheduler.again.rescue import calls_off
@@ -14,6 +15,7 @@ from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.family import Deed
 from slackwater.core.state.records import QUEUED, WAITING, Task, Wait, Worker
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Done, Returned
@@ -34,6 +36,7 @@ class SecondRuns:
         self._failures = failures
         self._generations = generations
         self._reruns = states.reruns
+        self._families = Families(cluster)
         self.restored = Restored(cluster, states.waits)
         self.offspring = Offspring(cluster, states, lifecycle)
         self._unreviewed: list[int] = []
@@ -71,12 +74,13 @@ class SecondRuns:
         elif task.has_effect and not task.is_repeatable and self._is_in_failing_store(task):
             self._failures.await_original(task)
         else:
+            self._families.begins_again(task)
             return True
         return False
 
     def accepts(self, task: Task, done: Done) -> bool:
         """Whether the result of a second run counts. If not, its task has been dealt with."""
-        wrote = _wrote(task, done.had_effect)
+        wrote = self._wrote(task, done.had_effect)
         differs = done.checksum != task.result.checksum
         if differs and self._reruns.has_original(task) and not wrote:
             self._states.finish(task)
@@ -87,7 +91,7 @@ class SecondRuns:
         """Its worker has given it back."""
         result = task.result
         if returned.made and result.holders:
-            if returned.made != result.checksum and _wrote(task, returned.had_effect):
+            if returned.made != result.checksum and self._wrote(task, returned.had_effect):
                 return self._generations.refuse(task, wrote=True)
             return self._states.finish(task)
         if not (returned.crashes or returned.made):
@@ -114,6 +118,6 @@ class SecondRuns:
     def _is_in_failing_store(self, task: Task) -> bool:
         return self._failures.absences.is_set_aside(THE_STORE, task.result)
 
-
-def _wrote(task: Task, was_seen_to: bool) -> bool:
-    return (was_seen_to or task.is_writer) and not task.is_repeatable
+    def _wrote(self, task: Task, was_seen_to: bool) -> bool:
+        was_seen_to |= bool(self._families.deeds(task.key, Deed.WROTE))
+        return (was_seen_to or task.is_writer) and not task.is_repeatable

@@ -12,7 +12,6 @@ for is confirmed in the same way, as its waiter may have been lost meanwhile.
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
@@ -20,9 +19,11 @@ from msgspec.structs import replace
 from slackwater.config.limits import MAX_ITEM_BYTES, MIB
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.durable import Durable
+from slackwater.core.scheduler.naming.authorship import Verdict
 from slackwater.core.scheduler.naming.fencing import Fencing
 from slackwater.core.scheduler.naming.lock_witnesses import LockWitnesses
 from slackwater.core.scheduler.naming.names import OLD_FOLDER, Names
+from slackwater.core.scheduler.naming.waiter import Line, Waiter
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.scheduler.tuning import PATIENCE_SECONDS
 from slackwater.core.state.cluster import Cluster
@@ -31,14 +32,12 @@ from slackwater.core.state.stored import Shelf, StoredItem, StoredReceipt
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Answer
-from slackwater.protocol.coordination import Item, Outcome, Process, receipt_number
+from slackwater.protocol.coordination import Item, Outcome, Process
+from slackwater.protocol.families import FENCED_OFF
 
 SUSPECT_SECONDS = 2.5  # of silence from a holder that is connected; a live client pings sooner
 SILENT_SECONDS = 30.0  # of silence from a holder, after which those who wait for it are told
 PAGE_ITEMS = 1_000
-
-
-_Line = tuple[str, type]  # a name, and a kind of step
 
 
 class _Refusal(Exception):
@@ -47,32 +46,6 @@ class _Refusal(Exception):
 
 class _NoRoom(_Refusal):
     pass
-
-
-@dataclass(slots=True, eq=False)
-class _Waiter:
-    session: Session
-    request: int
-    step: steps.Step
-    deadline: float
-    short_since: float = inf  # when the state folder first had no room for it
-
-    @property
-    def number(self) -> int:
-        return receipt_number(self.session.number, self.request)
-
-    @property
-    def lines(self) -> list[_Line]:
-        """Where it waits its turn. Those who add to a list don't wait behind those who take."""
-        step = self.step
-        if isinstance(step, steps.Acquire):
-            return [(name, steps.Acquire) for name in dict.fromkeys(step.names)]
-        match step:
-            case steps.Append() | steps.Read():
-                return [(step.name, type(step))]
-            case steps.Take(name, count) if count:
-                return [(name, steps.Take)]
-        return []
 
 
 class Coordination:
@@ -87,11 +60,12 @@ class Coordination:
         self._shared = durable.shared
         self._quota = quota
         self._names = names
+        self._authorship = names.authorship
         self.witnesses = LockWitnesses(cluster, durable, names)
-        self._early: dict[int, _Waiter] = {}  # came before the state folder could be trusted
-        self._stalled: dict[int, _Waiter] = {}  # until the state folder has room
-        self._waiters: dict[int, _Waiter] = {}  # by the receipt that each would get
-        self._lines: dict[_Line, dict[_Waiter, None]] = {}
+        self._early: dict[int, Waiter] = {}  # came before the state folder could be trusted
+        self._stalled: dict[int, Waiter] = {}  # until the state folder has room
+        self._waiters: dict[int, Waiter] = {}  # by the receipt that each would get
+        self._lines: dict[Line, dict[Waiter, None]] = {}
         self._changed: dict[str, None] = {}  # names whose waiters may now be served
         self._silence: dict[int, float] = {}  # in seconds, of sessions that have leases
         self._heirs: dict[int, int] = {}  # for each session that was lost, its client's present one
@@ -99,7 +73,7 @@ class Coordination:
 
     def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
-        waiter = _Waiter(session, message.request, message.step, deadline)
+        waiter = Waiter(session, message.request, message.step, deadline, message.by)
         self._withdraw(waiter.number)
         if (receipt := self._shared.receipt(waiter.number)) is not None:
             return self._answer(waiter, self._outcome_of(receipt))
@@ -230,7 +204,7 @@ class Coordination:
                     self._answer(waiter, Outcome(done=False, silent_holder=who))
             self._serve()
 
-    def _is_early(self, waiter: _Waiter) -> bool:
+    def _is_early(self, waiter: Waiter) -> bool:
         is_lease = isinstance(waiter.step, steps.Acquire)
         return self._names.doubts_leases if is_lease else self._names.doubts_items
 
@@ -238,7 +212,7 @@ class Coordination:
         for waiter in [each for each in self._early.values() if not self._is_early(each)]:
             self._begin(self._early.pop(waiter.number))
 
-    def _begin(self, waiter: _Waiter) -> None:
+    def _begin(self, waiter: Waiter) -> None:
         self._waiters[waiter.number] = waiter
         for line in waiter.lines:
             self._lines.setdefault(line, {})[waiter] = None
@@ -284,7 +258,7 @@ class Coordination:
                 if line := self._lines.get((name, kind)):
                     self._try(next(iter(line)))
 
-    def _try(self, waiter: _Waiter, at_once: bool = False) -> None:
+    def _try(self, waiter: Waiter, at_once: bool = False) -> None:
         self._stalled.pop(waiter.number, None)
         try:
             if (outcome := self._attempt(waiter, at_once)) is not None:
@@ -299,7 +273,7 @@ class Coordination:
             answer = Answer(waiter.request, error=str(refusal), is_full=is_full)
             self._cluster.history.reply_when_durable(waiter.session, answer)
 
-    def _answer(self, waiter: _Waiter, outcome: Outcome) -> None:
+    def _answer(self, waiter: Waiter, outcome: Outcome) -> None:
         self._withdraw(waiter.number)
         self._cluster.history.reply_when_durable(waiter.session, Answer(waiter.request, outcome))
 
@@ -314,10 +288,10 @@ class Coordination:
                 del self._lines[line]
             self._changed[line[0]] = None
 
-    def _is_first(self, waiter: _Waiter, name: str) -> bool:
+    def _is_first(self, waiter: Waiter, name: str) -> bool:
         return next(iter(self._lines.get((name, type(waiter.step)), [waiter]))) is waiter
 
-    def _attempt(self, waiter: _Waiter, at_once: bool) -> Outcome | None:
+    def _attempt(self, waiter: Waiter, at_once: bool) -> Outcome | None:
         """None if it must wait."""
         step, shared, user = waiter.step, self._shared, waiter.session.user
         if isinstance(step, steps.Acquire):
@@ -327,6 +301,10 @@ class Coordination:
         if isinstance(step, steps.Keep):
             return self._keep(step.receipt, step.outlasts_task)
         rows = shared.lists.get(step.name, ())
+        if (verdict := self._authorship.of_step(waiter.by, step, rows)) is Verdict.STOP:
+            raise _Refusal(FENCED_OFF)
+        if verdict is Verdict.SKIP:
+            return Outcome()
         if waiter.lines and not self._is_first(waiter, step.name):
             return None
         replaces = isinstance(step, steps.Set | steps.Clear)
@@ -338,32 +316,35 @@ class Coordination:
             case steps.Scan(_, start):
                 return Outcome(count=len(rows), items=self._page(rows, start))
             case steps.Read() if rows:
-                stored = shared.items[rows[0]]
+                self._authorship.read(waiter.by, stored := shared.items[rows[0]])
                 if not stored.keys:
                     return Outcome(items=[Item(stored.data)])
                 return self._record(waiter, StoredReceipt(user, read=_item_of(stored)))
             case steps.Take(_, count) if len(rows) >= count:
                 taken = [rows[at] for at in range(count)] if count else list(rows)
+                self._authorship.removed(waiter.by, taken)
                 return self._record(waiter, StoredReceipt(user, taken=taken, tentative=bool(taken)))
             case steps.Append(name, item, limit) if not limit or len(rows) < max(
                 limit, self._wanted(name)
             ):
                 self._check_room(waiter, item)
-                row = self._add(name, user, item, owned=True)
+                self._authorship.put(waiter.by, name, item.data)
+                row = self._add(name, waiter, item, owned=True)
                 return self._record(waiter, StoredReceipt(user, added=row))
             case steps.Set(name, item, owned):
                 if objection := self._names.objection(waiter.session, item.keys):
                     raise _Refusal(objection)
                 self._check_room(waiter, item)
                 self._clear(waiter, name)
-                self._add(name, user, item, owned)
+                self._add(name, waiter, item, owned)
                 return self._record(waiter, StoredReceipt(user))
             case steps.Clear(name):
+                self._authorship.removed(waiter.by, rows)
                 self._clear(waiter, name)
                 return self._record(waiter, StoredReceipt(user))
         return None
 
-    def _acquire(self, waiter: _Waiter, step: steps.Acquire, at_once: bool) -> Outcome | None:
+    def _acquire(self, waiter: Waiter, step: steps.Acquire, at_once: bool) -> Outcome | None:
         free = []
         for name in dict.fromkeys(step.names):
             leases = self._shared.leases.get(name, {})
@@ -409,7 +390,7 @@ class Coordination:
         holders = map(_holder_of, self._shared.leases.get(name, {}).values())
         return steps.InUse(name, len(self._shared.lists.get(name, ())), list(holders))
 
-    def _check_room(self, waiter: _Waiter, item: Item) -> None:
+    def _check_room(self, waiter: Waiter, item: Item) -> None:
         if (size := len(item.data)) > MAX_ITEM_BYTES:
             raise _Refusal(
                 f"this value takes {size:,} bytes, and the limit is {MAX_ITEM_BYTES:,}: "
@@ -419,14 +400,16 @@ class Coordination:
             raise _NoRoom(objection)
         self._cluster.history.reserve(size)
 
-    def _add(self, name: str, user: str, item: Item, owned: bool) -> int:
+    def _add(self, name: str, waiter: Waiter, item: Item, owned: bool) -> int:
         row = self._shared.last_row + 1
-        self._durable.commit(Shelf.ITEM, row, StoredItem(name, user, item.data, item.keys, owned))
+        stored = StoredItem(name, waiter.session.user, item.data, item.keys, owned)
+        stored.signature = self._authorship.signature(waiter.by)
+        self._durable.commit(Shelf.ITEM, row, stored)
         self._names.items_changed(name)
         self._changed[name] = None
         return row
 
-    def _clear(self, waiter: _Waiter, name: str) -> None:
+    def _clear(self, waiter: Waiter, name: str) -> None:
         shared, user = self._shared, waiter.session.user
         rows, leases = list(shared.lists.get(name, ())), dict(shared.leases.get(name, {}))
         owners = {shared.items[row].user for row in rows if shared.items[row].owned}
@@ -441,7 +424,7 @@ class Coordination:
             self._settle(number, undo=False)
         self._changed[name] = None
 
-    def _record(self, waiter: _Waiter, receipt: StoredReceipt) -> Outcome:
+    def _record(self, waiter: Waiter, receipt: StoredReceipt) -> Outcome:
         self._commit(waiter.number, receipt)
         return self._outcome_of(receipt)
 

@@ -8,12 +8,14 @@ from __future__ import annotations
 
 from functools import partial
 
+from slackwater.core.scheduler.again.families import Families
 from slackwater.core.scheduler.again.precedence import Precedence
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.scheduler.tuning import LEAST_FILE_BYTES, MOST_SAVED_BYTES
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.family import Deed
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
 from slackwater.protocol.tasks import Done
@@ -28,6 +30,7 @@ class Keeping:
     def __init__(self, cluster: Cluster, facts: Facts, quota: Quota, saving: Saving) -> None:
         self._cluster = cluster
         self._facts = facts
+        self._families = Families(cluster)
         self._quota = quota
         self._saving = saving
         self.unwritten: set[Result] = set()  # of declared writers, on their way to the journal
@@ -40,10 +43,12 @@ class Keeping:
         only within its user's quota. Nothing is kept of a task that is `repeatable`."""
 
     def _note_effect(self, task: Task, done: Done) -> bool:
-        """For one that was declared or seen to write, in any run. Returns whether it is marked."""
+        """For one that has a family, or was ever declared or seen to write. True if marked."""
         options, data = task.options, done.data
-        if (is_marked := done.had_effect) and done.own_files != task.own_files:
-            self._facts.record(task.result, Fact.OWN_FILES, done.own_files)
+        own_files = self._families.finished(task, done)
+        if done.had_effect and own_files != task.own_files:
+            self._facts.record(task.result, Fact.OWN_FILES, own_files)
+        is_marked = done.had_effect or bool(self._families.deeds(task.key, Deed.WROTE))
         if options is not None:
             is_marked = (is_marked or task.is_writer) and not options.incidental
         if is_marked and not task.has_effect:

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler.again.families import Families
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun
 from slackwater.core.state.history import encode
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Group, Task
 from slackwater.protocol.clients import Options
+from slackwater.protocol.families import Heritage, attach
 from slackwater.protocol.own_files import BUILT_ON, IN_DOUBT, lent_by
 from slackwater.protocol.tasks import PackedRun
 
@@ -22,6 +24,7 @@ LEAST_FORECAST = 64 * KIB
 NEEDED_RESULTS, NEEDED_BYTES, MOST_NEEDED = 2, 32 * MIB, 0.2
 COPIES = 3  # of a message's bytes at once: decoded, encoded for the task process, and unsent
 _NO_OPTIONS = Options()
+_OF_A_CHILD = attach(Heritage(is_child=True), b"")
 
 
 @native
@@ -45,7 +48,12 @@ def _particulars(task: Task, cluster: Cluster) -> list[bytes]:
         lent = lent_by(dep.task.own_files for dep in task.deps if dep.task.is_repeatable)
         own_files = task.own_files + (BUILT_ON if task.is_built_on else b"") + lent
         own_files = (IN_DOUBT if is_in_doubt else b"") + own_files
+        own_files = attach(Families(cluster).heritage(task), own_files)
         fields += [repeats, True, cluster.progress.get(task.key, b""), own_files]
+    elif options.fenced:  # it is `repeatable`, but what it reads and makes matters to its family
+        fields += [False, False, b"", attach(Families(cluster).heritage(task), b"")]
+    elif options.parent or options.submitter:
+        fields += [False, False, b"", _OF_A_CHILD]
     return list(map(encode, fields))
 
 

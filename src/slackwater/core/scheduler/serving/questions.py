@@ -281,6 +281,7 @@ class Questions:
                 f"the dataset {name!r} is out of date, because {OLD_FOLDER}: publish it "
                 "again with override=True, or pass allow_older=True to get the older value"
             )
+        self._names.authorship.read(question.by, dataset)
         return dataset.keys, dataset.description
 
     def _replicate(self, asker: Session, question: q.Replicate) -> Order:

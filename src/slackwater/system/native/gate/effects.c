@@ -97,6 +97,7 @@ void watch_closing(int file) {
 
 /* Lists a file for system/sources.py, and returns it. */
 int note_read(int file) {
+    if (file >= 0 && is_watching()) strike_out(file);
     if (file < 0 || !is_watching() || page->read_bytes >= MOST_READ_BYTES) return file;
     struct statx status;
     char path[PATH_MAX];

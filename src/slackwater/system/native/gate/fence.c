@@ -206,6 +206,7 @@ int note_opened(int file, int is_new) {
     if (is_new || (!page->spares_files && !status.stx_size)) take(file, &status, MADE);
     else if (page->spares_files && is_taken(&status)) mark_file(file, &status, 1);
     else if (page->spares_files) add(&status, OPENED);
+    if (page->lapsing_end && (syscall(SYS_fcntl, file, F_GETFL) & O_ACCMODE) == O_RDWR) strike_out(file);
     return errno = saved, file;
 }
 

@@ -6,6 +6,7 @@ enum deed { USES = 'u', MAKES = 'm', REMOVES = 'r', DISPLACES = 'd', RUNS = 'x',
 struct statx;
 int is_watching(void);
 int is_second_run(void);
+void strike_out(int file);
 int look_at(int file, struct statx *status);
 void path_of(int file, char *path);
 int is_listed(const char *list, const char *path);

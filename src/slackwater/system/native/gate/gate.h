@@ -136,6 +136,8 @@ struct page {
     cell keeps_own, has_written;    /* how many of those stamps allow no removal, and it left any */
     cell may_overwrite;             /* any file: see protocol/own_files.py */
     cell write_error;               /* of the latest pwrite that failed */
+    cell task;                      /* its key, for the clients of its programs */
+    cell lapsing, lapsing_end;      /* these stamps in `own` are struck out if their files are read */
     char free_paths[4608], cache_paths[4608], log_suffixes[32]; /* see task/effects.py */
     char preload[4608];   /* with `address`, the variables that give a program the gate */
     char keys_path[4608]; /* where keys are noted for the next run, in case this one is killed */

@@ -115,7 +115,8 @@ static void keep(Any keeping, Task *task, Any done) {
     Any cluster = GET(keeping, _cluster), data = GET(done, data), progress = GET(done, progress);
     bool writes = is_writer(task), is_marked = false;
     if (!IS(task->batch, is_new)) CALL(GET(keeping, precedence), finished, task, done);
-    if (writes || task->has_effect || IS(done, had_effect))
+    if (writes || task->has_effect || IS(done, had_effect) || length(GET(done, own_files)) ||
+        has_key(GET(cluster, families), task->key))
         is_marked = truth(CALL(keeping, _note_effect, task, done));
     if (task->result->kept || (task->options != None && IS(task->options, repeatable))) return;
     if (data == None || IS(done, stays)) {
