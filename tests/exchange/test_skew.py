@@ -274,10 +274,21 @@ def test_long_text_is_sliced_within_a_piece_and_through_string_functions(monkeyp
     assert largest_merge(monkeypatch, lengths.sum, hops) < MIB / 8
 
 
-@pytest.mark.parametrize("seed", range(24 * ROUNDS))
-def test_slices_of_two_indexes_give_what_dask_gives(monkeypatch, seed):
+def dates(n):
+    return np.asarray(n).astype("M8[D]").astype(object)
+
+
+@pytest.mark.parametrize(
+    ("seed", "labels"),
+    [
+        *((seed, None) for seed in range(24 * ROUNDS)),
+        *((seed, dates) for seed in range(4 * ROUNDS)),
+    ],
+)
+def test_slices_of_two_indexes_give_what_dask_gives(monkeypatch, seed, labels):
     pick = random.Random(seed)
     key = pick.choice([*KEYS.values(), KEYS["integers"], lambda n: hours(n, "Europe/Paris")])
+    key = labels or key
     is_sorted, is_unique = pick.random() < 0.3, pick.random() < 0.5
 
     def indexed(part, name, is_small):
@@ -298,11 +309,34 @@ def test_slices_of_two_indexes_give_what_dask_gives(monkeypatch, seed):
     check(lambda: use(left.merge(right, HOWS[seed % 4], **options)), describe, all_hops=[1])
 
 
-def test_a_merge_of_two_indexes_is_sliced(monkeypatch):
+@pytest.mark.parametrize("labels", [np.asarray, dates])
+def test_a_merge_of_two_indexes_is_sliced(monkeypatch, labels):
+    def indexed(part):
+        return part.assign(k=labels(part.k)).set_index("k")
+
     sides = heavy(40_000, "u"), heavy(1, "v")
-    left, right = (s.map_partitions(pd.DataFrame.set_index, "k").clear_divisions() for s in sides)
+    left, right = (each.map_partitions(indexed).clear_divisions() for each in sides)
     merged = left.merge(right, left_index=True, right_index=True, broadcast=False)
     assert largest_merge(monkeypatch, lambda: (merged.u - merged.v).sum()) < MIB / 8
+
+
+@pytest.mark.parametrize("kind", [int, str, bool, "M8[us]", "M8[D]"])
+@pytest.mark.parametrize("count", [3, 30])
+def test_labels_that_are_objects_get_the_type_that_dask_infers(monkeypatch, kind, count):
+    def labelled(part):
+        return part.set_axis(pd.Index(part.k.to_numpy().astype(kind).astype(object), dtype=object))
+
+    def merged():
+        left = (
+            dd.from_pandas(heavy(3000, "u").compute(), count)
+            .map_partitions(labelled)
+            .clear_divisions()
+        )
+        right = heavy(1, "v").map_partitions(pd.DataFrame.set_index, "k").clear_divisions()
+        return left.merge(right, left_on="k", right_index=True, broadcast=False)
+
+    monkeypatch.setattr(sliced, "memory_limit", lambda: 20_000)
+    check(merged, describe, all_hops=[1])
 
 
 def zeros(n):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from datetime import date
 from functools import cached_property
 from itertools import chain, pairwise
 from typing import Any
@@ -15,7 +16,7 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import frames, sharing
-from slackwater.exchange.columns import same_dtype
+from slackwater.exchange.columns import is_inferred, same_dtype
 from slackwater.exchange.notes import is_spaced, unspaced
 from slackwater.exchange.pieces import Pieces, pieces_of
 from slackwater.exchange.rows import Numbers
@@ -39,7 +40,7 @@ class Side:
         self._arguments = by, meta, index, output
         self._survey = survey
         self._counts = self._pieces.rows()
-        if index == frames.KEPT and meta.index.nlevels > 1:  # each piece is one pickle
+        if index == frames.KEPT and is_inferred(meta.index):  # each piece is one pickle
             self._counts = np.array(list(map(self._rows_in, range(len(self._counts)))), np.int64)
         self._whole: Any = None
         found = survey and survey.differences
@@ -78,6 +79,8 @@ class Side:
             some = Pieces(data, starts[start:stop])
             frame = frames.join(some.runs(), *self._arguments, survey, is_slice=len(starts) > 1)
             frame.index = unspaced(frame.index) if is_kept else frame.index
+            if frame.index.dtype == object and frame.index.nlevels == 1 < len(starts):
+                frame.index = frame.index.append(frame.index[:0])  # infers a type, as for the whole
             if not are_alike(frame, dtypes := frame.iloc[:1].copy() if dtypes is None else dtypes):
                 raise CannotSliceError
             yield frame
@@ -118,11 +121,13 @@ class Slicing:
     def is_like_columns(self) -> bool:
         """Whether pandas joins the two indexes as it would two columns, if a label is repeated."""
         other, is_outer = self.other.index, self.how == "outer"
-        if other.dtype == object or (is_outer and not len(other)):
+        if _may_change_type(other) or (is_outer and not len(other)):
             return False
         indexes = (each.index for each in self.slices())
         return all(
-            same_dtype(e.dtype, other.dtype) and not (is_outer and e.hasnans) for e in indexes
+            same_dtype(each.dtype, other.dtype)
+            and not (_may_change_type(each) or (is_outer and each.hasnans))
+            for each in indexes
         )
 
     def has_unsteady_keys(self) -> bool:
@@ -319,6 +324,11 @@ def _key(frame: Any, label: Any) -> Any:
     if label is INDEX:
         return frame.index
     return frame[label] if label in frame.columns else frame.index.get_level_values(label)
+
+
+def _may_change_type(index: Any) -> bool:
+    """pandas infers a type for the joined objects, if both sides are in order. Dates get none."""
+    return bool(index.dtype == object and set(map(type, index)) != {date})
 
 
 def _level_types(index: Any) -> list[Any]:
