@@ -4,7 +4,8 @@ Status: open
 
 - **Found by:** the author of the fixes to arguments and stored values, and an independent test of them
 - **Showed as:** A write to one misses the other, or last digits differ, for:
-  - views with gaps whose array is not in the value, and two arguments that overlap only in part;
+  - views whose array is not in the value, if there are over 64 with gaps, or if they cross as a row and a column do;
+  - two arguments that overlap in part, if they have gaps or one is over four times the other's size;
   - a bag's item that its `map` also gets otherwise, and an object in a joblib argument of over 1 MiB;
   - a persisted transpose, multiplied by its matrix;
   - an object in two arguments, if one is an object that holds a future,
@@ -16,9 +17,15 @@ Status: open
   A bag's items that are generators over their partition's variables stay in their process, so a
   task that needs those of two workers raises `LimitExceeded`.
 - **Cause:** They are pickled apart, or share no buffer without gaps.
-- **Fix:** Not yet for those. To store views with their gaps would take the room of their whole array.
-  Fixed are: an array and its view as two arguments; an object in a keyword of `map_blocks`, or
+- **Fix:** None for those that keeps ordinary programs under the cap.
+  - A row and a column share an item only in a buffer as large as their matrix, so each block's edges would take the block's room.
+  - A small argument that overlaps a large one, or is in a large one of joblib's, would bring a copy of it to each call.
+  - Two results, such as a matrix and its persisted transpose, or a bag's partition and its function, may be loaded on two machines.
+  - The masks follow from Dask's own steps. Under a plain `meta`, every rechunk would have to take those, and move its data once for each.
+
+  Fixed are: other views with gaps, which are stored in one buffer with shorter gaps; other arguments that overlap in part;
+  an array and its view as two arguments; an object in a keyword of `map_blocks`, or
   in a container that holds a future; a view beside bytes that start at an odd address; and a
   class's constant in a partial, error, bound method, function, masked array or record array.
-- **Cost:** none
+- **Cost:** Views with gaps that share items take up to four times their items' size, and their value is pickled twice.
 - **Test:** `tests/graph/test_parted_values.py`

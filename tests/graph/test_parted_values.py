@@ -1,5 +1,7 @@
 """What still differs from one machine: journal/bugs/some-shared-values-still-part.md."""
 
+import itertools
+import random
 from types import SimpleNamespace
 
 import dask
@@ -12,6 +14,7 @@ import pytest
 from dask import delayed
 
 from slackwater import LimitExceeded
+from slackwater.serialization import deserialize, serialize
 
 
 def stored(make, look):
@@ -75,7 +78,6 @@ def items_of_a_bag():
 
 JOBS = (
     items_of_a_bag,
-    views_with_gaps,
     masks_under_a_plain_meta,
 )
 
@@ -97,7 +99,7 @@ def test_a_job_has_one_machines_answer(client, job):
 
 
 @pytest.mark.parametrize(
-    "job", [view_beside_odd_bytes, view_as_another_argument, keyword_of_a_block]
+    "job", [views_with_gaps, view_beside_odd_bytes, view_as_another_argument, keyword_of_a_block]
 )
 def test_these_stay_together(client, job):
     with client.as_current():
@@ -136,6 +138,57 @@ def test_a_write_to_an_argument_shows_in_its_view(client, rows, dtype):
         a = np.arange(rows * 6).view(dtype).reshape(rows, 6)
         arguments = eval(view), {"view": a[:2]}, a
         assert client.submit(write, *arguments).result() == write(*arguments), view
+
+
+@pytest.mark.parametrize("size", [9, 90_000])
+def test_two_arguments_may_overlap_in_part(client, size):
+    def write(early, late):
+        early += 1
+        return late["view"].tobytes()
+
+    whole = np.arange(float(size))
+    arguments = whole[:-2], {"view": whole[1:]}
+    once = client.submit(write, *arguments)
+    several = client.map(write, [arguments[0]] * 2, late=arguments[1], pure=False)
+    assert client.gather([once, *several]) == [write(*arguments)] * 3
+
+
+def test_lagged_columns_share_items_without_the_room_of_their_matrix():
+    matrix = np.arange(100_000.0).reshape(1000, 100)
+    stored = serialize((matrix[:-1, 5], matrix[1:, 4:6]))
+    early, late = deserialize(memoryview(stored.tobytes()), copy=True)
+    early[1] = -1
+    assert late[0].tolist() == [104, -1] and stored.size < matrix.nbytes / 30
+
+
+@pytest.mark.parametrize("seed", [0, 1, 42, 55])
+def test_stored_views_share_the_items_that_they_did_or_none(seed):
+    pick = random.Random(seed)
+
+    def view_of(whole):
+        def cut(n):
+            ends = sorted(pick.sample(range(n + 1), 2))
+            return pick.choice(
+                [1, slice(None), slice(None, None, -1), slice(*ends, ends[0] % 3 + 1)]
+            )
+
+        view = whole[(*map(cut, whole.shape), ...)]
+        return pick.choice([view, view.T, view[None], view.real])
+
+    for _ in range(200):
+        shape = pick.choices(range(2, 30), k=pick.randint(1, 3))
+        whole = np.random.default_rng(seed).random(shape) * 100
+        whole = whole.astype(pick.choice(["f8", "f4", "c16", "u1", "i8"]))
+        own = [view_of(whole) for _ in range(pick.randint(2, 4))]
+        loaded = deserialize(memoryview(serialize(own).tobytes()), copy=True)
+        for one, copy in zip(own, loaded, strict=True):
+            assert (one.shape, one.tobytes(), one.sum()) == (copy.shape, copy.tobytes(), copy.sum())
+            assert copy.flags.aligned and copy.flags.writeable
+        for first, second in itertools.permutations(range(len(own)), 2):
+            if np.shares_memory(loaded[first], loaded[second]):
+                for views in own, loaded:
+                    views[second][...], views[first][...] = 0, 1
+                assert own[second].tobytes() == loaded[second].tobytes()
 
 
 def test_an_argument_that_holds_a_future_shares_its_other_objects(client):

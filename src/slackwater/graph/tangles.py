@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
@@ -72,6 +72,7 @@ class Tangles:
     def __init__(self) -> None:
         self._censuses: dict[int, tuple[Census, Any]] = {}
         self._parts: dict[tuple[Census, ...], _Part] = {}
+        self._made: dict[tuple[int, int, int], Census] = {}  # see `_unions`
 
     def find(self, data: Iterable[Any]) -> tuple[list[Any], list[Any]]:
         """The values that share objects, largest first, and the others that are given twice."""
@@ -82,7 +83,7 @@ class Tangles:
         distinct, uses = {id(each): each for each in given}, Counter(map(id, given))
         linked = self._sharing(list(distinct.values()))
         for each in linked:
-            del distinct[id(each)]
+            distinct.pop(id(each), None)
         twice = (each for number, each in distinct.items() if uses[number] > 1)
         return linked, [each for each in twice if _has_identity(each) or self._census(each).objects]
 
@@ -134,12 +135,32 @@ class Tangles:
         if len(values) < 2 or (all(map(_is_flat, values)) and not _have_one_owner(values)):
             return []
         censuses = {self._census(each): each for each in values}
+        unions = list(self._unions(holders := _holders(list(censuses))))
+        censuses |= {each: each.value for each in unions}
         *others, most = sorted(censuses, key=lambda each: len(each.objects))  # which is not walked
         uses = Counter(chain.from_iterable(each.ids for each in others))
         common = {number for number, count in uses.items() if count > 1 or number in most.ids}
-        viewing = _with_views(list(censuses))
+        viewing = _with_views(holders + unions)
         sharing = (each for each in censuses if each in viewing or not common.isdisjoint(each.ids))
         return [censuses[each] for each in sorted(sharing, key=lambda each: -each.size)]
+
+    def _unions(self, holders: list[Census]) -> Iterator[Census]:
+        """One more value for arrays that overlap in part, which is loaded first and holds them all.
+
+        The others are then sent with it, so a large one is not, for the sake of each small one.
+        """
+        homes = {id(array): each for each in holders for array in each.arrays}
+        arrays = [array for each in holders for array in each.arrays if array.flags.forc]
+        for stretch in overlaps.stretches(arrays):
+            sizes = [each.size for each in {homes[id(array)] for array in stretch}]
+            if len(sizes) < 2 or max(sizes) > overlaps.MOST_GROWTH * min(sizes):
+                continue
+            if (union := overlaps.union_of(stretch)).nbytes > max(e.nbytes for e in stretch):
+                key = union.ctypes.data, union.nbytes, max(sizes)
+                census = self._made.pop(key, None) or Census(union, [union], max(sizes) + 1)
+                _remember(self._made, key, census)
+                _remember(self._censuses, id(census.value), (census, census.value))
+                yield census
 
     def _census(self, value: Any) -> Census:
         if (entry := self._censuses.pop(id(value), None)) is None:
@@ -184,13 +205,17 @@ def _have_one_owner(objects: Iterable[Any]) -> bool:
     return len(set(owners)) < len(owners)
 
 
-def _with_views(censuses: list[Census]) -> set[Census]:
+def _holders(censuses: list[Census]) -> list[Census]:
+    """Those with an array that uses the same object's memory as another's does."""
+    if len(holders := [each for each in censuses if each.arrays]) < 2:
+        return []
+    uses = Counter(chain.from_iterable(each.owners for each in holders))
+    return [each for each in holders if any(uses[owner] > 1 for owner in each.owners)]
+
+
+def _with_views(holders: list[Census]) -> set[Census]:
     """Those that hold an array of which another holds a view, and those others."""
     found: set[Census] = set()
-    if len(holders := [each for each in censuses if each.arrays]) < 2:
-        return found
-    uses = Counter(chain.from_iterable(each.owners for each in holders))
-    holders = [each for each in holders if any(uses[owner] > 1 for owner in each.owners)]
     homes = {id(array): each for each in holders for array in each.arrays}
     hosts = overlaps.whole_hosts([array for each in holders for array in each.arrays])
     for each in holders:

@@ -15,6 +15,8 @@ from typing import Any
 
 from slackwater.serialization import canonical, views
 
+MOST_GROWTH = 4  # of what is stored or sent, so that views that overlap in part still do
+
 
 @dataclass(slots=True, eq=False)
 class Host:
@@ -48,6 +50,27 @@ def hosts_of(arrays: list[Any]) -> list[Host]:
         if each.data.flags.aligned and (host := _around(hosts, each.start, each.stop)):
             _pad(host, (host.start - each.start) % each.data.dtype.alignment)
     return hosts
+
+
+def stretches(objects: list[Any]) -> list[list[Any]]:
+    """The arrays among them, in order, in groups whose bounds overlap."""
+    spans = [Host(*_bounds(each), each) for each in objects if _is_array(each) and _is_bytes(each)]
+    groups: list[list[Any]] = []
+    stop = 0
+    for each in sorted(spans, key=attrgetter("start")):
+        if each.start >= stop:
+            groups.append([])
+        groups[-1].append(each.data)
+        stop = max(stop, each.stop)
+    return groups
+
+
+def union_of(stretch: list[Any]) -> Any:
+    """All the bytes of a stretch of arrays with no gaps."""
+    from numpy.lib.stride_tricks import as_strided
+
+    size = max(_bounds(each)[1] for each in stretch) - stretch[0].ctypes.data
+    return as_strided(bytes_of(stretch[0]), [size], [1])
 
 
 def _pad(host: Host, count: int) -> None:

@@ -27,6 +27,7 @@ from slackwater.serialization import (
     cells,
     classes,
     fields,
+    gaps,
     masks,
     nans,
     native,
@@ -165,13 +166,15 @@ def _dump_whole(value: Any, start: Callable[[], _Storing]) -> _Storing:
     """Pickles it again if some of its arrays turn out to share memory."""
 
     def again() -> _Storing:
-        (output := start()).hosts = hosts
+        output = start()
+        output.hosts, output.moves = hosts, moves
         return output
 
     if not (output := dump(value, start, True)).mends_pickles:
         return output
     arrays = [each for each in output.met_arrays if id(each) not in output.owners.arrays]
-    return dump(value, again, True) if (hosts := overlaps.hosts_of(arrays)) else output
+    moves = gaps.moves_of(arrays, hosts := overlaps.hosts_of(arrays))
+    return dump(value, again, True) if hosts or moves else output
 
 
 def serialize_among(
@@ -432,6 +435,7 @@ class _Storing(Output):
         self.owners = owners.Owners()
         self.met_arrays: list[Any] = []
         self.hosts: list[overlaps.Host] = []
+        self.moves: gaps.Moves = {}
         self._cores: set[int] = set()  # the ids of the arrays that stand in for views
 
     def write(self, data: Any) -> None:
@@ -502,9 +506,10 @@ class _Storing(Output):
         if self._dense or id(array) in self._cores or id(array) in self.owners.arrays:
             return NotImplemented
         self.met_arrays.append(array)
-        if not self.hosts:
+        if not (self.hosts or self.moves):
             return NotImplemented
-        return overlaps.reduce(array, dtype_code(array.dtype) or array.dtype, self.hosts)
+        dtype = dtype_code(array.dtype) or array.dtype
+        return gaps.reduce(array, dtype, self.moves) or overlaps.reduce(array, dtype, self.hosts)
 
     def _reduce_array(self, array: Any) -> Any:
         for reducer in (self._reduce_shared, self._reduce_view):
