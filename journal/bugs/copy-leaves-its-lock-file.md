@@ -5,9 +5,11 @@ Status: open
 - **Found by:** a comparison of scripts with version 0.4
 - **Showed as:** A method makes a lock file, and `__del__` works out its path and removes it. The file stays, with a message. Version 0.4 removed it.
 - **Cause:** A copy may remove only what its `__del__` made, or what it has come to hold the path of.
-- **Fix:** None yet. Tried: record the files that the task makes, and let its copies remove those. The
+- **Fix:** None that is safe. Tried: record the files that the task makes, and let its copies remove those. The
   lock file went, but so did a part that a method wrote for the next task, where `__del__` sweeps up
   all parts (`test_a_file_that_a_copy_made_for_the_next_task_stays`). Both are files that a changed
   copy made, and a file left with a message is better than one lost. Keep the lock's path in the object.
+  Nor would it do to let a copy remove only what the unchanged original would not. A `__del__` that removes
+  just the parts that it has counted acts exactly as the lock's does, and the next task still needs them.
 - **Cost:** none
 - **Test:** `tests/cluster/test_lent_arguments.py::test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold`

@@ -11,6 +11,9 @@ Status: open
   exchange would have to keep each of Dask's pieces as a chunk.
   One machine has no one answer: with Dask's defaults, six runs of this sort gave five or six orders of ties, in each of four processes.
   The synchronous scheduler with `shuffle_method="tasks"` does give one order, and the cluster's is another.
+  But that order is no function of the frame. Two equal frames, cut from tables that differ only in later rows, get different
+  ones. So no cluster can give it from the frame's own rows, however it stores them.
 - **Cost:** none
 - **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`,
+  `test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame`,
   and `test_with_persisted_text_ties_come_as_from_one_thread`, which is expected to fail

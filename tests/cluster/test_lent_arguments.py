@@ -272,7 +272,8 @@ def test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold(client, t
     assert not os.listdir(tmp_path)
 
 
-def test_a_file_that_a_copy_made_for_the_next_task_stays(client, tmp_path):
+@pytest.mark.parametrize("sweeps", [True, False])
+def test_a_file_that_a_copy_made_for_the_next_task_stays(client, tmp_path, sweeps):
     class Parts:
         count = 0
 
@@ -282,7 +283,7 @@ def test_a_file_that_a_copy_made_for_the_next_task_stays(client, tmp_path):
             return path
 
         def __del__(self):
-            for each in tmp_path.glob("part-*"):
+            for each in tmp_path.glob("part-*" if sweeps else f"part-{self.count}"):
                 os.remove(each)
 
     parts = Parts()

@@ -121,6 +121,18 @@ print(any(each != first for each in orders))
     assert printed_by_plain_dask(with_its_defaults) == "True\n"
 
 
+def test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame():
+    script = """
+dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"})
+def head(last):
+    text = jobs.TABLE.k.astype("string[pyarrow]").where(jobs.TABLE.v < 20_000, last)
+    return jobs.TABLE.assign(text=text)[:20_000]
+one, other = (jobs.outcome(dd.from_pandas(head(last), 4).persist()) for last in "ab")
+print(head("a").equals(head("b")), one[1] == other[1])
+"""
+    assert printed_by_plain_dask(script) == "True False\n"
+
+
 def test_futures_give_the_same_order_in_every_session(cluster):
     def run():
         with Client(cluster) as client:
