@@ -136,9 +136,8 @@ def test_a_chain_of_brief_tasks_has_its_slot(least, seconds):
     assert had[1] > 0.8
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/fixed-share-keeps-the-gpu-worker.md")
 def test_a_user_whose_least_is_its_most_makes_way_at_the_only_gpu():
     fixed = User(1, 1, 0.01, min_slots=1, max_slots=1)
     users = [fixed, User(2, 1, delay=3), User(1, 1, options=GPU, delay=6)]
-    had = [Contest(users, gpus=1, settle=10, span=10).run(seed)[0][2] for seed in range(4)]
-    assert min(had) > 0.5
+    had = [Contest(users, gpus=1, settle=10, span=10).run(seed)[0] for seed in range(4)]
+    assert all(0.9 < own <= 1 and with_gpu > 0.5 for own, _, with_gpu in had)

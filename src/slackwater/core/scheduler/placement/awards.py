@@ -83,6 +83,9 @@ class Awards:
                 self._left_free[worker] = None
                 if any(share.user.party is party for share in backlog.queues):
                     party.refused[worker] = None
+                if from_lanes and self._keeps_slot_for(party, worker):
+                    party.moving_to, party.refused[worker], backlog.tenant = worker, None, None
+                    break
             elif (served := self._serve(party, backlog, from_lanes)) is not None:
                 self._tenancy.seat(backlog, party)
                 break
@@ -93,6 +96,12 @@ class Awards:
                 for other in list(islice(party.refused, SAMPLE)):
                     self._backlogs.changed[other] = party.refused.pop(other)
         return bool(served)
+
+    def _keeps_slot_for(self, party: Party, worker: Worker) -> bool:
+        """A party whose least is its most can make way only once an idle slot awaits it."""
+        is_stuck = party.is_in_the_way and party.held == party.least == party.most
+        is_last = len(worker.assigned) + 1 == worker.slots and self._census.may_keep(worker)
+        return is_stuck and is_last and party.moving_to in (None, worker)
 
     def _claimants(self, backlog: Backlog, former: list[Party], afar: bool) -> Iterator[Party]:
         """The best first. Those with no task here are not asked for a slot that one here is due."""

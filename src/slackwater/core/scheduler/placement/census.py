@@ -56,6 +56,7 @@ class Census:
         self.starving: set[Party] = set()  # that have a user who has long had no task out
         self._unserved: dict[tuple[UserShare, int], float] = {}  # since when, by `idle_since`
         self.held_up: set[Worker] = set()  # what is queued at these waits for long tasks
+        self.sought: set[Worker] = set()  # by tied parties that are short of their due
         self._taken_at = -inf
         self._round = 0
         self._seen: dict[Worker, Backlog] = {}  # in this round: all, or a large cluster's next part
@@ -255,9 +256,16 @@ class Census:
             it for it in parties if it.is_tied and self.dues.rank(it, it.held, False)[0] <= TIED
         )
         holders = self.tenancy.holders
-        there = {each for it in short for worker in it.stocked for each in holders.get(worker, ())}
+        self.sought = {worker for it in short for worker in it.stocked}
+        there = {each for worker in self.sought for each in holders.get(worker, ())}
         for party in parties:
             party.is_in_the_way = party.least > 0 and party in there and party in roaming
+            if (kept := party.moving_to) and not (party.is_in_the_way and self.may_keep(kept)):
+                party.moving_to = None
+
+    def may_keep(self, worker: Worker) -> bool:
+        """Whether it has a slot to keep idle for a party that is in the way elsewhere."""
+        return worker.open and len(worker.assigned) < worker.slots and worker not in self.sought
 
     def _open_for_chains(self, ready: Counter[UserShare]) -> None:
         """A step is ready only once the last has ended, when a queued task would take its slot."""

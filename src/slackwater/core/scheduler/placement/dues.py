@@ -94,6 +94,9 @@ class Dues:
         slot is had by turns, and comes to a party once it is owed about a task's time. A turn that
         is overdue counts as a whole slot.
         """
+        kept = party.moving_to
+        if kept and held + 1 == party.least and len(kept.assigned) < kept.slots:
+            return MOVING, 0.0, -party.owed
         if (held := max(held, 0)) < party.least:
             return BELOW_LEAST, held / party.least, -party.owed
         if party.is_in_the_way and held == party.least:

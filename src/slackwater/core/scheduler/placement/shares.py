@@ -33,6 +33,7 @@ class Party:
     seconds: float = 0.0  # of its tasks, or 0 if that is not known
     is_tied: bool = False  # its tasks can run only on some workers
     is_in_the_way: bool = False  # it has a least, and a slot that a tied party is due
+    moving_to: Worker | None = None  # keeps a slot idle for it, as its most allows it no more
     held: int = 0  # slots
     wanted: int = 0  # slots that it could use
     owed: float = 0.0  # seconds of a slot: its due so far, less what it has had
