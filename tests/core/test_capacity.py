@@ -8,7 +8,7 @@ from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.protocol.base import Cause
 from slackwater.protocol.clients import Options
 from slackwater.protocol.tasks import Done
-from slackwater.protocol.workers import Fetched, Health, Seceded
+from slackwater.protocol.workers import Fetched, Health, Held, Seceded
 from tests.core.desk import Desk
 
 
@@ -238,6 +238,23 @@ def test_a_gang_passes_a_quota_by_one_result_at_most(sizes, starts):
     ranks = [ann.submit(options=Options(gang=(2, 3))) for _ in sizes]
     desk.wait(1)
     assert [state(desk.cluster.result(key)) == "running" for key in ranks] == [starts] * 3
+
+
+def test_a_kept_gang_tells_the_size_of_the_next_after_a_restart():
+    ann = (desk := Desk()).client(1)
+    desk.worker("a", slots=3)
+    ann.ask("set_user", name="ann", kept_quota=18 * MIB)
+    earlier = [ann.submit(options=Options(gang=(1, 3))) for _ in range(3)]
+    desk.wait(1)
+    desk.handle(WorkerSpoke("a", [Done(key, 1, 4 * MIB, 7, 0, 0.1) for key in earlier]))
+    desk.wait(3)
+    ann = (desk := desk.restarted()).client(2)
+    desk.worker("a", slots=3, inventory=[Held(key, 1, 4 * MIB, 7, 0, False) for key in earlier])
+    desk.client(1)
+    desk.wait(5)
+    ranks = [ann.submit(options=Options(gang=(2, 3))) for _ in range(3)]
+    desk.wait(1)
+    assert [state(desk.cluster.result(key)) for key in ranks] == ["held back"] * 3
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/first-gang-passes-the-quota.md")
