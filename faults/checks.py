@@ -14,7 +14,6 @@ from faults.names import check_names
 from faults.observer import DEFAULTS, MARGIN_SECONDS
 from faults.plan import FORGETTING, MISTAKES, RESTARTING
 from faults.record import CANCELLED, SECOND_START, Link, Outcome, Record, Violation
-from faults.stranded import left_sick_machine
 from slackwater.config.limits import HEARTBEAT_SECONDS, MIB
 from slackwater.protocol import workers
 from slackwater.protocol.base import session_of
@@ -98,7 +97,6 @@ def _executions(record: Record) -> Iterator[Violation]:
         record.exercised["tasks started again for memory"] += allowed > 1
         allowed += record.remade[record.keys.get(task, 0)]
         is_once = "/rank-" in task or "/_append-" in task
-        allowed += not (record.links or is_once) and left_sick_machine(record, started, finished)
         if any(event == "unwound" for event, _ in events):
             yield Violation("unwound", f"{task}: {events}")
         elif len(finished) > allowed and profile in ONCE_ONLY:

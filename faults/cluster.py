@@ -31,7 +31,8 @@ class Cluster:
         self.record = record
         self.router = Router(record.plan) if record.plan.routed else None
         slow_disks = any(fault.kind == "slow-disk" for fault in record.plan.faults)
-        self.launcher = Launcher(folder, self.router, slow_disks)
+        taps = record.plan.routed and record.plan.profile == "sick"  # `Stranded` needs the wire
+        self.launcher = Launcher(folder, self.router, slow_disks, taps)
         self.network = Network(record, self.launcher.token)
         self.network.on_passed = self._notice
         self.state = folder / "state"

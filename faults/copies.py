@@ -168,10 +168,12 @@ def check_exchanges(record: Record) -> Iterator[Violation]:
 def _overtaken(record: Record) -> dict[tuple[Said, int], float]:
     """Reports of a task that had never been heard to finish, after it was sent elsewhere.
 
-    Each has the time until which its copy may be freed: a scheduler that uses one has accepted it.
+    Each has the time until which its copy may be freed: a scheduler has accepted one that
+    vouches for another, or whose result it uses while there is no copy of a later run.
     """
-    last_sent, finished, found = dict[int, str](), set[int](), set[tuple[Said, int]]()
-    accepted: dict[int, float] = {}
+    last_sent, finished, found = dict[int, str](), set[int](), dict[int, list[Said]]()
+    accepted: dict[tuple[Said, int], float] = {}
+    later: defaultdict[int, set[Link]] = defaultdict(set)  # the holders of other copies
     for said in sorted(record.said, key=lambda each: each.passed if each.up else each.at):
         used = set[int]()
         match message := said.message:
@@ -182,14 +184,25 @@ def _overtaken(record: Record) -> dict[tuple[Said, int], float]:
                 used = {each.key for each in message.values}
             case workers.Fetched():
                 used = {message.key}
-        accepted |= dict.fromkeys(used - finished, said.at)
+            case workers.Free():
+                for key, _ in message.copies:
+                    later[key].discard(said.link)
+            case workers.Vouched():
+                for key, _ in message.copies:
+                    for report in (each for each in found.get(key, ()) if each.link is said.link):
+                        accepted.setdefault((report, key), said.passed)
+        for key in used & found.keys():
+            if not any(link.ended > said.at for link in later[key]):
+                for report in found[key]:
+                    accepted.setdefault((report, key), said.at)
         finished |= used
-        for key in {each.key for each in _reported(message)} - finished:
-            if last_sent.get(key, said.link.peer) == said.link.peer:
+        for key in {each.key for each in _reported(message)}:
+            if key in finished or last_sent.get(key, said.link.peer) == said.link.peer:
                 finished.add(key)
+                later[key].add(said.link)
             else:
-                found.add((said, key))
-    return {(said, key): accepted.get(key, math.inf) for said, key in found}
+                found.setdefault(key, []).append(said)
+    return {(said, key): math.inf for key in found for said in found[key]} | accepted
 
 
 def check_copies(record: Record) -> Iterator[Violation]:

@@ -28,7 +28,7 @@ from slackwater.protocol.truces import Jury
 
 CHUNK_BYTES = 256 * KIB
 BULK_BYTES = 32 * KIB  # a chunk this large is a result's bytes
-_DECODERS: dict[tuple[bool, bool], Decoder[Any]] = {  # by (of a client, towards the scheduler)
+DECODERS: dict[tuple[bool, bool], Decoder[Any]] = {  # by (of a client, towards the scheduler)
     (True, True): Decoder(list[clients.FromClient]),
     (True, False): Decoder(list[clients.ToClient]),
     (False, True): Decoder(list[workers.FromWorker]),
@@ -204,7 +204,7 @@ class Network:
                 frame = await self._read(flow, size)
                 if up and not link.said:
                     link.of_client = decode(frame)[0][0] == clients.ClientHello.__name__
-                messages = _DECODERS[link.of_client, up].decode(frame)
+                messages = DECODERS[link.of_client, up].decode(frame)
                 now = time.monotonic()
                 for message in messages:
                     await self._readdress(link.peer, message)
@@ -236,7 +236,7 @@ class Network:
 
     def _post(self, link: Link, flow: _Flow, messages: list[Message], now: float) -> None:
         frame = encode(messages)
-        said = [Said(now, link, flow.way[1] == SCHEDULER, _trimmed(each)) for each in messages]
+        said = [Said(now, link, flow.way[1] == SCHEDULER, trimmed(each)) for each in messages]
         link.said += said
         self._record.said += said
         flow.parcels.put_nowait((len(frame).to_bytes(4, "little") + frame, said))
@@ -271,7 +271,7 @@ class Network:
             link.ended, link.ended_by = time.monotonic(), by
 
 
-def _trimmed(message: Message) -> Message:
+def trimmed(message: Message) -> Message:
     """Without the bulk that no check reads."""
     match message:
         case workers.Run():

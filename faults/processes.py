@@ -60,9 +60,15 @@ class Process:
 
 class Launcher:
     def __init__(
-        self, folder: Path, router: Router | None = None, slow_disks: bool = False
+        self,
+        folder: Path,
+        router: Router | None = None,
+        slow_disks: bool = False,
+        taps: bool = False,
     ) -> None:
-        """With `slow_disks`, a worker's disk has the rate in the file that `disk_of` names."""
+        """With `slow_disks`, a worker's disk has the rate in the file that `disk_of` names.
+        With `taps`, the scheduler is run by `faults.tap`."""
+        self._taps = taps
         self.folder = folder
         self._slow_disks = slow_disks
         self.router = router
@@ -92,7 +98,8 @@ class Launcher:
 
     async def _scheduler(self, name: str, state: Path, *flags: str) -> Process:
         arguments = ["scheduler", *self._place(name, "127.0.0.1"), f"--state-dir={state}"]
-        return await self.start(name, "slackwater", *arguments, *flags)
+        program = ("faults.tap", str(self.folder / "tap")) if self._taps else ("slackwater",)
+        return await self.start(name, *program, *arguments, *flags)
 
     async def etcd(self, name: str, state: Path, url: str, peers: dict[str, str]) -> Process:
         members = ",".join(f"{member}={peer}" for member, peer in peers.items())

@@ -118,16 +118,6 @@ class Outcome(msgspec.Struct):
         return next((line for line in reversed(lines) if f"{self.error}: " in line), lines[-1])
 
 
-class Named(NamedTuple):
-    """A machine that `status` called slow."""
-
-    at: float
-    host: str
-    disk: float  # times as slow as most, or 1
-    on_disk: int
-    held: int
-
-
 @dataclass
 class Record:
     plan: Plan
@@ -141,7 +131,6 @@ class Record:
     keys: dict[str, int] = field(default_factory=dict)  # of the task that each is a step of
     warned: Counter[int] = field(default_factory=Counter)  # of second starts, by key
     remade: Counter[int] = field(default_factory=Counter)  # runs allowed for a slow machine, by key
-    named: list[Named] = field(default_factory=list)  # twice a second, in a `sick` run
     peaks: list[tuple[str, int, int]] = field(default_factory=list)  # node, peak and cap
     passed_cap: dict[str, float] = field(default_factory=dict)  # by when
     excesses: dict[str, str] = field(default_factory=dict)  # in which processes

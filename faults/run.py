@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import json
 import pickle
-import re
 import shutil
 import signal
 import subprocess
@@ -38,9 +37,10 @@ from faults.plan import (
     make_plan,
 )
 from faults.processes import ROOT, Process
-from faults.record import Injected, Load, Named, Outcome, Record, Violation
+from faults.record import Injected, Load, Outcome, Record, Violation
 from faults.router import ISOLATED
 from faults.standbys import StandbyCluster
+from faults.tap import read_tap
 from slackwater.deploy.machine import raise_file_limit
 
 DIAL_SECONDS = 15.0  # from the end of an outage until every worker must be back
@@ -132,6 +132,8 @@ def record_run(plan: Plan, folder: Path, skipped: list[str]) -> Record:
             record.keys[task] = int(key)
             place = f"{trace.name} at {record.when(float(when))}"
             record.executions.setdefault(task, []).append((event, place))
+    if (tap := folder / "tap").exists():
+        record.said += read_tap(tap)
     if (warnings := folder / "warnings").exists():
         record.warned.update(map(int, warnings.read_text().split()))
     return record
@@ -224,18 +226,13 @@ async def _note_verdicts(cluster: Cluster) -> None:
     """Whether `status` names a sick machine depends on the work that it gets, so it is no check."""
     record, nodes = cluster.record, cluster.nodes
     sick = {nodes[fault.victim].host for fault in record.plan.faults}
+    named = set[str]()
     while True:
         await asyncio.sleep(0.5)
         workers = (await cluster.observer.ask("status"))["workers"]
-        for host in {nodes[each["name"]].host for each in workers if each["slow"]}:
-            if all(each.host != host for each in record.named):
-                kind = "sick" if host in sick else "other"
-                record.exercised[f"{kind} machines named as slow"] += 1
-            there = [each for each in workers if nodes[each["name"]].host == host]
-            times = re.findall(r"disk takes (\d+) times", " ".join(each["slow"] for each in there))
-            disk, on_disk = max(map(int, times), default=1), sum(each["on_disk"] for each in there)
-            held = on_disk + sum(each["in_memory"] for each in there)
-            record.named.append(Named(time.monotonic(), host, disk, on_disk, held))
+        for host in {nodes[each["name"]].host for each in workers if each["slow"]} - named:
+            named.add(host)
+            record.exercised[f"{'sick' if host in sick else 'other'} machines named as slow"] += 1
 
 
 async def _read_outcomes(record: Record, clients: Process, working: asyncio.Event) -> None:

@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from itertools import pairwise
+from collections.abc import Iterator
 from statistics import median, median_high
 
-from faults.record import Injected, Link, Named, Record, Said
+from faults.record import Injected, Link, Record, Said
 from slackwater.config.limits import INLINE_BYTES
 from slackwater.protocol import clients, workers
 
@@ -182,55 +181,6 @@ class Stranded:
 
     def _bytes(self, keys: set[int]) -> int:
         return sum(self._sizes.get(key, 0) for key in keys)
-
-
-def left_sick_machine(record: Record, started: list[str], finished: list[str]) -> bool:
-    """Whether a task earned its second run, by the trace and `status`, for runs with no wire."""
-    if len(started) < 2 or not (finished and record.named):
-        return False
-    hosts = {node.name: node.host for node in record.plan.nodes}
-
-    (made, maker), (again, remaker) = _in_order(record, finished)[0], _in_order(record, started)[-1]
-    if again < made:  # there was no result yet to strand
-        return False
-    first, has_waited = hosts.get(maker), _has_worker_waited(record, again)
-    return any(
-        named.host == first
-        and again - QUEUED_SECONDS < named.at < again + UNSEEN_SECONDS
-        # Beside a slow disk, the new copy is in memory. Behind a slow link, it would be no nearer.
-        and (first != hosts.get(remaker) or each.fault.kind == "slow-disk")
-        and _meets_rule(named, each, has_waited)
-        for each in record.injected
-        if each.fault.kind in ("slow-disk", "slow-link") and hosts[each.fault.victim] == first
-        for named in record.named
-    )
-
-
-def _in_order(record: Record, places: Iterable[str]) -> list[tuple[float, str]]:
-    parts = (place.split(" at ") for place in places)
-    return sorted((record.began + float(when), name) for name, when in parts)
-
-
-def _has_worker_waited(record: Record, again: float) -> bool:
-    """Whether, shortly before that time, one had long finished no task."""
-    events = (each for trace in record.executions.values() for each in trace)
-    ends = _in_order(record, (place for event, place in events if event == "finished"))
-    since = again - QUEUED_SECONDS - OVERDUE
-    for node in record.plan.nodes:
-        own = [at for at, name in ends if name == node.name and since < at < again]
-        if any(later - earlier > OVERDUE for earlier, later in pairwise([since, *own, again])):
-            return True
-    return False
-
-
-def _meets_rule(named: Named, sickness: Injected, has_waited: bool) -> bool:
-    is_disk = sickness.fault.kind == "slow-disk"
-    if not sickness.began < named.at < sickness.ended + is_disk * LAPSE_SECONDS:
-        return False
-    is_timed = is_disk and named.disk >= SICK_DISK
-    has_lasted = is_timed or named.at > sickness.began + STARVED_SECONDS
-    has_much = MISMEASURED * named.held > STRANDED_SECONDS * sickness.fault.rate
-    return (is_timed and named.on_disk > 0 and has_waited) or (has_lasted and has_much)
 
 
 def _reach(key: int, edges: dict[int, list[int]]) -> set[int]:

@@ -7,7 +7,7 @@ import pytest
 from faults.checks import check
 from faults.copies import check_copies, check_exchanges
 from faults.plan import Fault, NodePlan, Plan
-from faults.record import Call, Injected, Link, Named, Outcome, Record, Said
+from faults.record import Call, Injected, Link, Outcome, Record, Said
 from slackwater.config.limits import MIB
 from slackwater.protocol import clients, workers
 from slackwater.protocol.stamps import Stamps
@@ -81,9 +81,21 @@ def test_a_late_first_result_that_has_been_used_may_not_be_freed():
     assert story.broken() == ["last-copy"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/checker-excuses-an-adopted-copy.md"
-)
+@pytest.mark.parametrize("vouches", [False, True])
+def test_a_late_first_result_beside_the_later_runs_is_excused_until_it_vouches(vouches):
+    story = Story()
+    story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
+    story.say(story.b, workers.Done(ANSWER, 2, 10, 78, 77, 0.1))
+    story.say(story.a, workers.Done(ANSWER, 3, 10, 78, 77, 0.1))
+    story.tell(story.client, clients.Collected(1, [clients.Value(ANSWER, 10, 78, None, "a")]))
+    if vouches:
+        story.tell(story.b, workers.Vouch(1, [ANSWER]))
+        story.say(story.b, workers.Vouched(1, [(ANSWER, 2)]))
+        story.tell(story.a, workers.Free([(ANSWER, 3)]))
+    story.tell(story.b, workers.Free([(ANSWER, 2)]))
+    assert story.broken() == ["last-copy"] * vouches
+
+
 def test_nor_may_one_that_was_first_used_after_the_later_run_had_finished():
     story = Story()
     story.tell(story.a, workers.Run(ANSWER, 0, b"", [], 1, 0, 0, False, 0))
@@ -637,43 +649,3 @@ def test_a_result_that_its_client_saw_finish_keeps_its_value(meaning, expected):
     story.say(story.b, workers.Done(ANSWER + 1, 1, 10, 81, 0, 0.1, meaning=meaning))
     story.tell(story.client, clients.Collected(2, [clients.Value(ANSWER + 1, 10, 81, b"", "")]))
     assert story.broken() == expected
-
-
-@pytest.mark.parametrize(
-    ("change", "is_allowed"),
-    [
-        ({}, True),
-        ({"places": ["b at 1", "a at 9"]}, False),
-        ({"places": ["a at 1", "a at 9"]}, True),
-        ({"places": ["a at 1", "a at 9"], "kind": "slow-link", "began": -11}, False),
-        ({"places": ["a at 1", "b at 2"]}, False),
-        ({"places": ["a at 1", "b at 8", "b at 9"]}, False),
-        ({"places": ["a at 1", "b at 19"]}, False),  # long after it was last named
-        ({"task": "job/_append-1"}, False),
-        ({"host": "b"}, False),
-        ({"disk": 15}, False),
-        ({"held": 0}, False),
-        ({"held": MIB}, True),
-        ({"held": MIB, "busy": "ab"}, False),  # soon read, and no worker waits
-        ({"busy": "ab"}, True),
-        ({"places": ["a at 9.5"], "starts": ["a at 1", "a at 9"]}, False),  # cut short
-        ({"places": ["a at 10", "b at 11"], "starts": ["a at 1", "b at 9"]}, False),
-        ({"kind": "slow-link"}, False),
-        ({"kind": "slow-link", "began": -11}, True),
-        ({"kind": "slow-link", "began": -11, "held": 2 * MIB}, False),
-    ],
-)
-def test_with_no_wire_a_task_runs_again_only_if_status_showed_a_rule_met(change, is_allowed):
-    case = {"places": ["b at 9", "a at 1"], "task": "job/task", "kind": "slow-disk", "began": 5}
-    case |= {"host": "a", "disk": 16, "held": 40 * MIB} | change
-    nodes = [NodePlan(name, name, 256 * MIB, 1, 0) for name in "ab"]
-    record = Record(Plan(0, "sick", nodes, []))
-    record.injected.append(Injected(Fault(5, case["kind"], "a", "", 0, MIB), case["began"]))
-    record.named.append(Named(8, case["host"], case["disk"], case["held"], case["held"]))
-    starts = [("started", place) for place in case.get("starts", case["places"])]
-    record.executions[case["task"]] = starts + [("finished", place) for place in case["places"]]
-    for place in (f"{name} at {at}" for name in case.get("busy", "") for at in range(-9, 9)):
-        record.executions[place] = [("started", place), ("finished", place)]
-    check(record)
-    broken = {each.check for each in record.violations}
-    assert broken.isdisjoint({"redone", "restarted"}) == is_allowed

@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import subprocess
 import sys
@@ -16,11 +17,14 @@ from faults.plan import (
     MIXED,
     OF_STANDBYS,
     SICKNESSES,
+    NodePlan,
     make_plan,
 )
-from faults.processes import ROOT
+from faults.processes import ROOT, Launcher
 from faults.record import Load
 from faults.run import run_seed
+from faults.tap import read_tap
+from slackwater import Client
 
 
 @pytest.mark.parametrize("seed", [0, 2, 3, 7])
@@ -30,6 +34,26 @@ def test_a_seeded_run_keeps_every_promise(seed, tmp_path):
     assert verdict.exercised["faults"] == len(make_plan(seed).faults)
     assert verdict.exercised["right answers"] >= 4
     assert verdict.view_seconds
+
+
+def test_a_tapped_scheduler_records_the_wire(tmp_path):
+    launcher = Launcher(tmp_path, taps=True)
+
+    def compute(address):
+        with Client(address, token=launcher.token, set_as_default=False) as client:
+            return client.submit(abs, -1).result(120)
+
+    async def run():
+        try:
+            address = (await launcher.scheduler(tmp_path / "state")).address
+            await launcher.worker(NodePlan("a", "127.0.0.1", 512 << 20, 1, 0), address)
+            return await asyncio.to_thread(compute, address)
+        finally:
+            await launcher.close()
+
+    assert asyncio.run(run()) == 1
+    said = {(e.link.peer, e.up, type(e.message).__name__) for e in read_tap(tmp_path / "tap")}
+    assert said >= {("client", True, "Submit"), ("a", False, "Run"), ("a", True, "Done")}
 
 
 def test_the_load_alone_runs_on_any_cluster(cluster, monkeypatch):
