@@ -58,7 +58,7 @@ class Client(Peer):
         self._unacknowledged: deque[link.Change] = deque()
         self._requests: dict[int, link.Collect | link.Ask] = {}
         self._replies: dict[int, link.Collected | link.Answer] = {}
-        self._delivered: dict[int, int] = {}
+        self.delivered: dict[int, int] = {}
         self._welcomed = False
         self._born = self._heard_at = self.clock.now
         self._overstayed = self._has_left = False
@@ -210,7 +210,7 @@ class Client(Peer):
                     continue
                 for task, value in zip(tasks, reply.values, strict=True):
                     work.check_answer(task, value.checksum, self.seen)
-                    self._delivered[task.key] = value.checksum
+                    self.delivered[task.key] = value.checksum
                 self.pins.check(self.seen)
                 return None
 
@@ -319,7 +319,7 @@ class Client(Peer):
         for request in self._requests:
             self._replies.pop(request, None)
         unheard = [change for change in self._unacknowledged if change.seq > seq]
-        delivered = link.Delivered(list(self._delivered.items()))
+        delivered = link.Delivered(list(self.delivered.items()))
         finished = link.SeenFinished([key for key, failure in self.ended.items() if not failure])
         finished.keys += [key for each in unheard for key in self._releasing.get(each.seq, ())]
         self._send([finished, *unheard, delivered, *self._requests.values()])
@@ -330,9 +330,9 @@ class Client(Peer):
             change = self._unacknowledged.popleft()
             self._releasing.pop(change.seq, None)
             released = change.keys if isinstance(change, link.Release) else []
-            for key in list(self._delivered) if isinstance(change, link.Reset) else released:
+            for key in list(self.delivered) if isinstance(change, link.Reset) else released:
                 if key not in self.held:
-                    self._delivered.pop(key, None)
+                    self.delivered.pop(key, None)
 
     def _leave(self) -> None:
         self._has_left = True

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import TYPE_CHECKING
 
 from simulator.clock import Violation
@@ -90,15 +91,50 @@ class Blockades:
             self._world.after(self._world.pace.heartbeat, self._look, worker, since)
 
 
+class Rewrites:
+    """The tasks with side effects that have come out differently. Each contradicts its original,
+    and what came from that. But a held result stands if it had been read, or if the task is no
+    writer and so may only have sent a query."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._standing: dict[Task, set[Task]] = {}
+
+    def note(self, task: Task) -> None:
+        is_writer = bool(task.deed or (task.options and task.options.writes))
+        standing = {
+            each
+            for client in self._world.clients
+            for each in client.pins.tasks()
+            if each.key in client.delivered or not is_writer
+        }
+        self._standing[task] = self._standing.get(task, standing) & standing - {task}
+
+    def excuse(self, tasks: Sequence[Task]) -> bool:
+        world = self._world
+        held = {each for client in world.clients if client.alive for each in client.pins.tasks()}
+        for rewritten, standing in self._standing.items():
+            sound = {each for each in standing & held if _could_return(world, each)}
+            if _leads_to(tasks, {rewritten}.__contains__, sound.__contains__):
+                return True
+        return False
+
+
 def may_be_lost(world: World, tasks: Iterable[Task], is_unique: Callable[[Task], bool]) -> bool:
     """Only if one of their ancestors can't be made again the same, and nothing on the way to it
     has an original that could have returned."""
+    return _leads_to(tasks, is_unique, partial(_could_return, world))
+
+
+def _leads_to(
+    tasks: Iterable[Task], is_sought: Callable[[Task], bool], stands: Callable[[Task], bool]
+) -> bool:
     stack = list(tasks)
     reached = set(stack)
     while stack:
-        if _could_return(world, task := stack.pop()):
+        if stands(task := stack.pop()):
             continue
-        if is_unique(task):
+        if is_sought(task):
             return True
         stack += [dep for dep in task.deps if dep not in reached]
         reached.update(task.deps)

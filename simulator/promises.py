@@ -37,6 +37,8 @@ class WorkerWatch:
         self._announced: dict[int, tuple[int, int]] = {}  # copy number and checksum
         self._tiny: dict[int, int] = {}
         self._tiny_bytes = 0
+        self._has_strangers = False  # its scheduler's folder may lack what earlier ones recorded
+        self._unclaimed: set[tuple[int, int]] = set()  # keys and checksums that such a one freed
         self._located: dict[int, int] = {}  # the checksum last asked for
         self._directories: dict[int, Directory] = {}
         self._unwelcome: list[link.Run | link.Acquire] = []
@@ -68,7 +70,11 @@ class WorkerWatch:
         machine = self._worker.machine
         if isinstance(message, link.Free):
             for key, number in message.copies:
+                if self._has_strangers and self._announced.get(key, (0,))[0] == number:
+                    self._unclaimed.add((key, self._announced[key][1]))
                 self._withdraw(key, number)
+        elif isinstance(message, link.WorkerWelcome):
+            self._has_strangers = bool(message.strangers)
         elif isinstance(message, Directory):
             self._directories[message.exchange] = message
         elif isinstance(message, Assemble):
@@ -96,8 +102,8 @@ class WorkerWatch:
                     self._withdraw(message.key, message.copy)
                 case link.Register():
                     listed = {each.key: (each.copy, each.checksum) for each in message.inventory}
-                    if listed.keys() != announced.keys():
-                        wrong = sorted(listed.keys() ^ announced.keys())
+                    kept = {k for k, (_, its) in listed.items() if (k, its) in self._unclaimed}
+                    if wrong := sorted(listed.keys() ^ (announced.keys() | kept)):
                         raise Violation(f"promise 4: {name}'s inventory is wrong about {wrong}")
                     announced.update(listed)
                     self.disturbed.update(listed)

@@ -227,7 +227,7 @@ class Slot:
         is_marked = habits.marked or bool(task.deed and task.deed.is_seen and attempt.has_acted)
         writes = is_marked or bool(options and options.writes)
         if writes and task.has_differed and not task.is_repeatable:
-            task.excuse(Cause.DIVERGED)
+            world.rewrites.note(task)
         return link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
 
     def _read(self) -> Steps:

@@ -28,7 +28,7 @@ from simulator.clock import Action, Clock, Pipe, Violation
 from simulator.following import Arrival
 from simulator.leaks import leaks
 from simulator.network import Network
-from simulator.originals import Blockades, may_be_lost
+from simulator.originals import Blockades, Rewrites, may_be_lost
 from simulator.scheduler import Journal, Scheduler
 from simulator.store import Store
 from simulator.work import Task, Work
@@ -107,6 +107,7 @@ class World:
         self.clients: list[Client] = []
         self.faults = 0  # while there has been none, no finished task may run again
         self.blockades = Blockades(self)
+        self.rewrites = Rewrites(self)
         self.retried = False  # by a user, which may need released inputs again
         self.short_of_room = False  # a disk was full or limited, so NO_ROOM is a fair failure
         self.rehire_after: float | None = None  # seconds until a retired worker is started again
@@ -187,7 +188,7 @@ class World:
 
     def may_fail(self, tasks: Sequence[Task], cause: Cause) -> bool:
         if cause is Cause.DIVERGED:
-            is_rewritten = self.work.may_fail(tasks, cause)  # so no original counts any more
+            is_rewritten = self.rewrites.excuse(tasks)
             return is_rewritten or may_be_lost(self, tasks, lambda task: task.has_differed)
         if cause is Cause.LOST and may_be_lost(self, tasks, _is_too_large_to_keep):
             return True
