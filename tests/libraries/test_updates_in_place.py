@@ -3,7 +3,7 @@
 import os
 import shutil
 import signal
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import dask
 import dask.array as da
@@ -92,6 +92,20 @@ def test_an_update_of_a_persisted_frame_applies_once(fleet, changes_what_it_read
     assert note.exists() and set(pd.read_parquet(folder).a) == {1 + changes_what_it_read}
 
 
+@open_bug("unseen-update-applies-twice")
+def test_an_update_applies_once_on_a_file_system_that_keeps_no_attributes(default, tmp_path):
+    dd.from_pandas(old := pd.DataFrame({"a": [1]}), 1).to_parquet(folder := tmp_path / "rows")
+
+    def read(number):
+        for name in os.listxattr(path := f"{folder}/part.{number}.parquet"):
+            os.removexattr(path, name)
+        return pd.read_parquet(path) + 1
+
+    with suppress(RuntimeError):
+        lost_once_written(dd.from_map(read, [0], meta=old), tmp_path / "died").to_parquet(folder)
+    assert pd.read_parquet(folder).a.tolist() == [2]
+
+
 def test_a_copy_to_the_same_names_in_another_store_is_no_update(default):
     with S3() as source, S3() as target:
         source.objects["0.csv"] = b"a\n1\n"
@@ -99,7 +113,6 @@ def test_a_copy_to_the_same_names_in_another_store_is_no_update(default):
         assert not runs_any_once(rows.to_csv(url, storage_options=target.options, compute=False))
 
 
-@open_bug("named-cache-misses-own-write")
 def test_a_named_cache_on_another_disk_finds_what_was_just_written(default, tmp_path):
     url, cache, aside = "simplecache::s3://bucket/*.csv", tmp_path / "cache", tmp_path / "aside"
     with S3() as s3:

@@ -92,13 +92,15 @@ def test_it_does_not_add_rows_again_to_its_own_attached_file(worker, others):
 
 
 @pytest.mark.parametrize("is_in_memory", [False, True])
-@pytest.mark.parametrize("method", ["append", "sql", "query", "executemany"])
+@pytest.mark.parametrize("method", ["append", "sql", "query", "executemany", "relation"])
 def test_it_may_refill_its_table_in_duckdb(worker, tmp_path, method, is_in_memory):
     pytest.importorskip("duckdb")
 
     def add(database):
         if method == "append":
             database.append("t", database.sql("select 1").df())
+        elif method == "relation":
+            database.sql("select 1").insert_into("t")
         elif method == "executemany":
             database.executemany("insert into t values (?)", [[1]])
         else:
@@ -126,12 +128,10 @@ def test_a_refill_may_reset_its_tables_numbering(worker, tmp_path):
     "add",
     [
         lambda database: database.append("t", database.sql("from draft").df()),
-        pytest.param(
-            lambda database: database.sql("from draft").insert_into("t"),
-            marks=open_bug("second-run-repeats-a-move-of-rows"),
-        ),
+        lambda database: database.sql("from draft").insert_into("t"),
+        lambda database: database.table("t").insert([1]),
     ],
-    ids=["append", "relation"],
+    ids=["append", "relation", "table"],
 )
 def test_it_does_not_add_rows_to_duckdb_again_without_sql(worker, tmp_path, add):
     pytest.importorskip("duckdb")
@@ -141,7 +141,14 @@ def test_it_does_not_add_rows_to_duckdb_again_without_sql(worker, tmp_path, add)
     assert duck(path) == [(1,)]
 
 
-@open_bug("second-run-repeats-a-move-of-rows")
+def test_it_does_not_rebuild_a_table_from_itself_again(worker, tmp_path):
+    pytest.importorskip("duckdb")
+    duck(path := tmp_path / "rows.db", "create table t as select 1 n")
+    deed = partial(duck, path, "create or replace table t as select n + 1 n from main.t")
+    assert is_stopped(worker, deed, first_run(worker, deed))
+    assert duck(path) == [(2,)]
+
+
 def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path):
     sqlite(path := tmp_path / "rows.db", TABLE, ROW)
     move = "drop table if exists done", "create table done as select * from t", "delete from t"
@@ -150,9 +157,25 @@ def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, t
     assert sqlite(path, "select * from done") == [(1, 1)]
 
 
-@open_bug("fence-stops-repeatable-updates")
+@pytest.mark.parametrize("key", ["null", "1"])
+def test_an_upsert_neither_adds_a_row_nor_counts_again(worker, others, key):
+    def upsert():
+        [(old,)] = sqlite(others, "select v from t") if key == "1" else [(0,)]
+        sqlite(others, f"insert or replace into t values ({key}, {old + 1})")
+
+    own, rows = first_run(worker, upsert), sqlite(others, "select * from t")
+    assert is_stopped(worker, upsert, own)
+    assert sqlite(others, "select * from t") == rows
+
+
 @pytest.mark.parametrize(
-    "statements", [["insert or replace into t values (1, 1)"], ["delete from t where k = 1", ROW]]
+    "statements",
+    [
+        ["insert or replace into t values (1, 1)"],
+        pytest.param(
+            ["delete from t where k = 1", ROW], marks=open_bug("fence-stops-repeatable-updates")
+        ),
+    ],
 )
 def test_it_may_put_its_own_rows_in_place_again(worker, tmp_path, statements):
     deed = partial(sqlite, tmp_path / "rows.db", TABLE, *statements)

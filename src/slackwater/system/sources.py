@@ -15,6 +15,7 @@ from slackwater.protocol.base import session_of
 from slackwater.system import writes
 
 _ATTRIBUTE = "user.slackwater.writer"
+IN_METADATA = "slackwater"  # the name of an object's signature
 
 key = 0  # of the running task
 may_update_again = False

@@ -17,7 +17,6 @@ if TYPE_CHECKING:
     from slackwater.task.effects import Effects
 
 _MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
-_SIGNATURE = "slackwater"  # in an object's metadata: see system/sources.py
 
 
 class Buckets:
@@ -82,7 +81,7 @@ class Buckets:
             self._effects.leave(f"{path} {tag}", is_whole=path not in sources.objects)
         elif operation == "GetObject":
             metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
-            self._note_read(_path(request), metadata.get(_SIGNATURE, ""))
+            self._note_read(_path(request), metadata.get(sources.IN_METADATA, ""))
         return answer
 
     def _note_read(self, path: str, signature: str = "") -> None:
@@ -164,7 +163,9 @@ class Buckets:
 
 def _signed(operation: str, request: Any) -> Any:
     if sources.is_signing and operation in ("PutObject", "CreateMultipartUpload"):
-        return request | {"Metadata": {**request.get("Metadata", {}), _SIGNATURE: str(sources.key)}}
+        return request | {
+            "Metadata": {**request.get("Metadata", {}), sources.IN_METADATA: str(sources.key)}
+        }
     return request
 
 

@@ -1,13 +1,15 @@
 """Shows `Effects` the statements that go through SQLAlchemy and some drivers.
 
 The gate sees the files of SQLite and DuckDB, but can't tell one table from another, nor a repeated
-insert from a refill. So a second run's statements to them are read too.
+insert from a refill. So a second run's statements to them are read too. A first run's show
+whether it emptied a table that it had read, which a second would not find as it was.
 """
 
 from __future__ import annotations
 
 import operator
 import os
+import re
 import sys
 from collections.abc import Callable
 from contextlib import closing
@@ -17,7 +19,7 @@ from typing import TYPE_CHECKING, Any
 
 from slackwater.system.imports import after_import
 from slackwater.task import claims
-from slackwater.task.statements import Tables, changes_of
+from slackwater.task.statements import Tables, changes_of, reads_and_changes
 
 if TYPE_CHECKING:
     from slackwater.task.effects import Effects
@@ -26,6 +28,16 @@ _LISTING = "select table_name from information_schema.tables"
 _LISTINGS = dict.fromkeys(("mysql", "mariadb", "duckdb"), _LISTING)
 _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
 _DUCKDBS_FILE = "select path from duckdb_databases() where database_name = current_database()"
+_MAY_READ_OR_EMPTY = re.compile("from|drop|truncate|create")
+_UPSERT = re.compile(  # of values that come from no query
+    r'(?is)(?!.*\bselect\b)\s*(?:insert\s+or\s+)?replace\s+into\s+"?(\w+)"?\s*(?:\(|\bvalues\b)'
+)
+# A trigger could add rows elsewhere, and a view could hide a read.
+_IS_PLAIN_TABLE = (
+    "select type = 'table' from sqlite_master "
+    "where name = ? collate nocase or type in ('trigger', 'view')"
+)
+_HAS_MOVED_ROWS = "it has moved rows"  # is left as the version of an object is
 
 
 class Rows(IntEnum):
@@ -41,16 +53,38 @@ class Databases:
         self._effects = effects
         self._has_marked = False
         self._files: dict[str, Rows] = {}  # as they were before the run's first change
+        self._read, self._emptied, self._latest = set[str](), set[str](), ""
+        after_import("sqlite3", self._watch_sqlite, needed_by="sqlite3")
+        after_import("duckdb", self._watch_duckdb, needed_by="duckdb")
         after_import("sqlalchemy", self._watch_sqlalchemy, needed_by="sqlalchemy")
         after_import("psycopg2.extensions", self._watch_psycopg2, needed_by="psycopg2")
 
-    def begin_task(self, is_fenced: bool, has_written: bool) -> None:
+    def begin_task(self, is_fenced: bool) -> None:
         self._has_marked = False
         if is_fenced:
             self._files.clear()
-            after_import("sqlite3", self._watch_sqlite, needed_by="sqlite3")
-        if is_fenced and has_written:
-            after_import("duckdb", self._watch_duckdb, needed_by="duckdb")
+        if self._latest:
+            self._read, self._emptied, self._latest = set(), set(), ""
+
+    def _follow(self, text: str) -> None:
+        """Notes if the run empties a table whose older rows it has read."""
+        if text == self._latest or not _MAY_READ_OR_EMPTY.search(text.lower()):
+            return
+        self._latest = text
+        for read, changes in reads_and_changes(text):
+            self._read |= read - self._emptied
+            for table, is_new, empties in changes:
+                name = table.rpartition(".")[2].strip("[]")
+                if empties and name in self._read and name not in self._emptied:
+                    self._effects.leave(_HAS_MOVED_ROWS, is_whole=True)
+                if empties or is_new:
+                    self._emptied.add(name)
+
+    def _follows_a_move(self) -> bool:
+        return self._effects.is_fenced and self._effects.has_left(_HAS_MOVED_ROWS)
+
+    def _needs_check(self, text: str) -> bool:
+        return self._effects.is_fenced and (any(changes_of(text)) or self._follows_a_move())
 
     def _rows_in(self, file: str) -> Rows:
         if file and file not in self._files:
@@ -64,6 +98,8 @@ class Databases:
         effects, new = self._effects, set[object]()
         if self._has_marked and not effects.is_fenced:  # a bulk load's statements are long
             return new
+        if self._follows_a_move() and self._rows_in(file) == Rows.AS_LEFT:
+            effects.overreach()
         for table, is_new, empties in changes_of(
             text, dialect, tables if effects.is_fenced else None
         ):
@@ -126,8 +162,42 @@ class Databases:
     def _watch_sqlite(self, module: Any) -> None:
         execute = module.Cursor.execute
 
+        def rows_replaced(sender: Any, text: str) -> int | None:
+            """Counts the rows of the table, if this upsert may be tried, and then rolled back."""
+            link = sender.connection if isinstance(sender, module.Cursor) else sender
+            is_legacy = getattr(link, "autocommit", -1) == -1
+            can_undo = link.in_transaction or (is_legacy and link.isolation_level is not None)
+            if not (can_undo and (found := _UPSERT.match(text))) or found[1].lower() in self._read:
+                return None
+            with closing(module.Cursor(link)) as cursor:
+                file = os.fsdecode(execute(cursor, "pragma database_list").fetchall()[0][2])
+                is_own = (file, found[1].lower()) in self._effects.made
+                if is_own or self._rows_in(file) != Rows.AS_LEFT or self._follows_a_move():
+                    return None
+                if execute(cursor, _IS_PLAIN_TABLE, [found[1]]).fetchall() != [(1,)]:
+                    return None
+                self._effects.vouch_for(file)
+                return int(execute(cursor, f'select count(*) from "{found[1]}"').fetchall()[0][0])
+
+        def watch_upserts(kind: type, name: str, unchecked: Any) -> None:
+            checked = getattr(kind, name)
+
+            @wraps(checked)
+            def try_or_check(sender: Any, *args: Any, **kwargs: Any) -> Any:
+                text = str(args[0]) if args and self._effects.is_fenced else ""
+                if not text or (before := rows_replaced(sender, text)) is None:
+                    return checked(sender, *args, **kwargs)
+                try:
+                    return unchecked(sender, *args, **kwargs)
+                finally:
+                    if rows_replaced(sender, text) != before:
+                        self._effects.overreach()
+
+            claims.set_method(kind, name, try_or_check)
+
         def check(sender: Any, args: Any, _: Any) -> set[object]:
-            if not (self._effects.is_fenced and args and any(changes_of(text := str(args[0])))):
+            self._follow(text := str(args[0]) if args else "")
+            if not self._needs_check(text):
                 return set()
             link = sender.connection if isinstance(sender, module.Cursor) else sender
             with closing(module.Cursor(link)) as cursor:
@@ -144,14 +214,17 @@ class Databases:
 
         for kind in (module.Cursor, module.Connection):
             for name in ("execute", "executemany", "executescript"):
+                unchecked = getattr(kind, name)
                 self._watch(kind, name, check)
+                if name != "executescript":  # which commits
+                    watch_upserts(kind, name, unchecked)
 
     def _watch_duckdb(self, module: Any) -> None:
         execute = module.DuckDBPyConnection.execute
 
         def check(link: Any, args: Any, kwargs: Any) -> set[object]:
-            text = str(args[0] if args else kwargs.get("query", ""))
-            if not (self._effects.is_fenced and any(changes_of(text))):
+            self._follow(text := str(args[0] if args else kwargs.get("query", "")))
+            if not self._needs_check(text):
                 return set()
             [(file,)] = execute(link, _DUCKDBS_FILE).fetchall()  # or the connection stays busy
             if self._rows_in(file) != Rows.AS_LEFT:  # it has calls that are not read
@@ -168,6 +241,21 @@ class Databases:
             )
 
         self._watch(module.DuckDBPyConnection, "append", check_append)
+
+        def check_relation(name: str, relation: Any, args: Any, kwargs: Any) -> set[object]:
+            """It does not tell its database, which may be any that the run has changed."""
+            table = relation.alias
+            if name == "insert_into":
+                table = args[0] if args else kwargs.get("table_name")
+            files = [file for file, rows in self._files.items() if rows == Rows.AS_LEFT]
+            is_own = any((each, str(table).lower()) in self._effects.made for each in files)
+            if self._effects.is_fenced and files and not is_own:
+                self._effects.overreach()
+            return set()
+
+        for name in ("insert_into", "insert", "update"):
+            if hasattr(module.DuckDBPyRelation, name):  # the last is new in 1.2
+                self._watch(module.DuckDBPyRelation, name, partial(check_relation, name))
 
 
 def _among_callers_names(method: Any, /, *args: Any, **kwargs: Any) -> Any:

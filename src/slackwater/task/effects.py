@@ -91,7 +91,7 @@ class Effects:
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
         self._buckets.unstamped.clear()
-        self._databases.begin_task(is_fenced, bool(own_files))
+        self._databases.begin_task(is_fenced)
 
     def _inherit(self, row: array[int]) -> None:
         page, end = self._allowance.page, row.index(LENT) if LENT in row else len(row)
@@ -152,8 +152,12 @@ class Effects:
             page.left_count = count + 1
             page.left[count] = _stamp(version) - (not is_whole)
 
+    def has_left(self, version: str) -> bool:
+        """In its last run."""
+        return _stamp(version) in self._left_before
+
     def require_left(self, version: str) -> None:
-        if _stamp(version) not in self._left_before:
+        if not self.has_left(version):
             self.overreach()
 
     def rows_in(self, path: str) -> Rows:

@@ -43,6 +43,8 @@ _EMPTYING = re.compile(r"(drop|truncate) .*|delete from \S+")
 _DROP = re.compile(r"drop (?:table|view) if exists (\S+)(?: cascade)?")
 _NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
 
+_SOURCE = re.compile(r"(?<!\bdelete )\b(?:from|join) (\S+(?:(?: as)?(?: \w+)? , \S+)*)")
+
 Tables = Callable[[], Iterable[str]]
 
 
@@ -54,9 +56,22 @@ class Change(NamedTuple):
 
 def changes_of(text: str, dialect: str = "", tables: Tables | None = None) -> Iterator[Change]:
     """`tables` lists those that exist, in any schema, for a statement that depends on that."""
+    for words in _statements(text, dialect):
+        yield from _changes(words, tables)
+
+
+def reads_and_changes(text: str) -> list[tuple[set[str], list[Change]]]:
+    """For each statement, the names that it may read from, without schemas, and its changes."""
+    return [
+        (set(re.findall(r"[\w$]+", " ".join(_SOURCE.findall(words)))), [*_changes(words, None)])
+        for words in _statements(text, "")
+    ]
+
+
+def _statements(text: str, dialect: str) -> Iterator[str]:
     opaque = _MYSQL if dialect in ("mysql", "mariadb") else _STANDARD
     for statement in opaque.sub(_plain, text).lower().split(";"):
-        yield from _changes(" ".join(_WORD.findall(statement)), tables)
+        yield " ".join(_WORD.findall(statement))
 
 
 def _plain(found: re.Match[str]) -> str:
