@@ -1,15 +1,16 @@
 # A named cache on another machine's disk gives rows from before a write
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the clients and connectors
 - **Showed as:** A read through `simplecache::` with a `cache_storage` gives a file's old rows after
   the script has replaced it. The test stands in for a second disk by putting back a copy of the
   folder.
-- **Cause:** A write renews only its own machine's copy, and `system/cached_files` checks only
+- **Cause:** A write renews only its own machine's copy, and `system/cached_files` checked only
   temporary caches.
-- **Fix:** not tried. A named cache must still work with its store away, so it should drop only the
-  paths that the cluster has written. Until then, use `filecache::` with `check_files=True`.
-- **Cost:** none
+- **Fix:** A named cache of S3 drops its copy when the object has a new
+  [signature](unseen-update-applies-twice.md) from one of Dask's writers. If the store gives no answer
+  in 3 s, the copy is used, and the store is not asked for 30 s. Other stores carry no signature.
+- **Cost:** One `HEAD` for each cached object that a task reads.
 - **Test:**
   `tests/libraries/test_updates_in_place.py::test_a_named_cache_on_another_disk_finds_what_was_just_written`

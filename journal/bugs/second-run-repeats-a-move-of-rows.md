@@ -1,13 +1,18 @@
 # A second run repeats a move of rows within an SQLite or DuckDB file
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the fence and to teardowns
 - **Showed as:** A task with a large result rebuilds one table from another, and empties that other.
   After a lost worker it succeeds, and both tables are empty. The release does the same. One that
   replaces a table in DuckDB, and adds to another by a relation's `insert_into`, adds those rows twice.
-- **Cause:** In a file that is as its last run left it, a run may empty any table, and nothing checks
-  that it is refilled alike. From then on the gate allows every write to that file, and relations send
-  no SQL that could be read.
-- **Next:** Compare tables before each commit, as for [updates](fence-stops-repeatable-updates.md).
-- **Test:** the expected failures with this name in `tests/task/test_fenced_databases.py`
+- **Cause:** In a file that was as its last run left it, a run could empty any table. From then on the
+  gate allowed every write to that file, and relations send no SQL.
+- **Fix:** A first run notes if it empties a table whose older rows its SQL has read. The second is
+  then stopped at its first statement to such a file. Relations may change only the run's own tables.
+  A read through a view or a relation [is not seen](fence-misses-some-changes.md).
+- **Cost:** Every task's statements to SQLite and DuckDB pass through Python. A task that only counts
+  a table's rows before it refills it, or that reads and drops a table made with `IF NOT EXISTS`,
+  fails with `DataLost` too.
+- **Test:** `tests/task/test_fenced_databases.py::test_it_does_not_add_rows_to_duckdb_again_without_sql`
+  and the two after it

@@ -309,6 +309,19 @@ def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_truncates(work
     assert path.read_text() == "1"
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
+)
+def test_it_does_not_count_twice_in_a_file_that_its_first_run_created(worker, tmp_path):
+    path = tmp_path / "count"
+
+    def count():
+        path.write_text(str(int(path.read_text()) + 1 if path.exists() else 1))
+
+    is_stopped(worker, count, first_run(worker, count))
+    assert path.read_text() == "1"
+
+
 def edit_in_place(path):
     with fileinput.input(path, inplace=True) as lines:
         for line in lines:
