@@ -10,7 +10,7 @@ Status: fixed
 - **Fix:** Those timings (`bridge/timings.py`), and all of a Prefect state but its type, message and
   value, are left out of a result's meaning. Predictions only prefer their worker. A like report for
   dask-ml's `CountVectorizer` could not be repeated. An
-  [unseeded model](unseeded-search-diverges.md) still differs.
+  [unseeded model](unseeded-search-diverges.md) differs, so it is saved.
 - **Cost:** A search may report the timing of either run.
 - **Test:** `tests/libraries/test_lost_worker.py`,
   `tests/libraries/test_orchestrators.py::test_a_prefect_flow_outlasts_a_worker`

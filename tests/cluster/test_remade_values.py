@@ -3,13 +3,8 @@
 import dask
 import dask.dataframe as dd
 import pandas as pd
-import pytest
 
-from slackwater import ResultDiverged, get_client
-
-
-def _diverges(reason):
-    return pytest.mark.xfail(strict=True, raises=ResultDiverged, reason=reason)
+from slackwater import get_client
 
 
 def _used_again_after_its_loss(fleet, make, use):
@@ -24,7 +19,6 @@ def test_a_plain_value(fleet):
     assert _used_again_after_its_loss(fleet, lambda: [1, 2], sum) == (3, 3)
 
 
-@_diverges("futures are compared by their keys, which are new on every run")
 def test_a_large_value_with_futures_that_it_submitted(fleet):
     def make():
         return get_client().map(abs, [-1, -2]), bytes(20 << 20)
@@ -35,7 +29,6 @@ def test_a_large_value_with_futures_that_it_submitted(fleet):
     assert _used_again_after_its_loss(fleet, make, use) == (3, 3)
 
 
-@_diverges("Dask gives a delayed call a random name")
 def test_a_lazy_frame(fleet):
     def make():
         return dd.from_delayed([dask.delayed(pd.DataFrame)({"x": [1, 2]})])

@@ -8,17 +8,16 @@ from sklearn.datasets import make_classification
 from sklearn.linear_model import SGDClassifier
 from xgboost import dask as boosting
 
-from slackwater import ResultDiverged, wait
+from slackwater import wait
 
 X, Y = make_classification(2_000, 200, random_state=0)
-UNSEEDED = pytest.mark.xfail(strict=True, raises=ResultDiverged, reason="the model differs")
 
 
 def chunked():
     return da.from_array(X, (500, -1)), da.from_array(Y, 500)
 
 
-@pytest.mark.parametrize("seed", [0, pytest.param(None, marks=UNSEEDED)])
+@pytest.mark.parametrize("seed", [0, None])
 def test_an_incremental_search(fleet, seed):
     class Search(IncrementalSearchCV):
         def _additional_calls(self, info):

@@ -1,6 +1,7 @@
 """Marks the timings in dask-ml's results, so that a result made again counts as the same one.
 
-The functions change only in task processes.
+An unseeded model would not be, so it is marked to be saved. The functions change only in task
+processes.
 """
 
 from __future__ import annotations
@@ -27,7 +28,7 @@ def change_searches(module: Any) -> None:
 
 
 def change_incremental_searches(module: Any) -> None:
-    divert(module._partial_fit, partial(_marking, lambda made: (made[0], _of_history(made[1]))))
+    divert(module._partial_fit, partial(_marking, _of_partial_fit))
     divert(module._score, partial(_marking, _of_history))
 
 
@@ -44,6 +45,16 @@ def _of_fit(made: tuple[Any, float]) -> tuple[Any, float]:
 
 def _of_scores(made: tuple[Any, ...]) -> tuple[Any, ...]:
     return Timing(made[0]), made[1], Timing(made[2]), *made[3:]
+
+
+def _of_partial_fit(made: tuple[Any, dict[str, Any]]) -> tuple[Any, dict[str, Any]]:
+    from slackwater.task import worker
+
+    model, entry = made
+    seeds = [seed for name, seed in model.get_params().items() if name.endswith("random_state")]
+    if worker.task is not None and (not seeds or None in seeds):
+        worker.task.is_unique = True
+    return model, _of_history(entry)
 
 
 def _of_history(entry: dict[str, Any]) -> dict[str, Any]:

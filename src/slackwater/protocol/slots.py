@@ -211,6 +211,7 @@ class Result(Message):
     progress: bytes = b""  # see Done.progress
     own_files: bytes = b""  # see Done.own_files
     read_later_output: bool = False  # as in Done
+    is_unique: bool = False  # see Done.is_unique
 
 
 class Raising(Message):

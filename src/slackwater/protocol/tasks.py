@@ -133,6 +133,7 @@ class Done(Message):
     progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
     own_files: bytes = b""  # stamps of those that it wrote, unless it came with its `data`
     read_later_output: bool = False  # in a second run: see system/sources.py
+    is_unique: bool = False  # a second run is known to give another value
 
 
 def same_numbers(step: str, earlier: str) -> str:

@@ -37,6 +37,7 @@ from slackwater.task.live.indexes import has_built_table
 from slackwater.task.live.kept import Kept
 from slackwater.task.outputs import NoRoomError, write_all
 from slackwater.task.progress import Progress
+from slackwater.task.uniqueness import is_unique
 from slackwater.task.witness import traceback_text
 
 WORTH_FREEING = 16 * MIB  # of stored inputs: less is not worth a message
@@ -262,6 +263,7 @@ class Execution:
         if result.size <= INLINE_BYTES:
             report.checksum, report.data = result.checksum(), result.tobytes()
             return report
+        report.is_unique = is_unique(result)
         place = slots.Granted(offset=self._order.output_offset)
         if not self._allowance.claim_output() or result.size > self._order.output_size:
             place = self._ask(slots.NeedOutput(result.size))

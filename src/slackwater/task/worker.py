@@ -105,6 +105,7 @@ class Task:
         self.at_end: list[Callable[[], object]] = []
         self.let_go: Callable[[], object] | None = None  # of its inputs, once it has loaded all
         self.at_result: list[Callable[[int], Any]] = []  # one for each future that it has pickled
+        self.is_unique = False  # see Done.is_unique
         self.may_repeat_draws = False  # of another task that was given the same generator
         self.has_seceded = False  # by `secede`, and not only for one wait
         self.is_ending = False  # so `at_end` may have been called already

@@ -378,7 +378,7 @@ class Wait(Enum):
     NEEDLESS = "only results whose originals are back need it"
     REST = "it has just lost one of many inputs, or a worker is yet to fetch one of its blocks"
     USER = "it may have run since the backup that was restored, and its user is not back"
-    JOURNAL = "the end of a writer that it follows is not yet on disk"
+    JOURNAL = "one of its inputs, which can't be made again, is not yet on disk"
     UNDOING = "its inputs are about to be undone"
 
 

@@ -308,6 +308,7 @@ class Tasks:
             had_effect=result.had_effect,
             own_files=result.own_files,
             read_later_output=result.read_later_output,
+            is_unique=result.is_unique,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)

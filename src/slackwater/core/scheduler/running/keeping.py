@@ -6,6 +6,7 @@ little. So size decides. That a task was declared or seen to write, its *mark*, 
 
 from __future__ import annotations
 
+from collections.abc import Callable
 from functools import partial
 
 from slackwater.core.scheduler.again.families import Families
@@ -33,7 +34,9 @@ class Keeping:
         self._families = Families(cluster)
         self._quota = quota
         self._saving = saving
-        self.unwritten: set[Result] = set()  # of declared writers, on their way to the journal
+        self.unwritten: set[Result] = set()  # whose takers wait until they are in the journal
+        self._unsaved: set[Result] = set()  # those of them that go to a file instead
+        self._unsaved_bytes = 0
         self.precedence = Precedence(cluster, facts)
         self._missed: list[Done] = []
 
@@ -65,6 +68,27 @@ class Keeping:
     def _hold_up_takers(self, result: Result) -> None:
         self.unwritten.add(result)
         self._cluster.history.after_disk(partial(self.unwritten.discard, result))
+
+    def _save_unique(self, result: Result) -> None:
+        """Nothing is made from it until then, so that a loss is either harmless or made good."""
+        if result in self._unsaved or result.stays or result.task.is_incidental:
+            return
+        if self._quota.has_slack(result.batch.user, self._unsaved_bytes + result.size):
+            self._saving.secure(result)
+        if self._saving.postpones(result, partial(self._save_ended, result, result.size)):
+            self.unwritten.add(result)
+            self._unsaved.add(result)
+            self._unsaved_bytes += result.size
+
+    def _save_ended(self, result: Result, size: int) -> None:
+        self.unwritten.discard(result)
+        self._unsaved.remove(result)
+        self._unsaved_bytes -= size
+
+    def when_inputs_are_saved(self, task: Task, go_on: Callable[[], object]) -> bool:
+        """False if they are. It may be called back with some still to go."""
+        dep = next((each for each in task.deps if each in self._unsaved), None)
+        return dep is not None and self._saving.postpones(dep, go_on)
 
     def note_missed(self, reports: list[Done], was_given_up: bool = False) -> None:
         """Of runs that ended out of the scheduler's sight. Comes before their copies are judged."""

@@ -88,7 +88,8 @@ class Outcomes:
 
     def _await_journal(self, task: Task) -> None:
         """It may act on what a writer has set up, so no crash may have that run again."""
-        self._states.waits.add_until_written(task.key)
+        saving = partial(self._keeping.when_inputs_are_saved, task)
+        self._states.waits.add_until_written(task.key, saving)
         self._states.set_aside(task, WAITING)
 
     def _rescue_inputs(self, task: Task) -> None:

@@ -56,12 +56,16 @@ class Waits:
         while self._for_leases:
             self.remove(self._for_leases.pop(), Wait.LEASE)
 
-    def add_until_written(self, key: int) -> None:
+    def add_until_written(
+        self, key: int, saving: Callable[[Callable[[], object]], bool] | None = None
+    ) -> None:
+        """Until the journal's next write, unless `saving` says that it will call back."""
         history = self._cluster.history
         self.add(key, Wait.JOURNAL)
         self._for_journal[key] += 1
-        history.after_disk(partial(self._written, key))
-        history.urgent = True
+        if not (saving and saving(partial(self._written, key))):
+            history.after_disk(partial(self._written, key))
+            history.urgent = True
 
     def tick(self) -> None:
         for key in [key for key, until in self._resting.items() if until < self._cluster.now]:

@@ -41,6 +41,10 @@ class Quota:
     def may_keep(self, user: User, size: int, /) -> bool:
         """Results take at most a quarter of a user's quota, and none of a disk that is short."""
 
+    def has_slack(self, user: User, size: int) -> bool:
+        """Whether the user would still have three quarters of its quota, and of the disk's room."""
+        return 4 * (user.stored + size) <= min(user.state_quota or self.free, self.spare())
+
     def refund_kept(self, batch: Batch) -> None:
         batch.user.stored -= batch.kept
         batch.user.retained -= batch.kept + batch.saved

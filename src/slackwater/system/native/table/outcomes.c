@@ -120,6 +120,7 @@ static void keep(Any keeping, Task *task, Any done) {
         is_marked = truth(CALL(keeping, _note_effect, task, done));
     if (task->result->kept || (task->options != None && IS(task->options, repeatable))) return;
     if (data == None || IS(done, stays)) {
+        if (IS(done, is_unique)) CALL(keeping, _save_unique, task->result);
         if (length(progress) && has_room(keeping, task, length(progress), is_marked))
             CALL(keeping, _keep_progress, task, progress);
     } else if (has_room(keeping, task, length(data), is_marked)) {

@@ -1,0 +1,49 @@
+"""A result that a second run would not match is saved before anything is made from it."""
+
+import pytest
+
+from slackwater.config.limits import MIB
+from slackwater.core.scheduler import tuning
+from slackwater.core.scheduler.events import Copied, DiskState
+
+from .desk import Desk
+from .test_keeping import lose, report, runs, say
+
+
+def made(desk):
+    desk.worker("a")
+    client = desk.client(1)
+    score = client.submit([model := client.submit()])
+    say(desk, "a", report(model, size=10 * MIB, is_unique=True))
+    desk.wait(1)
+    return model, score
+
+
+@pytest.mark.parametrize("succeeds", [True, False])
+def test_its_takers_wait_until_the_save_has_ended(succeeds):
+    model, score = made(desk := Desk())
+    assert runs(desk, "a") == [model]
+    while desk.to_save:
+        desk.handle(Copied(desk.to_save.pop()[0], succeeds))
+        desk.wait(2 * tuning.SECOND_TRY_SECONDS)
+    assert runs(desk, "a") == [model, score]
+
+
+def test_one_that_is_lost_first_is_made_and_saved_again():
+    model, score = made(desk := Desk())
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    desk.handle(Copied(desk.to_save.pop()[0], False))
+    assert runs(desk, "b") == [model]
+    say(desk, "b", report(model, size=10 * MIB, is_unique=True))
+    desk.wait(2 * tuning.SECOND_TRY_SECONDS)
+    assert runs(desk, "b") == [model]
+    desk.handle(Copied(desk.to_save.pop()[0], True))
+    desk.wait(1)
+    assert runs(desk, "b") == [model, score]
+
+
+def test_none_is_saved_on_a_disk_that_is_short_of_room():
+    (desk := Desk()).handle(DiskState(40 * MIB, ""))
+    model, score = made(desk)
+    assert not desk.to_save and runs(desk, "a") == [model, score]
