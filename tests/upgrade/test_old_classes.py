@@ -55,3 +55,39 @@ STORED = [
 def test_their_changes_are_kept(cluster):
     run(cluster, f"STORED = {STORED}{SCRIPT}")
     run(cluster, f"STORED = {STORED[:2]}{SCRIPT.partition('with pytest')[0]}")
+
+
+MEMBERS_SCRIPT = """
+import base64, zlib
+from slackwater.serialization import deserialize
+def load(): return [deserialize(memoryview(zlib.decompress(base64.b64decode(e)))) for e in STORED]
+def look(members): return [vars(type(each)).get("R") is each for each in members]
+assert client.submit(lambda: look(load())).result() == [True, True]
+assert look(client.submit(load).result()) == look(load()) == [True, True]
+"""
+
+# Results of two tasks that each returned `Colour.R`, of an Enum.
+MEMBERS = [
+    (
+        "eNplUU1LAzEQ7VZtq/hxEPQqeGlFyq66rd4E8VTooXcJ2W10Y9ONbBILSsGLesnNEcQ/4+/ypDOtLQVzmMy8eW+S"
+        "vAQlWp3yZCs9rbyf/6V+N1Xa9e9kOlCiuZCD32ZDPhDMDIQSVudM5G4Ib1D3y5PML19OgWfwlQuNygKy6hh80INO"
+        "YHyNoV7mjIHfa0e8FUdH11F02jo540dJcnwiWqFop612HPMYuhZ64FevXZ5arZUBX73jhZVc4QF+3yieDkbciqJp"
+        "RIGofOBW6hwvzI1hfW45+C0jLFNEYqQ1qMxKfotNOdg0FpuIXnw8Onp7vYJBBhSoNDUMB5/xd/i10zabRIgO98LG"
+        "DJI/uOpEr5dnmklwhPUWplHomsrfhKgxVZb/K6fl/AYhvKIN2cYYTa4y1tcputf1a+ik7jslsMrWqJOLEeVLfp3+"
+        "oDkD0Kr1SToUwwRtAF9LnFRW5mTojcD324JYC3BFJ7citYTOB7/QZ2wzl2fcZDzBg++5csIwuAI3xvZLL+wEz8hq"
+        "/gLlLcQ8"
+    ),
+    (
+        "eNplUU1LAzEQ7VZtq/hxEPQqeKkiZbe6rd4E8VTooXcJ2W10Y9ONbBIFpeBFveTmCOKf8Xd50pl+UTCHycyb9ybJ"
+        "S1Ci1SmPt9Lzysf5NPW7qdKufyfTgRKNhRz8NhvygWBmIJSwOmcid0N4h7pfHmd++XICvICvXGhUFpBVR+CDHnQC"
+        "42sM9TJnDPxeO+KtOGpeR9Fp6+SMN5Pk+ES0QtFOW+045jF0LfTAr167PLVaKwO+escLK7nCA/y+UTwdPHArioYR"
+        "BaLykVupc7wwN4b1ueXgt4ywTBGJkdagMiv5LTbhYNNYbCJ68fnk6O31CgYZUKDS1DAcfsU/4fdO22wSITraCw9m"
+        "kPzFVSd6vTzTjIMjrLcwjdpdU5lOaB5MlOX/ykk5v0EIb2hDtjFCk6uM9XWK7nX9Gjqp+04JrLI16uTigfIlv05/"
+        "0JgBaNX6OB2KYYI2gK8lTiorczL0RuD7bUGsBbiik1uRWkLng1/pM7aZyzNuMp7gwfdcOWEYXIEbYfu1F3aCF2Q1"
+        "/gDm9cQ+"
+    ),
+]
+
+
+def test_an_enum_keeps_its_members(cluster):
+    run(cluster, f"STORED = {MEMBERS}{MEMBERS_SCRIPT}")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import enum
 import sys
 from typing import Any
 
@@ -18,7 +19,8 @@ def is_former(stamp: Stamp) -> bool:
 def with_later_parts(kind: type, own: Stamp, stamp: Stamp, values: dict[str, Any]) -> Stamp:
     """Gives the class, whose stamp is `own`, the later of those `values`."""
     parts, whole = Parts(kind, dict(vars(kind))), dict(own)
-    for name in stamp.keys() - {METHODS}:
+    members = kind.__members__ if isinstance(kind, enum.EnumMeta) else ()  # no `values` has them
+    for name in stamp.keys() - {METHODS, *members}:
         present, value = parts.values.get(name), values.get(name)
         if is_later := edit_of(stamp, name) > edit_of(own, name):
             whole[name] = stamp[name]
