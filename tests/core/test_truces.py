@@ -11,7 +11,7 @@ from slackwater.core.worker.effects import Call
 from slackwater.core.worker.lease import WARY_SECONDS, Leasing
 from slackwater.protocol.tasks import Lease, Returned, Run
 from slackwater.protocol.truces import Fence, Jury
-from slackwater.protocol.workers import Health, Recall, Stop
+from slackwater.protocol.workers import Health, Held, Recall, Stop
 from tests.core.desk import Desk
 
 STEP = 0.1  # a worker's tick
@@ -73,11 +73,11 @@ class Court:
         self.join(node)
         return node
 
-    def join(self, node):
+    def join(self, node, **fields):
         jury = node.leasing.jury.number if node.leasing.jury else 0
         node.store.connected, node.store.outbox = True, []
         node.leasing.connected(bool(node.keys))
-        self.desk.worker(node.name, process=node.process, running=node.keys[:], jury=jury)
+        self.desk.worker(node.name, process=node.process, running=node.keys[:], jury=jury, **fields)
 
     @property
     def jurors(self):
@@ -245,6 +245,25 @@ def test_workers_that_come_back_one_by_one_keep_their_runs():
         court.wait(1.5)
     court.wait(10)
     assert all(each.is_running and not court.has_moved(each) for each in court.busy)
+
+
+@pytest.mark.parametrize("outage", [32, 50])  # the truces run out as workers return, or earlier
+def test_workers_that_come_back_one_by_one_after_the_longest_outage_keep_their_results(outage):
+    court = Court(4, longest_outage=30)
+    (dead, *rest), cluster = court.busy, court.desk.cluster
+    court.part(SCHEDULER), court.destroy(dead)
+    for node in court.busy:
+        node.store.connected = False
+        court.desk.handle(Closed(node.name))
+    finished = {node: node.keys.pop() for node in rest}
+    court.wait(outage)
+    del court.sides[SCHEDULER]
+    for node, key in finished.items():
+        court.join(node, inventory=[Held(key, 1, 10, 7, 0, False)])
+        assert cluster.tasks[key].result.ready
+        court.wait(1.5)
+    court.wait(1)
+    assert [key for node in rest for key in node.keys] == dead.keys
 
 
 def test_a_quick_restart_honours_the_last_schedulers_own_leases():

@@ -133,6 +133,8 @@ class Strays:
         history = self._cluster.history
         if not worker.strays or not self.leases.has_run_out(worker):
             return
+        if self.leases.is_awaited(worker):
+            return  # or the first worker back would repeat what this one has finished
         if not self.leases.was_granted(worker):
             self.note_given_up([worker.name])  # no wait: it is written before any other run's end
             self._end_all(worker)
@@ -180,8 +182,13 @@ class Strays:
         self._cluster.history.urgent = True
 
     def lost(self) -> list[Worker]:
-        """The lost workers whose tasks may still be running."""
+        """The lost workers whose tasks still wait for them."""
         return [each for each in self._workers if not each.alive]
+
+    def may_be_running(self) -> set[str]:
+        """The names of the absent workers whose tasks may still be running."""
+        leases = self.leases
+        return {*(each.name for each in self.lost() if not leases.is_awaited(each)), *leases.away}
 
     def process_ended(self, process: Process) -> None:
         for worker in self.lost():

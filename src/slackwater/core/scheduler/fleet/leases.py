@@ -56,6 +56,8 @@ class Leases:
         self._terms: dict[Worker, _Terms] = {}
         self._away: dict[str, Missing] = {}  # an earlier scheduler's workers, by address
         self._lost: dict[Missing, Worker] = {}  # and this one's, past the leases that it granted
+        self.is_cut_off = False  # from all workers, now or a moment ago; see Membership.tick
+        self._awaited: set[Worker] = set()  # whose truces ran out meanwhile
         self._roster: dict[str, int] = {}  # each name, with the write from which it has been there
         self._unlisted: dict[Worker, Renew] = {}  # that wait for that write
         self._stuck_since = inf  # as too few of a jury are here
@@ -178,9 +180,15 @@ class Leases:
         fences = tuple(self.juries.fence_for(number, terms.stamp) for number in terms.juries)
         if self._are_up(fences, worker.lease_ends, self._has_settled):
             terms.juries = []
+            if fences and self.is_cut_off:
+                self._awaited.add(worker)
         else:
             self._lost[Missing(worker.name, worker.address, worker.identity, fences)] = worker
         return not terms.juries
+
+    def is_awaited(self, worker: Worker) -> bool:
+        """Whether its runs are over, but it may be back with their results as the others return."""
+        return worker in self._awaited
 
     def was_granted(self, worker: Worker) -> bool:
         """If not, none of its runs has begun."""
@@ -247,7 +255,8 @@ class Leases:
     def tick(self) -> None:
         cluster, juries = self._cluster, self.juries
         self.answer_unlisted()
-        self._lost = {each: worker for each, worker in self._lost.items() if worker.strays}
+        self._lost = {e: w for e, w in self._lost.items() if w.strays and not self.is_awaited(w)}
+        self._awaited = {each for each in self._awaited if each.strays and self.is_cut_off}
         if self._away and not (cluster.recovering or cluster.tasks or self._may_be_resent()):
             self._away = {}
         if self._away and not cluster.recovering:

@@ -68,6 +68,7 @@ class Membership:
         self.is_deaf = False  # to some links, which stops it too
         self._heard_any = False
         self._quiet = 0.0
+        self._all_back_by = 0.0  # on that clock, after a time when it heard from no one
         self._roster_changed = False
         self._in_touch_at = self._patient_until = cluster.now
         self._expected_back: dict[Worker, float] = {}  # until when
@@ -320,6 +321,9 @@ class Membership:
         self._heard_any = False
         if self.hears_workers and not self.is_deaf:
             self.listening += elapsed
+        if self._quiet > timeout:
+            self._all_back_by = self.listening + timeout
+        self._strays.leases.is_cut_off = self.listening < self._all_back_by
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s", is_silent=True)
         if cluster.recovering:

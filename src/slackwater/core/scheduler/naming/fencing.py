@@ -30,7 +30,7 @@ class Fencing:
         """Takes all present holders, once a cycle."""
         cluster, strays = self._cluster, self._strays
         tasks = {each for each in holders if each and each.worker}
-        lost = {*(each.name for each in strays.lost()), *strays.leases.away} if tasks else ()
+        lost = strays.may_be_running() if tasks else ()
         may_run = {each for each in tasks if each.worker in lost or self._is_here(each)}
         self.followed = (self.followed & tasks) | may_run
         return set() if cluster.recovering else self.followed - may_run
