@@ -158,7 +158,7 @@ class Engine:
         self.orders = Orders(
             cluster, arbiter, bequests, members, failures.absences.larger_worker, storing
         )
-        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations)
+        self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, saving)
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(
             cluster,

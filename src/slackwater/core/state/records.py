@@ -376,7 +376,7 @@ class Wait(Enum):
     CHILDREN = "the tasks that its earlier run submitted are being stopped"
     LEASE = "a worker that has not been back since the restart may be running it"
     NEEDLESS = "only results whose originals are back need it"
-    REST = "it has just lost one of many inputs, or a worker is yet to fetch one of its blocks"
+    REST = "it has just lost one of many inputs or an unsaved result, or a block is on its way"
     USER = "it may have run since the backup that was restored, and its user is not back"
     JOURNAL = "one of its inputs, which can't be made again, is not yet on disk"
     UNDOING = "its inputs are about to be undone"

@@ -13,6 +13,7 @@ from slackwater.core.scheduler.placement.constraints import candidates
 from slackwater.core.scheduler.recovering.absences import THE_STORE
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.family import Deed
@@ -29,12 +30,14 @@ class SecondRuns:
         lifecycle: Lifecycle,
         failures: Failures,
         generations: Generations,
+        saving: Saving,
     ) -> None:
         self._cluster = cluster
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
         self._generations = generations
+        self._saving = saving
         self._reruns = states.reruns
         self._families = Families(cluster)
         self.restored = Restored(cluster, states.waits)
@@ -65,6 +68,8 @@ class SecondRuns:
         if task.key not in cluster.waits and reruns.puts_off(task):
             self._states.waits.add(task.key, Wait.NEEDLESS)
         is_at_hand = task.key in worker.held or reruns.has_original(task)
+        if not is_at_hand and self._may_soon_be_saved(task):
+            self._states.waits.rest(task)
         if task.key in cluster.waits:
             self._states.set_aside(task, WAITING)
         elif calls_off(cluster, task) or (is_at_hand and not reruns.is_unfinished(task)):
@@ -114,6 +119,14 @@ class SecondRuns:
             )
             return Failure(Cause.DIVERGED, text)
         return None
+
+    def _may_soon_be_saved(self, task: Task) -> bool:
+        """Whether its holder's link has only just broken, which is no cause to repeat an effect."""
+        if not (task.has_effect and self._saving.is_owed(task.result)):
+            return False
+        absence, cluster = self._failures.absences.holder(task.result), self._cluster
+        since = cluster.now - cluster.settings.worker_timeout
+        return absence is not None and absence.is_peer and absence.left_at > since
 
     def _is_in_failing_store(self, task: Task) -> bool:
         return self._failures.absences.is_set_aside(THE_STORE, task.result)

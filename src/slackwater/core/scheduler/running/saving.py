@@ -117,6 +117,8 @@ class Saving:
         self._buffered = 0
         self._failed: set[Result] = set()  # unique ones, which get one more try
         self._second_tries: deque[tuple[float, Result]] = deque()  # and when
+        self._away: dict[Result, None] = {}  # unique ones that were lost before they were saved
+        self._given_up: dict[Result, tuple[float, float]] = {}  # the next try, and the wait for it
         self._strays: set[int] = set()  # keys whose files came too late to be used
 
     def has_futures(self, result: Result) -> None:
@@ -129,6 +131,7 @@ class Saving:
         if result not in self._held:
             self._take(result)
         self._unique.add(result)
+        self._away.pop(result, None)
 
     def give_up(self, result: Result) -> None:
         """If it is lost, it fails rather than repeat an effect. Dask's writers may rewrite."""
@@ -138,11 +141,20 @@ class Saving:
 
     def is_due(self, result: Result) -> bool:
         """Whether it is yet to be saved, and can't be had from a second run."""
-        return result in self._with_futures or result in self._unique
+        return result in self._with_futures or self._is_unique(result)
+
+    def is_owed(self, result: Result) -> bool:
+        """Whether it was to be saved, though it may be lost now."""
+        return result in self._unique or result in self._away
+
+    def _is_unique(self, result: Result) -> bool:
+        if result in self._away and self._can_be_saved(result):  # it is back, by whatever way
+            self.secure(result)
+        return result in self._unique
 
     def postpones(self, result: Result, attempt: Callable[[], object]) -> bool:
         """Whether a loss would still repeat its effect. If so, `attempt` is called later."""
-        if is_unsafe := result in self._unique:
+        if is_unsafe := self._is_unique(result):
             self._awaited.setdefault(result, []).append(attempt)
         return is_unsafe
 
@@ -150,6 +162,7 @@ class Saving:
         now = self._cluster.now
         while self._second_tries and self._second_tries[0][0] <= now:
             self._chosen.append(self._second_tries.popleft()[1])
+        self._take_up_again()
         with_futures, self._with_futures = self._with_futures, {}
         self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
         self._unique |= self._held.intersection(with_futures)
@@ -162,6 +175,18 @@ class Saving:
         for key in [key for key in self._strays if self._cluster.result(key) is None]:
             self._strays.remove(key)
             self._cluster.history.dead_literals.append(key)
+
+    def _take_up_again(self) -> None:
+        cluster = self._cluster
+        for owed in self._away, self._given_up:
+            for result in [e for e in owed if e.is_at_scheduler or cluster.result(e.key) is not e]:
+                del owed[result]
+        for result in list(filter(self._can_be_saved, self._away)):
+            self.secure(result)
+        for result, (when, wait) in self._given_up.items():
+            if when <= cluster.now and result not in self._held and self._can_be_saved(result):
+                self._given_up[result] = cluster.now + 2 * wait, 2 * wait
+                self._take(result)
 
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""
@@ -192,6 +217,8 @@ class Saving:
         elif result in self._failed:
             if result.ready:  # so its user is about to hear of it
                 self.give_up(result)
+                wait = FAILED_SAVE_SECONDS
+                self._given_up[result] = self._cluster.now + wait, wait
             self._let_go(result)
         else:
             self._failed.add(result)
@@ -244,6 +271,8 @@ class Saving:
         return result.ready and not result.literal and plain
 
     def _let_go(self, result: Result) -> None:
+        if result in self._unique and not result.ready:
+            self._away[result] = None
         self._held.remove(result)
         result.awaits_save = False
         self._unique.discard(result)
