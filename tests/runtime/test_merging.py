@@ -10,6 +10,10 @@ from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import Extents
 from slackwater.runtime.catalogue import Catalogue
+from slackwater.core.worker.reports import Unrecorded
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.tasks import Erred
+from slackwater.runtime import last_reports
 from slackwater.runtime.merging import merge
 from slackwater.runtime.spill import catalogue_of
 
@@ -64,3 +68,15 @@ def test_a_failure_loses_nothing(files, monkeypatch, call):
         patch.setattr(os, call, refuse)
         merge(files[1], files[0].parent, "heir")
     assert held(files[0]) == set(range(1, 30)) and held(files[1]) == set(range(30, 60))
+
+
+def raised(*keys):
+    return Unrecorded(erred=tuple(Erred(key, Failure(Cause.RAISED, "OSError")) for key in keys))
+
+
+def test_the_heir_has_both_workers_last_reports(files):
+    last_reports.save(files[0], raised(100))
+    last_reports.save(files[1], raised(200))
+    merge(files[1], files[0].parent, "heir")
+    assert last_reports.load(files[0]) == raised(100, 200)
+    assert not list(files[1].parent.iterdir())

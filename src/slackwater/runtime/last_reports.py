@@ -7,6 +7,7 @@ import logging
 from pathlib import Path
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import astuple
 
 from slackwater.core.worker.reports import Unrecorded
 
@@ -36,3 +37,13 @@ def save(spill_file: Path, reports: Unrecorded) -> bool:
         log.error("its last tasks may run again, as their ends can't be noted: %s", error)
         return False
     return True
+
+
+def move(source: Path, target: Path) -> None:
+    """Adds one spill file's to another's. A failure loses none of either."""
+    if _path(source).exists():
+        pairs = zip(astuple(load(target)), astuple(load(source)), strict=True)
+        both = Unrecorded(*(own + tuple(e for e in more if e not in own) for own, more in pairs))
+        (draft := _path(target).with_suffix(".new")).write_bytes(msgpack.encode(both))
+        draft.replace(_path(target))
+        _path(source).unlink()

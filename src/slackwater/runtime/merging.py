@@ -11,6 +11,7 @@ from pathlib import Path
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
+from slackwater.runtime import last_reports
 from slackwater.runtime.catalogue import Catalogue, is_leaving
 from slackwater.runtime.owners import note_owner
 from slackwater.runtime.spill import LOOK_SECONDS, catalogue_of, claim, upgrade
@@ -52,6 +53,7 @@ def merge(source: Path, folder: Path, name: str) -> None:
         catalogue.recorders = catalogue.recorders.merged(former.recorders)
         catalogue.close(keep=True)
         catalogue.sync()
+        last_reports.move(source, target)
         former.delete()
         note_owner(source, "")
         source.unlink()
