@@ -71,3 +71,14 @@ def test_its_task_gives_a_broken_link_time_to_mend(is_back):
         come_back(desk, key)
     desk.wait(desk.cluster.settings.worker_timeout)
     assert runs(desk, "b") == ([] if is_back else [key])
+
+
+def test_none_is_made_again_only_to_be_saved():
+    client, key = finished_with_an_effect(desk := Desk())
+    total = client.submit([key])
+    client.change(clients.Release, [key])
+    say(desk, "a", report(total, key, data=b"1"))
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    end_copy(desk, False)
+    assert desk.cluster.result(total).ready and not runs(desk, "b")

@@ -43,6 +43,7 @@ class Claims:
     """
 
     erred: Callable[[Worker, link.Erred], None]  # see Outcomes
+    lost_unsaved: Callable[[Result], None]  # see Saving
 
     def __init__(
         self,
@@ -184,6 +185,8 @@ class Claims:
             return
         if result.ready:
             self._states.idle(result.task)
+        if result.awaits_save:
+            self.lost_unsaved(result)
         if result.refs:
             cluster.note("recompute", result, worker, reason)
             unseen.ask(cluster, result)

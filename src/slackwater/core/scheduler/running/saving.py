@@ -133,6 +133,11 @@ class Saving:
         self._unique.add(result)
         self._away.pop(result, None)
 
+    def lost(self, result: Result) -> None:
+        """Its last copy is gone, and it is not to be made again for this alone."""
+        if result in self._held:
+            self._let_go(result)
+
     def give_up(self, result: Result) -> None:
         """If it is lost, it fails rather than repeat an effect. Dask's writers may rewrite."""
         task = result.task
@@ -193,6 +198,8 @@ class Saving:
         due = []
         while self._chosen and self._buffered < SAVING_BYTES and not self._cluster.history.error:
             result = self._chosen.popleft()
+            if result not in self._held or result.key in self._copying:  # it was lost since
+                continue
             if self._can_be_saved(result):
                 due.append((result.key, result.checksum))
                 buffer = min(max(result.size, LEAST_SAVE_BYTES), SAVE_BUFFER_BYTES)
@@ -206,7 +213,9 @@ class Saving:
         """Returns the result if its copy counts. The caller then commits Fact.SAVED."""
         result, (checksum, buffer) = self._cluster.result(key), self._copying.pop(key)
         self._buffered -= buffer
-        assert result is not None
+        if result is None or result not in self._held:
+            self._strays.add(key)
+            return None
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
         if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
             result.batch.made_in = self._cluster.history.taken + 1
