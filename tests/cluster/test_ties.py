@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from slackwater.runtime.measures import command_line
 from slackwater.runtime.ties import tied
 from tests.deploy.processes import descendants, eventually, is_running, signal_all
 
@@ -66,27 +65,4 @@ def test_a_program_that_the_worker_has_not_seen_dies_with_it_and_its_guard(fleet
         eventually(lambda: not is_running(program), 2)
     finally:
         signal_all([program], signal.SIGKILL)
-        future.release()
-
-
-def test_an_unseen_program_with_the_gate_dies_with_the_worker_and_its_guard(fleet):
-    client, folder = fleet.start(1, cap="512MiB"), fleet.folder
-    os.mkfifo(folder / "go"), os.mkfifo(folder / "never")
-    line = "touch up; read x < go; setsid sh -c 'echo $$ > b; mv b pid; read x < never'; :"
-    future = client.submit(subprocess.run, ["sh", "-c", line], cwd=folder)
-    eventually((folder / "up").exists)
-    ours = [worker := fleet.processes["w0"].pid, *descendants(worker)]
-    with open(folder / "go", "w"):
-        signal_all([worker], signal.SIGSTOP)  # so that it takes no further look
-    try:
-        eventually((folder / "pid").exists)
-    finally:
-        guards = [pid for pid in ours if command_line(pid).startswith(b"slackwater-guard")]
-        signal_all([*guards, worker], signal.SIGKILL)
-    program = int((folder / "pid").read_text())
-    try:
-        assert guards
-        eventually(lambda: not is_running(program))
-    finally:
-        signal_all([*ours, program], signal.SIGKILL)
         future.release()

@@ -10,8 +10,6 @@
 #include <linux/futex.h>
 #include <malloc.h>
 #include <pthread.h>
-#include <signal.h>
-#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
@@ -300,31 +298,7 @@ void settle(int64_t allocated, int64_t coming) {
 EXPORT void slackwater_settle(void) { settle(0, 0); }
 
 /* All busy threads tick at once, and would sleep on the lock in turn. So one measures for all. */
-static int worker; /* in a program, which gets a tick whenever it loses a parent: see runtime/ties.py */
-static char workers_sizes[32];
-
-static void follow_parent(void) {
-    int chosen = 0;
-    if (!getppid()) worker = 0; /* it has begun a namespace, with other numbers */
-    if (worker && !prctl(PR_GET_PDEATHSIG, &chosen) && !chosen) prctl(PR_SET_PDEATHSIG, TICK);
-}
-
-/* Does what the guard would have done. */
-static void end_with_worker(void) {
-    static int parent;
-    int saved = errno;
-    if (worker && parent != getppid()) {
-        parent = getppid();
-        int64_t size = 1; /* a dying worker loses its memory before its ties kill anything */
-        read_numbers(workers_sizes, &size, 1);
-        if (!size || (kill(worker, 0) && errno == ESRCH))
-            kill(getpgrp() == page->root ? getpid() : 0, SIGKILL);
-    }
-    errno = saved;
-}
-
 void on_tick(int number) {
-    end_with_worker();
     obey_lease(number);
     if (!page || inside) return;
     inside = 1;
@@ -402,7 +376,6 @@ static void after_fork(void) {
     inherited = resident;
     surveyed_at = now_us();
     start_ticking();
-    follow_parent();
     start_obeying();
     settle(0, 0);
 }
@@ -431,16 +404,8 @@ EXPORT struct page *slackwater_attach(const char *path, int as_root) {
     return page;
 }
 
-__attribute__((constructor)) static void on_load(int count, char **words) {
+__attribute__((constructor)) static void on_load(void) {
     const char *path = getenv("SLACKWATER_GATE");
     if (path) slackwater_attach(path, 0), watch_program();
-    if (!page) return;
-    shelter_tracker();
-    char own[16] = "";
-    if (readlink("/proc/self", own, sizeof own - 1) < 0 || atoi(own) != getpid()) return; /* in a namespace */
-    while (count--)
-        if (strstr(words[count], ".resource_tracker ")) return;
-    worker = atoi(page->bell + strlen("/proc/"));
-    sprintf(workers_sizes, "/proc/%d/statm", worker);
-    follow_parent(), end_with_worker();
+    if (page) shelter_tracker();
 }
