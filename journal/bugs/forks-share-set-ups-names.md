@@ -5,6 +5,6 @@ Status: open
 - **Found by:** an independent test of task processes and side effects
 - **Showed as:** A module that takes a `uuid4()` on import gives each slot the same file names, if a plugin or a preload imported it. Its exit handlers run in no task process.
 - **Cause:** Task processes are forks of the one that ran set-up.
-- **Fix:** An `itertools.count` in the user's own modules and objects is shared by the forks, and so is an iterator that runs no user's code. Still open: an integer or a generator, which can't be replaced unseen, and exit handlers, which may stop what all forks use. Importing the module again in each fork would undo what set-up did to it, and refusing tasks that change an integer would fail every harmless tally. Import such a module only in tasks.
+- **Fix:** An `itertools.count` in the user's own modules and objects is shared by the forks. Still open: an integer or another iterator, which can't be replaced unseen, and exit handlers, which may stop what all forks use. Import such a module only in tasks.
 - **Cost:** A number from such a counter takes several microseconds.
-- **Test:** `tests/cluster/test_endings.py::test_tasks_draw_different_numbers_from_a_counter_that_set_up_made`, `::test_tasks_draw_different_names_from_a_module_that_set_up_imported`, `::test_tasks_draw_different_numbers_from_an_integer_that_set_up_made`
+- **Test:** `tests/cluster/test_endings.py::test_tasks_draw_different_numbers_from_a_counter_that_set_up_made`, `::test_tasks_draw_different_names_from_a_module_that_set_up_imported`

@@ -1,9 +1,8 @@
-"""Searches a user's own modules and objects, and no more than the surface of others'."""
+"""Searches a user's own modules and objects, and keeps out of libraries'."""
 
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import functools
 import sys
 from collections.abc import Callable, Iterator
@@ -24,40 +23,14 @@ from slackwater.task import worker
 from slackwater.task.imports import is_installed, is_library
 
 MOST_MEMBERS = 1_000  # that are searched of one object
-# Libraries use these, whose locks guard only memory. numexpr computes under its own.
-_LEFT_ALONE = "slackwater", "numexpr", "numba", "fsspec", "threadpoolctl", "wrapt", "locket"
 _PLAIN = {int, float, str, bytes, bool, type(None)}
 
 _Put = Callable[[Any, Any], object]  # replaces the member of that name
 
 
-_names_before: dict[str, int] = {}  # how many each module had as set-up began
-
-
-def before_set_up() -> None:
-    _names_before.update({name: len(vars(each)) for name, each in _modules().items()})
-
-
 def users_modules() -> list[object]:
     modules = list(sys.modules.items())
     return [each for name, each in modules if _is_users(name.partition(".")[0])]
-
-
-def others_globals() -> Iterator[tuple[dict[str, Any], list[str]]]:
-    """With names: all of an installed package's, and those that set-up has added to a library."""
-    for name, module in _modules().items():
-        names = vars(module)
-        yield names, list(names)[_names_before.get(name, len(names)) if is_library(name) else 0 :]
-
-
-def others_attributes(value: object) -> dict[str, Any]:
-    """Those of an object whose class is an installed package's."""
-    package = _package_of(kind := type(value))
-    if kind.__dictoffset__ and not (is_library(package) or _is_users(package)):
-        with contextlib.suppress(Exception):
-            if type(names := object.__getattribute__(value, "__dict__")) is dict:
-                return names
-    return {}
 
 
 def search(owners: list[object], first: int) -> Iterator[tuple[int, Any, Any, _Put | None]]:
@@ -79,35 +52,20 @@ def within(place: int, name: object) -> int:
     return xxh3_64_intdigest(ascii(type(name) in _PLAIN and name).encode(), place)
 
 
-def _modules() -> dict[str, ModuleType]:
-    modules = (each for each in list(sys.modules.items()) if type(each[1]) is ModuleType)
-    return {name: it for name, it in modules if name.partition(".")[0] not in _LEFT_ALONE}
-
-
 def _members(owner: Any, is_users: Callable[[str], bool]) -> Iterator[tuple[Any, Any, _Put | None]]:
     kind = type(owner)
     if issubclass(kind, dict):
         items = list(islice(dict.items(owner), MOST_MEMBERS))
         yield from ((*each, functools.partial(dict.__setitem__, owner)) for each in items)
-    elif kind is list:
-        yield from ((*each, owner.__setitem__) for each in enumerate(owner))
-    elif issubclass(kind, tuple):
-        put = functools.partial(_put_in_tuple, owner)
-        yield from ((*each, put) for each in enumerate(tuple.__iter__(owner)))
+    elif kind in (list, tuple):
+        yield from ((*each, getattr(owner, "__setitem__", None)) for each in enumerate(owner))
     elif kind is CellType:
         with contextlib.suppress(ValueError):  # it is empty
             yield "cell_contents", owner.cell_contents, owner.__setattr__
     elif kind is MethodType:
         yield "self", owner.__self__, None
-    if kind in (worker.Worker, SimpleNamespace) or is_users(_package_of(owner)):
+    elif kind in (worker.Worker, SimpleNamespace) or is_users(_package_of(owner)):
         yield from _attributes(owner, is_users)
-
-
-def _put_in_tuple(owner: tuple[Any, ...], at: int, value: object) -> None:
-    """In place, since others may refer to the tuple."""
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object(value))
-    items = (ctypes.c_void_p * (at + 1)).from_address(id(owner) + tuple.__basicsize__)
-    items[at] = id(value)
 
 
 def _attributes(

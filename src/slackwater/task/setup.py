@@ -18,7 +18,6 @@ from slackwater.protocol.slots import Context, Identity, Prepared, Raised, Resul
 from slackwater.serialization import deserialize, pack_exception, unpack_exception
 from slackwater.system.imports import after_import
 from slackwater.task import (
-    belongings,
     claims,
     descriptors,
     file_systems,
@@ -30,6 +29,7 @@ from slackwater.task import (
 )
 from slackwater.task import worker as current_worker
 from slackwater.task.arrow_datasets import claim_datasets
+from slackwater.task.belongings import users_modules
 from slackwater.task.code import Code
 from slackwater.task.loops import awaited
 from slackwater.task.plugins import Plugins, attempt, current, errors
@@ -182,7 +182,6 @@ class SetUp:
         _has_called = False
         self.seeds.before_set_up()
         thread_ids.before_set_up()
-        belongings.before_set_up()
         self._connected_before = descriptors.connections()
         self._files_before = descriptors.writable_files()
         self._connects_before, self._size_before = descriptors.connects(), scopes.resident()
@@ -195,8 +194,7 @@ class SetUp:
         program.keep_class_attributes()
         self.seeds.after_set_up()
         inherited_files.note_streams()
-        modules = belongings.users_modules()
-        worker_locks.share([self._worker, *self._worker.plugins.values(), *modules])
+        worker_locks.share([self._worker, *self._worker.plugins.values(), *users_modules()])
         now = descriptors.connections() - file_systems.connections()
         of_plugins = self.plugins.opened
         opened = now - self._connected_before - of_plugins if self._worker.nthreads > 1 else set()

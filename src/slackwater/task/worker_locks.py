@@ -1,7 +1,6 @@
 """Makes the locks and counters of a user's set-up hold across the worker's task processes.
 
-Libraries keep many for their own memory, and sharing those would have every task take turns. Of
-other installed packages, it shares the global locks, and those of the objects that the user holds.
+Libraries keep many for their own memory, and sharing those would have every task take turns.
 """
 
 from __future__ import annotations
@@ -9,35 +8,24 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import functools
-import gc
 import math
 import os
 import threading
 import time
 import weakref
 from collections.abc import Iterator
-from itertools import count, cycle, islice
-from types import BuiltinMethodType
+from itertools import count, islice
 from typing import Any
 
 from xxhash import xxh3_64_intdigest
 
 from slackwater.system.linux import memfd_create
 from slackwater.task import worker
-from slackwater.task.belongings import (
-    MOST_MEMBERS,
-    others_attributes,
-    others_globals,
-    search,
-    within,
-)
-from slackwater.task.imports import is_library
+from slackwater.task.belongings import search, within
 
 PAUSE_SECONDS = 0.002
 LOCKS: tuple[type, ...] = type(threading.Lock()), type(threading.RLock())
 MOST_SEARCHED = 30_000  # members
-_COUNTERS = count, cycle, map, type(iter(range(0)))
-_INERT = (*_COUNTERS, int, float, str, bytes, list, tuple, type(iter([0])), type(iter((0,))))
 
 common_file = ""  # one that all of the worker's processes can open
 _task_process = os.getpid()  # a task's own forks have plain copies, as on one machine
@@ -75,9 +63,6 @@ class WorkerLock:
         if is_free := not self._depths.get(os.getpid()) and self.acquire(blocking=False):
             self.release()
         return not is_free
-
-    def __hash__(self) -> int:
-        return hash(self._original)
 
     def __enter__(self) -> bool:
         return self.acquire()
@@ -161,47 +146,16 @@ class WorkerCount(count):  # type: ignore[type-arg]
 def share(owners: list[object], set_up: str = "") -> None:
     """Replaces those within them. Of a `set_up` that processes may repeat, only the locks."""
     first = xxh3_64_intdigest(os.fsencode(set_up) or os.urandom(8))
-    members = list(islice(search(owners, first), MOST_SEARCHED))
+    searched = islice(search(owners, first), MOST_SEARCHED)
     kinds: dict[type, Any] = dict.fromkeys(LOCKS, WorkerLock)
     if not set_up:
-        kinds |= dict.fromkeys(_COUNTERS, WorkerCount)
-        members += _of_others([value for *_, value, _ in members], first)
-    found = [each for each in members if type(each[2]) in (*kinds, threading.Condition)]
-    conditions = [each for each in found if type(each[2]) is threading.Condition]
-    with contextlib.ExitStack() as held:
-        # A thread that is using such a condition would keep the byte as it waits.
-        locks = {id(it._lock): it._lock for *_, it, _ in conditions if type(it._lock) in LOCKS}
-        in_use = {at for at, lock in locks.items() if not lock.acquire(False)}
-        for at in locks.keys() - in_use:
-            held.callback(locks[at].release)
-        in_use.update(id(it._lock) for *_, it, _ in conditions if it._waiters)
-        for place, name, value, put in found:
-            lock = vars(value)["_lock"] if type(value) is threading.Condition else value
-            kind = kinds.get(type(lock))
-            if kind and put and id(lock) not in in_use and (kind is WorkerLock or _is_inert(lock)):
-                shared = _shared.setdefault(id(lock), kind(lock, within(place, name)))
-                put(name, shared) if lock is value else value.__init__(shared)
-
-
-def _of_others(values: list[object], first: int) -> Iterator[tuple[int, Any, Any, Any]]:
-    attributes = ((names, list(names)) for names in map(others_attributes, values))
-    for owner, names in (*others_globals(), *attributes):
-        is_users = is_library(str(owner.get("__name__")))  # so set-up has put them there
-        kinds = (*LOCKS, threading.Condition, *_COUNTERS * is_users)
-        for name in names:
-            if type(value := owner.get(name)) in kinds:
-                yield within(first, id(owner)), name, value, owner.__setitem__
-
-
-def _is_inert(counter: object) -> bool:
-    """Whether it can be taken past others' numbers without running any user's code."""
-    parts = [counter]
-    for each in islice(parts, MOST_MEMBERS):
-        if not (type(each) is BuiltinMethodType and type(each.__self__) is str):
-            if type(each) not in _INERT and each is not count and each is not cycle:
-                return type(counter) is count
-            parts += gc.get_referents(each) if type(each) is not type else ()
-    return len(parts) <= MOST_MEMBERS
+        kinds[count] = WorkerCount
+    found = [each for each in searched if type(each[2]) in (*kinds, threading.Condition)]
+    # A thread that waited for such a condition would keep the byte meanwhile.
+    waited_on = {id(vars(it)["_lock"]) for *_, it, _ in found if type(it) is threading.Condition}
+    for place, name, value, put in found:
+        if (kind := kinds.get(type(value))) and put and id(value) not in waited_on:
+            put(name, _shared.setdefault(id(value), kind(value, within(place, name))))
 
 
 def after_fork() -> None:
