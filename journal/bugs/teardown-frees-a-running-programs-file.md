@@ -9,5 +9,5 @@ Status: fixed
 - **Cause:** A claim ended with its teardown if the file was
   empty and closed. That check saw only the descriptors of its own process.
 - **Fix:** An empty file stays claimed like any other.
-- **Cost:** none, now that programs [can share an empty log](teardowns-programs-cannot-share-a-file.md).
+- **Cost:** Teardowns' programs can't share an empty log either.
 - **Test:** `tests/cluster/test_teardown_servers.py::test_a_file_whose_rows_are_still_in_a_program_stays_claimed`

@@ -1,6 +1,6 @@
 # Teardowns' programs can't each rewrite a file that holds no rows
 
-Status: fixed
+Status: open
 
 - **Found by:** an independent test of the fixes to the fence and to teardowns
 - **Showed as:** `TeardownError`, where the release succeeded, if each task process saves its rows under
@@ -9,9 +9,5 @@ Status: fixed
 - **Cause:** A teardown with rows claims every file that its programs fill. A log can't be told from
   rows.
 - **Tried:** Freeing a file that a teardown leaves empty [lost rows](teardown-frees-a-running-programs-file.md).
-- **Fix:** The earlier file is moved aside, and the program goes on. Once no process is writing to it,
-  it is dropped if it is empty, or is equal to the new one and the teardown has a file of its own.
-  Git's files are exempt.
-- **Cost:** Logs that differ can't be told from rows, so they still raise `TeardownError`. By then all
-  rows are saved, and the error names the earlier file.
+- **Next:** Keep the earlier file under another name and let the program go on, so that nothing is lost.
 - **Test:** `tests/cluster/test_teardown_servers.py::test_programs_may_each_rewrite_a_file_that_holds_no_rows`

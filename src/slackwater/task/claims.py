@@ -22,8 +22,6 @@ from slackwater.system import writes
 from slackwater.system.gate_page import Page
 from slackwater.system.imports import after_import
 from slackwater.task import servers
-from slackwater.task.displaced import Displaced
-from slackwater.task.reports import Deed, Reports
 
 _gate = ctypes.PyDLL(None)
 _REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
@@ -74,8 +72,7 @@ def claiming(
     page.claims = os.fsencode(os.path.abspath(prefix))
     _running.append(teardown := _Teardown(has_rows))
     try:
-        with _displacing(prefix) if has_rows else contextlib.nullcontext():
-            yield
+        yield
         if page.program_met_claim:  # and its status was ignored
             raise FileExistsError(errno.EEXIST, "a program was refused a file")
         is_unread = teardown.could_replace or servers.any_unread(page, teardown.clients)
@@ -84,35 +81,12 @@ def claiming(
     finally:
         _running.clear()
         page.claims = b""
-        for path, link in _claims(prefix, only_own=True).items() if has_rows else ():
-            if not ("://" in path or os.path.exists(path)):  # it was for staging
-                with contextlib.suppress(OSError):
+        for link in glob.glob(glob.escape(prefix) + ".claim-*") if has_rows else ():
+            with contextlib.suppress(OSError):
+                owner, _, path = os.readlink(link).partition(":")
+                was_for_staging = not ("://" in path or os.path.exists(path))
+                if int(owner) == os.getpid() and was_for_staging:
                     os.unlink(link)
-
-
-@contextlib.contextmanager
-def _displacing(prefix: str) -> Iterator[None]:
-    displaced = Displaced(lambda path: _claims(prefix).get(path, ""))
-    try:
-        with Reports([Deed.DISPLACES], displaced.make_way):
-            yield
-    finally:
-        own = filter(os.path.isfile, _claims(prefix, only_own=True))
-        kept = displaced.settle(has_own_file=any(map(os.path.getsize, own)))
-    if kept:
-        (writes.page or Page()).met_claim = 1
-        raise FileExistsError(errno.EEXIST, "a program replaced a file, which is now", str(kept[0]))
-
-
-def _claims(prefix: str, only_own: bool = False) -> dict[str, str]:
-    """The link of each path or URL."""
-    found = {}
-    for link in glob.glob(glob.escape(prefix) + ".claim-*"):
-        with contextlib.suppress(OSError):
-            owner, _, path = os.readlink(link).partition(":")
-            if not only_own or int(owner) == os.getpid():
-                found[path] = link
-    return found
 
 
 def is_claiming() -> bool:

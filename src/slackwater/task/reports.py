@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import _thread
 import contextlib
 import os
 import select
@@ -23,7 +22,6 @@ class Deed(StrEnum):
     USES = "u"
     MAKES = "m"
     REMOVES = "r"
-    DISPLACES = "d"  # a file that another teardown has claimed
     RUNS = "x"  # a program, by its path or its name
     STARTS = "s"  # the answer says whether that program is to report its removals
     CONNECTS = "c"
@@ -37,20 +35,20 @@ class Reports:
         self._deeds, self._hear = "".join(deeds).encode(), hear
         self._page = writes.page or Page()
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        self._has_ended = threading.Event()
+        self._thread = threading.Thread(target=self._serve, daemon=True)
 
     def __enter__(self) -> None:
         self._page.listener = b"slackwater-" + os.urandom(16).hex().encode()
         self._listener.bind(b"\0" + self._page.listener)
         self._listener.listen(socket.SOMAXCONN)
         self._listener.setblocking(False)
-        _thread.start_new_thread(self._serve, ())  # unlisted, as a user's code may join them all
+        self._thread.start()
         self._page.deeds = self._deeds
 
     def __exit__(self, *_: object) -> None:
         self._page.deeds = b""
         self._listener.shutdown(socket.SHUT_RDWR)
-        self._has_ended.wait()
+        self._thread.join()
         self._listener.close()
 
     @property
@@ -71,8 +69,5 @@ class Reports:
 
     def _serve(self) -> None:
         (waiting := select.poll()).register(self._listener, select.POLLIN)
-        try:
-            while waiting.poll()[0][1] == select.POLLIN:
-                self.catch_up()
-        finally:
-            self._has_ended.set()
+        while waiting.poll()[0][1] == select.POLLIN:
+            self.catch_up()

@@ -2,7 +2,7 @@
 #include "gate.h"
 
 enum change { NO_CHANGE, ADDITION, WRITE, RESIZING, REPLACEMENT, REMOVAL, MOVE };
-enum deed { USES = 'u', MAKES = 'm', REMOVES = 'r', DISPLACES = 'd', RUNS = 'x', STARTS = 's', CONNECTS = 'c' };
+enum deed { USES = 'u', MAKES = 'm', REMOVES = 'r', RUNS = 'x', STARTS = 's', CONNECTS = 'c' };
 struct statx;
 int is_watching(void);
 int is_second_run(void);

@@ -57,7 +57,6 @@ int meets_claim(int folder, const char *path, enum change how) {
         if (how == REMOVAL) link_of(name, link), syscall(SYS_unlinkat, AT_FDCWD, link, 0);
         return 0;
     }
-    if (!is_root && how == REPLACEMENT && report(DISPLACES, AT_FDCWD, name)) return 0;
     int is_gone = faccessat(folder, path, F_OK, 0);
     if (is_gone && how == REMOVAL) return 0;
     page->met_claim = is_gone ? -1 : 1;
