@@ -64,8 +64,6 @@ class Page(ctypes.Structure):
         ("keys_path", ctypes.c_char * 4608),
         ("address", ctypes.c_char * 64),
         ("claims", ctypes.c_char * 4032),
-        ("listener", ctypes.c_char * 48),
-        ("deeds", ctypes.c_char * 16),
         *_cells("has_rows met_claim program_met_claim talk_count"),
         ("talks", Talk * MOST_TALKS),
         *_cells("began knows_files"),

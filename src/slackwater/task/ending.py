@@ -52,8 +52,8 @@ class Ending:
                 _threading._shutdown()
         except Exception as error:
             print(error, file=sys.__stderr__, flush=True)
-        limit = time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s")
-        with removals.sparing_files(), limit:
+        removals.spare_files()
+        with time_limit(HANDLER_SECONDS, f"exit handlers took over {HANDLER_SECONDS:g} s"):
             atexit._run_exitfuncs()
         if own := dict(_open_files() - self._inherited):
             _close_streams(own)

@@ -231,15 +231,13 @@ static int note_made(int folder, const char *path, int error) {
     return error;
 }
 
-EXPORT int mkdir(const char *path, mode_t mode) {
-    return report(MAKES, AT_FDCWD, path), note_made(AT_FDCWD, path, NEXT(mkdir)(path, mode));
-}
+EXPORT int mkdir(const char *path, mode_t mode) { return note_made(AT_FDCWD, path, NEXT(mkdir)(path, mode)); }
 EXPORT int mkdirat(int folder, const char *path, mode_t mode) {
-    return report(MAKES, folder, path), note_made(folder, path, NEXT(mkdirat)(folder, path, mode));
+    return note_made(folder, path, NEXT(mkdirat)(folder, path, mode));
 }
 EXPORT char *mkdtemp(char *path) { return note_made(AT_FDCWD, path, !NEXT(mkdtemp)(path)) ? NULL : path; }
 EXPORT int symlinkat(const char *target, int folder, const char *path) {
-    return report(MAKES, folder, path), note_made(folder, path, NEXT(symlinkat)(target, folder, path));
+    return note_made(folder, path, NEXT(symlinkat)(target, folder, path));
 }
 EXPORT int symlink(const char *target, const char *path) { return symlinkat(target, AT_FDCWD, path); }
 

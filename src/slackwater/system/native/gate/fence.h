@@ -2,7 +2,6 @@
 #include "gate.h"
 
 enum change { NO_CHANGE, ADDITION, WRITE, RESIZING, REPLACEMENT, REMOVAL, MOVE };
-enum deed { USES = 'u', MAKES = 'm', REMOVES = 'r', RUNS = 'x', STARTS = 's', CONNECTS = 'c' };
 struct statx;
 int is_watching(void);
 int is_second_run(void);
@@ -28,5 +27,3 @@ void guard_map(char *start, size_t size, int protection);
 int is_teardown(void);
 int meets_claim(int folder, const char *path, enum change how);
 void note_sending(int file);
-extern int reports_removals;
-int report(enum deed deed, int folder, const char *path);

@@ -74,7 +74,6 @@ static int is_spared(int folder, const char *path) {
     va_start(rest, flags); \
     mode_t mode = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0; \
     va_end(rest); \
-    report(flags & O_CREAT ? MAKES : USES, folder, path); \
     if (flags & O_TRUNC && is_spared(folder, path)) return -1; \
     note_opening(folder, path, (flags & O_ACCMODE) != O_RDONLY); \
     if (!(flags & (O_ACCMODE | O_CREAT | O_TRUNC))) return flags & (O_PATH | O_DIRECTORY) ? call : note_read(call); \
@@ -92,7 +91,6 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
     return old ? NEXT(freopen)(path, mode, old) : NEXT(fopen)(path, mode);
 }
 static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
-    report(*mode == 'r' ? USES : MAKES, AT_FDCWD, path);
     if (!path || !strpbrk(mode, "wa+")) {
         FILE *stream = open_stream(path, mode, old);
         if (stream) note_read(fileno(stream));
@@ -182,16 +180,12 @@ static PER_THREAD int skips; /* its next removal: see task/removals.py */
 
 EXPORT void slackwater_skip_removal(void) { skips = 1; }
 
-static int is_skipped(int folder, const char *path) {
-    return skips ? skips-- : reports_removals && report(REMOVES, folder, path);
-}
-
 #define REMOVE(folder, call) \
-    if (is_skipped(folder, path)) return 0; \
+    if (skips) return skips = 0; \
     if (meets_claim(folder, path, REMOVAL)) return -1; \
     return watch_removal(folder, path, 0), note_removal(folder, path), call
 
-EXPORT int rmdir(const char *path) { return is_skipped(AT_FDCWD, path) ? 0 : NEXT(rmdir)(path); }
+EXPORT int rmdir(const char *path) { return skips ? (skips = 0) : NEXT(rmdir)(path); }
 EXPORT int unlink(const char *path) { REMOVE(AT_FDCWD, NEXT(unlink)(path)); }
 EXPORT int remove(const char *path) { REMOVE(AT_FDCWD, NEXT(remove)(path)); }
 EXPORT int unlinkat(int folder, const char *path, int flags) {
@@ -199,7 +193,6 @@ EXPORT int unlinkat(int folder, const char *path, int flags) {
 }
 
 static void note_renaming(int source, const char *from, int target, const char *to, unsigned flags) {
-    report(USES, source, from), report(MAKES, target, to);
     watch_removal(source, from, 1);
     if (flags & RENAME_EXCHANGE) fence_path(target, to, O_NOFOLLOW, MOVE);
     else if (!(flags & RENAME_NOREPLACE)) fence_replacement(source, from, target, to);

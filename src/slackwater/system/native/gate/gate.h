@@ -13,8 +13,7 @@
  *   fence.c     kills a second run before it harms others' files
  *   maps.c      does that for its memory maps
  *   teardowns.c shows a teardown's files and servers
- *   reports.c   asks Python about the files of exit handlers
- *   programs.c  keeps the gate in the programs of all three
+ *   programs.c  keeps the gate in the programs of both
  *   traces.c    notes that it may have left something to tidy
  *   lease.c     holds a task still while its worker's lease has lapsed
  *   listeners.c lets Python choose where a library listens
@@ -143,7 +142,6 @@ struct page {
     char keys_path[4608]; /* where keys are noted for the next run, in case this one is killed */
     char address[64];
     char claims[4032]; /* during a teardown, how the paths of its plugin's claims begin */
-    char listener[48], deeds[16]; /* where Python hears reports, and which it wants now */
     cell has_rows, met_claim, program_met_claim; /* the second is -1 if that file was gone */
     cell talk_count;
     struct talk talks[MOST_TALKS]; /* one for each connection that it has sent on */

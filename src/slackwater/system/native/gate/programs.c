@@ -1,7 +1,6 @@
-/* Keeps the gate in the programs of a second run, a teardown or an ending, whatever environment they are given. */
+/* Keeps the gate in the programs of a second run or a teardown, whatever environment they are given. */
 #include "fence.h"
 
-#include <fcntl.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -9,17 +8,14 @@
 
 #define PRELOAD "LD_PRELOAD="
 
-static int needs_gate(void) { return is_second_run() || is_teardown() || (page && *page->deeds); }
-
 static int is_same_variable(const char *one, const char *other) {
     return !strncmp(one, other, strcspn(other, "=") + 1);
 }
 
 /* On the stack, as this may be the child of a vfork. Libraries that it preloads follow the gate. */
-#define GATED(program, given, call) \
+#define GATED(given, call) \
     char *const *variables = given; \
-    if (!needs_gate()) return call; \
-    report(RUNS, AT_FDCWD, program); \
+    if (!is_second_run() && !is_teardown()) return call; \
     int count = 0, kept = 2; \
     const char *others = ""; \
     for (; variables && variables[count]; count++) \
@@ -34,10 +30,10 @@ static int is_same_variable(const char *one, const char *other) {
     return call
 
 EXPORT int execve(const char *path, char *const words[], char *const given[]) {
-    GATED(path, given, NEXT(execve)(path, words, variables));
+    GATED(given, NEXT(execve)(path, words, variables));
 }
 EXPORT int execvpe(const char *name, char *const words[], char *const given[]) {
-    GATED(name, given, NEXT(execvpe)(name, words, variables));
+    GATED(given, NEXT(execvpe)(name, words, variables));
 }
 EXPORT int execv(const char *path, char *const words[]) { return execve(path, words, environ); }
 EXPORT int execvp(const char *name, char *const words[]) { return execvpe(name, words, environ); }
@@ -45,14 +41,14 @@ EXPORT int execvp(const char *name, char *const words[]) { return execvpe(name, 
 #define SPAWN(spawn) \
     EXPORT int spawn(pid_t *pid, const char *path, const posix_spawn_file_actions_t *actions, \
                      const posix_spawnattr_t *options, char *const words[], char *const given[]) { \
-        GATED(path, given, NEXT(spawn)(pid, path, actions, options, words, variables)); \
+        GATED(given, NEXT(spawn)(pid, path, actions, options, words, variables)); \
     }
 SPAWN(posix_spawn)
 SPAWN(posix_spawnp)
 
 /* These two take no environment but the process's own. */
 static void gate_environment(void) {
-    if (!needs_gate()) return;
+    if (!is_second_run() && !is_teardown()) return;
     if (!getenv("LD_PRELOAD")) putenv(strdup(page->preload));
     if (!getenv("SLACKWATER_GATE")) putenv(strdup(page->address));
 }

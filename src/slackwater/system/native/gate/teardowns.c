@@ -111,7 +111,6 @@ EXPORT _Atomic int64_t slackwater_connections;
 
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
-    if (!is_root) report(CONNECTS, AT_FDCWD, "/");
     connections[(unsigned)socket % MOST_TALKS] = (struct connection){(intptr_t)__builtin_return_address(0), 0};
     return NEXT(connect)(socket, address, size);
 }
