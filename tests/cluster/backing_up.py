@@ -5,8 +5,6 @@ import re
 import subprocess
 from pathlib import Path
 
-from tests.deploy.processes import eventually
-
 PAGE = Path(__file__).parents[2] / "docs" / "guides" / "backups.md"
 
 
@@ -25,17 +23,3 @@ def restore(fleet, backup, state=None):
     fleet.kill("scheduler")
     _run(fleet, 1, backup, state)
     fleet.restart("scheduler")
-
-
-def resume_all(client):
-    """What the page has an operator do if no worker has kept running."""
-
-    def have_ended():
-        jobs = [each for each in client.ask("status")["jobs"] if each["state"] == "running"]
-        for job in jobs:
-            if job["obstacle"] and job["obstacle"]["to_resume"]:
-                client.ask("resume_job", job=job["id"])
-        return not jobs
-
-    assert client.submit(abs, -3, pure=False).result(60) == 3  # so recovery is over
-    eventually(have_ended)

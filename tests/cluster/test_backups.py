@@ -8,7 +8,6 @@ import threading
 from pathlib import Path
 
 from slackwater import Queue
-from tests.cluster.backing_up import resume_all
 from tests.deploy.operating import SLACKWATER, run
 from tests.deploy.processes import eventually
 
@@ -42,12 +41,10 @@ def writing(client):
         thread.join(60)
 
 
-def check(fleet, count, is_restored=False):
+def check(fleet, count):
     """With a new worker, which has nothing and remembers nothing."""
     fleet.worker("w0")
     client = fleet.client()
-    if is_restored:
-        resume_all(client)
     found = Queue("numbers", client).get(batch=True)
     assert len(found) >= count and found == list(range(len(found)))
     for number in range(0, count, 8):
@@ -67,7 +64,7 @@ def test_the_documented_commands_back_up_a_busy_scheduler_and_restore_it(fleet):
         fleet.kill("scheduler")
     subprocess.run(["sh", "-ec", restore], env=environment, check=True, timeout=60)
     fleet.restart("scheduler")
-    check(fleet, count, is_restored=True)
+    check(fleet, count)
 
 
 def recover(synced, inode, folder):

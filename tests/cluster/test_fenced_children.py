@@ -8,7 +8,7 @@ import pytest
 import zarr
 
 from slackwater import DataLost, Variable, wait, worker_client
-from tests.cluster.backing_up import back_up, restore, resume_all
+from tests.cluster.backing_up import back_up, restore
 
 
 @pytest.mark.parametrize("how", ["child", "once", "variable", "dataset"])
@@ -74,8 +74,7 @@ def test_a_restored_writer_adds_files_but_replaces_none_until_it_is_retried(flee
     paths[0].write_bytes(b"later")
     restore(fleet, "backup")
     fleet.worker("w0", "1GiB")
-    resume_all(client := fleet.client())
-    stopped, harmless = client.get_dataset("export")
+    stopped, harmless = fleet.client().get_dataset("export")
     harmless.result(60)
     with pytest.raises(DataLost, match="was stopped before"):
         stopped.result(60)

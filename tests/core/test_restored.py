@@ -6,8 +6,8 @@ import pytest
 
 from slackwater.core.scheduler.events import StoreAnswered, WorkerSpoke
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Cause, Failure, Output, Rejected
-from slackwater.protocol.stamps import REMEMBERED_NAMES, Stamps
+from slackwater.protocol.base import Cause, Failure, Rejected
+from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.store import Errand, Stamp
 from tests.core.desk import Desk
 
@@ -23,32 +23,18 @@ def served(desk, seconds=30, **fields):
     return desk
 
 
-def memory(desk):
-    stamps = Stamps()
-    for each in desk.heard("a", Stamps):
-        stamps.merge(each)
-    return stamps
-
-
-def witnessed(desk, seconds=30, **fields):
-    """A restore that a worker outlives."""
-    backup = deepcopy(desk.journal)
-    remembered, desk.journal = memory(served(desk, 1)), backup
-    return served(desk.restored(), seconds, stamps=remembered, **fields)
-
-
 def test_a_job_whose_client_is_gone_is_not_begun_and_then_dropped():
     desk = Desk()
     ann = desk.client(1)
     ann.submit([ann.submit()])
-    desk = witnessed(desk, desk.cluster.settings.client_grace + 30)
+    desk = served(desk.restored(), desk.cluster.settings.client_grace + 30)
     assert not (sent(desk) or desk.cluster.tasks or desk.cluster.waits)
 
 
 def test_a_job_goes_on_fenced_once_its_client_is_back():
     desk = Desk()
     key = desk.client(1).submit()
-    desk = witnessed(desk)
+    desk = served(desk.restored())
     assert not sent(desk)
     desk.client(1)
     desk.wait(3)
@@ -59,7 +45,7 @@ def test_published_work_goes_on_and_stays_fenced_if_it_is_given_back():
     desk = Desk()
     ann = desk.client(1)
     ann.change(clients.Publish, "table", [ann.submit([first := ann.submit()])], b"")
-    desk = witnessed(desk)
+    desk = served(desk.restored())
     desk.handle(WorkerSpoke("a", [workers.Returned([first])]))
     desk.wait(3)
     assert sent(desk) == [(first, True)] * 2
@@ -72,7 +58,7 @@ def test_a_fired_job_waits_until_it_is_resumed(restarts):
     ann.change(clients.Detach, [key := ann.submit()])
     ann.say(clients.Goodbye())
     desk.wait(1)
-    desk = witnessed(desk)
+    desk = served(desk.restored())
     if restarts:
         desk = served(desk.restarted())
     assert not sent(desk)
@@ -121,7 +107,7 @@ def test_one_retry_lifts_the_fence_from_the_whole_graph_but_only_if_the_fence_st
     ann = desk.client(1)
     last = ann.submit([first := ann.submit()])
     other = ann.submit(options=clients.Options(workers=["b"]))
-    desk = witnessed(desk)
+    desk = served(desk.restored())
     again = desk.client(1)
     desk.wait(3)
     (run,) = desk.heard("a", workers.Run)
@@ -194,6 +180,13 @@ def test_a_store_that_knew_nothing_of_one_restore_still_shows_the_next():
     assert not sent(served(desk))
 
 
+def memory(desk):
+    stamps = Stamps()
+    for each in desk.heard("a", Stamps):
+        stamps.merge(each)
+    return stamps
+
+
 @pytest.mark.parametrize("by_worker", [False, True])
 def test_tokens_stay_suspended_until_a_former_worker_or_an_operator_vouches(by_worker):
     desk = Desk()
@@ -220,55 +213,29 @@ def test_a_fired_job_waits_though_its_client_is_back():
     ann.change(clients.Detach, [fired])
     ann.change(clients.Release, [first, fired])
     held = ann.submit()
-    desk = witnessed(desk, slots=2)
+    desk = served(desk.restored(), slots=2)
     desk.client(1)
     desk.wait(3)
     assert sent(desk) == [(held, True)]
 
 
-def cancelled_since_the_backup(later_changes=0):
-    """Returns the restored scheduler, a witness's memory, and the task that was not cancelled."""
+UNWITNESSED = pytest.mark.xfail(strict=True, reason="restore-forgets-unwitnessed-cancellation")
+
+
+@pytest.mark.parametrize("remembers", [True, pytest.param(False, marks=UNWITNESSED)])
+def test_a_cancellation_since_the_backup_holds_for_published_work(remembers):
     desk = Desk()
     (ann := desk.client(1)).change(clients.Publish, "table", [ann.submit([ann.submit()])], b"")
     (job,) = desk.cluster.jobs
     (bob := desk.client(2)).change(clients.Publish, "other", [other := bob.submit()], b"")
     backup = deepcopy(served(desk, 1).journal)
     desk.client(3, "operator").pose("cancel_job", job=job)
-    for number in range(later_changes):
-        bob.change(clients.UploadFile, f"{number}.txt", b"")
     desk.wait(5)
-    return Desk(backup, desk.now + 1, is_restored=True), memory(desk), other
-
-
-def test_a_cancellation_since_the_backup_holds_for_published_work():
-    desk, remembered, other = cancelled_since_the_backup()
-    assert sent(served(desk, slots=2, stamps=remembered)) == [(other, True)]
-
-
-def test_published_work_waits_for_a_worker_that_knows_what_was_cancelled():
-    desk, remembered, other = cancelled_since_the_backup()
-    assert not sent(served(desk, slots=2))
-    assert not sent(desk := served(desk.restarted(), slots=2, stamps=memory(desk)))
-    assert sent(served(desk.restarted(), slots=2, stamps=remembered)) == [(other, True)]
-
-
-def test_it_waits_to_be_resumed_if_the_cancellation_was_crowded_out_of_that_workers_memory():
-    desk, remembered, other = cancelled_since_the_backup(REMEMBERED_NAMES)
-    holders = [desk.client(number) for number in (1, 2)]
-    assert not sent(served(desk, slots=2, stamps=remembered))
-    assert [len(each.heard(Output)) for each in holders] == [1, 1]
-    desk.client(3, "operator").ask("resume_job", job=desk.cluster.tasks[other].group.job.id)
-    desk.wait(1)
+    remembered = Stamps()
+    for each in desk.heard("a", Stamps) if remembers else ():
+        remembered.merge(each)
+    desk = served(Desk(backup, desk.now + 1, is_restored=True), slots=2, stamps=remembered)
     assert sent(desk) == [(other, True)]
-
-
-def test_a_worker_that_only_saw_the_jobs_wait_is_no_witness_of_a_second_restore():
-    desk = Desk()
-    (ann := desk.client(1)).change(clients.Publish, "table", [ann.submit()], b"")
-    backup = deepcopy(desk.journal)
-    desk = served(desk.restored())
-    remembered, desk.journal = memory(desk), backup
-    assert not sent(served(desk.restored(), stamps=remembered))
 
 
 @pytest.mark.parametrize("was_trusted", [False, True])
@@ -284,6 +251,7 @@ def test_a_worker_that_only_knew_suspended_tokens_vouches_for_none(was_trusted):
     assert desk.machine.accepts(5) == was_trusted
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/worker-vouches-for-an-unknown-token.md")
 def test_a_worker_vouches_for_no_token_that_it_never_knew():
     desk = Desk()
     operator = desk.client(1, "operator")

@@ -59,7 +59,7 @@ class Links:
         self._engine = engine
         self._durable = durable
         self._names = names
-        engine.second_runs.restored.witnesses = names
+        engine.second_runs.restored.note = names.note_restore
         self._clients = clients
         self._coordination = coordination
         self._link_of: dict[Worker | Session, Link] = {}
@@ -173,10 +173,7 @@ class Links:
 
     def _let_in(self, link: Link, newcomer: _Newcomer, hello: workers.Register) -> Chore:
         if hello.stamps is not None:
-            had_doubts = self._names.doubts_jobs
             self._names.compare(hello.stamps, hello.plugins)
-            if had_doubts and not self._names.doubts_jobs:
-                self._engine.witness_is_back(self._durable.holds.named())
         self._names.compare_newest(hello.heard)
         is_old, is_news = self._names.take_findings()
         if is_news:

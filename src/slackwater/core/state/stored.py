@@ -240,7 +240,6 @@ class StoredFolder(Struct, array_like=True):
     stamps: Stamps = field(default_factory=Stamps)
     doubted: list[int] = field(default_factory=list)  # instances from before a known restore
     suspended: frozenset[int] = frozenset()  # tickets that may have been revoked since its backup
-    doubts_jobs: bool = False  # some wait that may have been cancelled since then
 
 
 class StoredAccount(Struct, array_like=True):

@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
-from typing import Protocol
+from collections.abc import Callable, Iterable, Iterator
 
 from slackwater.core.scheduler.chores import Chore, Chores
 from slackwater.core.scheduler.running.failures import may_retry
@@ -12,13 +11,9 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun, Fact, Facts
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Wait
-from slackwater.protocol.base import Cause, Output
+from slackwater.protocol.base import Cause
 
 STAY_SECONDS = 1.0  # a client that finds its later work missing leaves sooner
-_IN_DOUBT = (
-    "UserWarning: a backup was restored, and no worker is back that knows which of its jobs were "
-    "cancelled since. They wait for `slackwater resume`, as `slackwater status` shows"
-)
 
 
 def _was_fenced_off(task: Task) -> bool:
@@ -36,25 +31,15 @@ def _lineage(tasks: list[Task]) -> dict[Task, None]:
     return seen
 
 
-class Witnesses(Protocol):
-    """What workers remember of the time after the backup: see `Names`."""
-
-    @property
-    def doubts_jobs(self) -> bool: ...
-
-    def note_restore(self) -> None: ...
-
-
 class Restored:
     """Any task that the copy has as unfinished may have run since, so it is fenced as a second run.
 
-    It starts once its job is resumed. If a worker can tell that the job was not cancelled, it is
-    enough that a name holds what comes of it, or that a client that wants it is back. The journal
-    has all that, as a later scheduler can't tell that the copy was old.
+    It starts only if a name holds what comes of it, if a client that wants it is back, or once its
+    job is resumed. The journal has all that, as a later scheduler can't tell that the copy was old.
     `Once` has the tasks that may not be repeated at all.
     """
 
-    witnesses: Witnesses
+    note: Callable[[], None]  # see Names.note_restore
     fired: Iterable[Result]  # a view, set by the owner of holds
 
     def __init__(self, cluster: Cluster, waits: Waits) -> None:
@@ -64,29 +49,19 @@ class Restored:
         self._is_known = False
         self._held: dict[Job, None] = {}
         self._present: set[Session] = set()
-        self._warned: set[Session] = set()
 
     def folder_is_old(self, named: Iterable[Result]) -> None:
         if self._is_known:
             return
-        self._is_known = True
+        self._is_known, self._present = True, set()
         for task in self._cluster.tasks.values():
             may_repeat = task.has_effect and not task.result.kept if task.made else True
             has_code = task.exchange is None and not task.result.literal
             is_inherited = not (task.batch.stored_in or task.state == RUNNING)
             if may_repeat and has_code and is_inherited and not self.is_barred(task):
                 self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
-        self.witnesses.note_restore()
-        self.go_on_for_holders(named)
-
-    def go_on_for_holders(self, named: Iterable[Result]) -> None:
-        """Clients have their turn at the next tick."""
-        self._present = set()
-        self._go_on_unasked([result.task for result in named])
-
-    def _go_on_unasked(self, tasks: list[Task]) -> None:
-        """No cancellation takes back a result that was made before it."""
-        self._go_on([task for task in tasks if task.made or not self.witnesses.doubts_jobs])
+        self._go_on([result.task for result in named])
+        self.note()
 
     def unfencing(self, results: list[Result], asker: Session, chores: Chores) -> Chore:
         """For a `retry` of these: if the fence has stopped any task that they lack, it is lifted
@@ -134,11 +109,7 @@ class Restored:
             held = [result.task for each in back for result in each.held.values()]
             fired = _lineage([result.task for result in self.fired])
             own = [task for task in waiting if task.group.session in back and task not in fired]
-            self._go_on_unasked(held + own)
-        to_warn = present if self._held and self.witnesses.doubts_jobs else set()
-        for session in sorted(to_warn - self._warned, key=lambda each: each.number):
-            cluster.reply(session, Output(0, "warning", _IN_DOUBT))
-        self._warned = to_warn
+            self._go_on(held + own)
 
     def waits(self) -> Iterator[tuple[int, Wait]]:
         return ((key, Wait.USER) for job in self._held for key in job.awaiting_user)

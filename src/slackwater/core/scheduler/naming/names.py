@@ -18,7 +18,6 @@ from slackwater.core.scheduler.durable import Durable
 from slackwater.core.scheduler.naming.authorship import Authorship
 from slackwater.core.scheduler.naming.plugins import ending_set_up
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Begun
 from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import Shelf, StoredDataset, StoredFile, StoredUser
 from slackwater.core.state.users import User, number_of
@@ -43,7 +42,6 @@ SUSPENDED = (
     "`slackwater user trust`"
 )
 _SUSPENSION = Shelf.FOLDER, "suspended"  # its version is the number of such tokens
-_DOUBT = Shelf.FOLDER, "doubts jobs"  # likewise, 1 or 0
 _NO_VALUE = "one of its futures was refused or released, so the name stays as it was"
 
 
@@ -65,9 +63,7 @@ class Names:
         self._cut_short: set[int] = set()  # instances whose last changes a worker shows to be gone
         self._found = 0  # the newest stamp in the folder at this start
         self._inherited_tickets: frozenset[int] = frozenset()
-        # Instances after which some worker knows every revocation, and every cancellation.
-        self._tokens_known: set[int] = set()
-        self._jobs_known: set[int] = set()
+        self._witnessed: set[int] = set()  # instances that some worker knows the sequel to
         self._is_restart = self._has_witness = self._lacks_leases = False
 
     @property
@@ -100,17 +96,6 @@ class Names:
         )
 
     @property
-    def doubts_jobs(self) -> bool:
-        """Whether this folder may lack a cancellation that no worker has been able to tell of."""
-        return self._durable.folder.doubts_jobs
-
-    def _doubt_jobs(self, doubts: bool) -> None:
-        """Workers are told, as for `_suspend`."""
-        if doubts != self.doubts_jobs:
-            self._change_folder(doubts_jobs=doubts)
-            self._set_version(*_DOUBT, int(doubts))
-
-    @property
     def doubts_items(self) -> bool:
         return bool(self._last_inherited) and self.awaits_witnesses
 
@@ -130,9 +115,8 @@ class Names:
         """All the earlier schedulers' unfinished work has been put in doubt. So are their tokens,
         until a worker can tell which were revoked."""
         doubted = [each for each, _ in self._durable.folder.stamps.starts[:-1]]
-        suspended = self._inherited_tickets if self._tokens_known.isdisjoint(doubted[-1:]) else ()
+        suspended = self._inherited_tickets if self._witnessed.isdisjoint(doubted[-1:]) else ()
         self._change_folder(doubted=doubted)
-        self._doubt_jobs(self.doubts_jobs or self._jobs_known.isdisjoint(doubted[-1:]))
         self._suspend(frozenset(suspended))
         if suspended:
             self._cluster.warnings.append(SUSPENDED)
@@ -252,8 +236,6 @@ class Names:
         self._mailed_early = {}
 
     def cycle(self) -> None:
-        if self.doubts_jobs and Begun.AWAITS_USER not in self._cluster.begun.values():
-            self._doubt_jobs(False)
         if self._untold.newest and self._cluster.now - self._told_at >= RETELL_SECONDS:
             untold, self._untold, self._told_at = self._untold, Stamps(), self._cluster.now
             self._announce(untold, self._on_disk, None)
@@ -277,27 +259,14 @@ class Names:
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             last_shared = [each for each in stamps.ends() if each in ends][-1:]
-            for each in last_shared:
-                self._note_witness(stamps, each, ends)
+            knows_tokens = not stamps.current.get(_digest(*_SUSPENSION))
+            self._witnessed.update(last_shared if knows_tokens else ())
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
                 self._cut_short.update(last_shared)
+                self._witnessed.update(ends if knows_tokens else ())
                 self._withdraw(news, stamps.current, plugins)
-        if not self._tokens_known.isdisjoint(last := self._durable.folder.doubted[-1:]):
+        if not self._witnessed.isdisjoint(self._durable.folder.doubted[-1:]):
             self.trust_tokens()
-        if not self._jobs_known.isdisjoint(last):
-            self._doubt_jobs(False)
-
-    def _note_witness(self, stamps: Stamps, shared: int, ends: dict[int, int]) -> None:
-        """`shared` is the last scheduler that both know. A memory that has less of it than the
-        folder has was cut off before the backup, or comes from an older one."""
-        if (heard := stamps.ends()[shared]) < ends[shared]:
-            return
-        shows_restore = heard > ends[shared] and shared not in self._durable.folder.doubted
-        known = list(ends) if shows_restore else [shared]
-        if not stamps.current.get(_digest(*_SUSPENSION)):
-            self._tokens_known.update(known)
-        if not stamps.current.get(_digest(*_DOUBT)) and stamps.forgotten <= ends[shared]:
-            self._jobs_known.update(known)
 
     def compare_newest(self, heard: dict[int, int]) -> None:
         """A worker that has restarted can't say what changed, but its copies must still be kept."""
@@ -365,7 +334,6 @@ class Names:
             }
             | {_digest(Shelf.USER, user.name): user.ticket for user in durable.tickets.values()}
             | ({_digest(*_SUSPENSION): len(suspended)} if suspended else {})
-            | ({_digest(*_DOUBT): 1} if self.doubts_jobs else {})
         )
 
     def _set_version(self, shelf: Shelf, name: str, version: int) -> None:
