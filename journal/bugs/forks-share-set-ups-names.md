@@ -7,4 +7,5 @@ Status: open
 - **Cause:** Task processes are forks of the one that ran set-up.
 - **Fix:** An `itertools.count` in the user's own modules and objects is shared by the forks. Still open: an integer or another iterator, which can't be replaced unseen, and exit handlers, which may stop what all forks use. Import such a module only in tasks.
 - **Cost:** A number from such a counter takes several microseconds.
+- **Tried:** Other plain iterators can be shared, but that takes a rule for each type, and leaves integers and generators. Importing the module again in each fork would undo what set-up did to it, and refusing tasks that change an integer would fail every harmless tally.
 - **Test:** `tests/cluster/test_endings.py::test_tasks_draw_different_numbers_from_a_counter_that_set_up_made`, `::test_tasks_draw_different_names_from_a_module_that_set_up_imported`

@@ -8,6 +8,6 @@ Status: open
   The later program may end before it has saved its rows.
 - **Cause:** A teardown with rows claims every file that its programs fill. A log can't be told from
   rows.
-- **Tried:** Freeing a file that a teardown leaves empty [lost rows](teardown-frees-a-running-programs-file.md).
-- **Next:** Keep the earlier file under another name and let the program go on, so that nothing is lost.
+- **Tried:** Freeing a file that a teardown leaves empty [lost rows](teardown-frees-a-running-programs-file.md). So did setting the earlier file aside, and dropping it if it was empty or equal: a shared staging file saved each row three times, and equal partial totals became one.
+- **Next:** Set it aside, let the program go on, and always raise at the end.
 - **Test:** `tests/cluster/test_teardown_servers.py::test_programs_may_each_rewrite_a_file_that_holds_no_rows`

@@ -109,6 +109,10 @@ def test_a_spool_that_an_exit_handlers_program_has_saved_is_removed(tmp_path):
     assert os.listdir(tmp_path) == ["saved"]
 
 
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
 @open_bug("exit-handlers-program-removes-a-file")
 def test_a_scratch_file_outlasts_an_exit_handlers_program(tmp_path):
     (scratch := tmp_path / "scratch").touch()

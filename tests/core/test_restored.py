@@ -251,7 +251,6 @@ def test_a_worker_that_only_knew_suspended_tokens_vouches_for_none(was_trusted):
     assert desk.machine.accepts(5) == was_trusted
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/worker-vouches-for-an-unknown-token.md")
 def test_a_worker_vouches_for_no_token_that_it_never_knew():
     desk = Desk()
     operator = desk.client(1, "operator")

@@ -9,11 +9,11 @@ import pytest
 from slackwater.config.limits import PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import Extents
-from slackwater.runtime.catalogue import Catalogue
 from slackwater.core.worker.reports import Unrecorded
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.tasks import Erred
 from slackwater.runtime import last_reports
+from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.merging import merge
 from slackwater.runtime.spill import catalogue_of
 

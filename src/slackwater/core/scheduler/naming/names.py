@@ -259,14 +259,21 @@ class Names:
         for stamps in (remembered, *remembered.others):
             self._has_witness |= bool(stamps.starts) and stamps.starts[0][0] == ours.starts[0][0]
             last_shared = [each for each in stamps.ends() if each in ends][-1:]
-            knows_tokens = not stamps.current.get(_digest(*_SUSPENSION))
-            self._witnessed.update(last_shared if knows_tokens else ())
+            for each in last_shared:
+                self._note_witness(stamps, each, ends)
             if stamps.newest and (news := stamps.ahead_of(self._durable.folder.stamps)).newest:
                 self._cut_short.update(last_shared)
-                self._witnessed.update(ends if knows_tokens else ())
                 self._withdraw(news, stamps.current, plugins)
         if not self._witnessed.isdisjoint(self._durable.folder.doubted[-1:]):
             self.trust_tokens()
+
+    def _note_witness(self, stamps: Stamps, shared: int, ends: dict[int, int]) -> None:
+        """`shared` is the last scheduler that both know. A memory that has less of it than the
+        folder has was cut off before the backup, or comes from an older one."""
+        heard = stamps.ends()[shared]
+        if heard >= ends[shared] and not stamps.current.get(_digest(*_SUSPENSION)):
+            shows_restore = heard > ends[shared] and shared not in self._durable.folder.doubted
+            self._witnessed.update(ends if shows_restore else [shared])
 
     def compare_newest(self, heard: dict[int, int]) -> None:
         """A worker that has restarted can't say what changed, but its copies must still be kept."""
