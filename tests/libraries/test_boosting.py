@@ -18,6 +18,7 @@ from xgboost.collective import Config
 
 from slackwater import Client, ClusterError, LocalCluster, get_worker
 from slackwater.bridge import retraining
+from slackwater.system import writes
 from tests.deploy.processes import eventually
 
 X, Y = make_classification(4_000, 8, random_state=0)
@@ -180,6 +181,35 @@ def test_training_outlasts_a_restart_of_the_scheduler(fleet, train):
         finally:
             restarted.touch()
         assert accuracy(training.result(180)(X)) > 0.7
+
+
+@pytest.mark.parametrize("victim", [min, max])
+def test_training_starts_again_if_a_pause_interrupts_a_ranks_link(default, tmp_path, victim):
+    address, struck = victim(default.nthreads()), tmp_path / "struck"
+
+    def objective(labels, predicted):
+        if get_worker().address == address and not struck.exists():
+            struck.touch()
+            text = "Socket recv error, Interrupted system call (code: 4)"
+            raise lightgbm.basic.LightGBMError(text)
+        return predicted - labels, np.ones_like(labels)
+
+    with pytest.warns(RuntimeWarning, match="a training will start again"):
+        assert accuracy(train_lightgbm(default, *spread(default), objective)(X)) > 0.7
+
+
+def test_training_starts_again_if_a_lease_lapses_on_a_worker_that_stays(default, tmp_path):
+    address, struck = max(default.nthreads()), tmp_path / "struck"
+
+    def objective(labels, predicted):
+        if get_worker().address == address and not struck.exists():
+            struck.touch()
+            writes.tasks_page().overheld = 1  # as the guard does
+            os.kill(os.getpid(), signal.SIGKILL)
+        return predicted - labels, np.ones_like(labels)
+
+    with pytest.warns(RuntimeWarning, match="a training will start again"):
+        assert accuracy(train_xgboost(default, *spread(default), objective)(X)) > 0.7
 
 
 @pytest.mark.parametrize("train", [train_xgboost, train_lightgbm])

@@ -14,7 +14,7 @@ from threading import Thread
 from typing import Any
 
 import slackwater
-from slackwater.bridge.retraining import Attempts
+from slackwater.bridge.retraining import Attempts, run_rank
 
 IMPORT_SECONDS = 10.0  # past the tracker's start, for which a busy worker's import is awaited
 
@@ -112,7 +112,7 @@ def _xgboost_rank(tracker: str, rank: Callable[..., Any], /, *args: Any, **named
     """The tracker gives out the address that it was called from."""
     from slackwater.bridge.listeners import listening_at
 
-    return listening_at(_own_address_towards([tracker]), rank, *args, **named)
+    return listening_at(_own_address_towards([tracker]), run_rank, rank, *args, **named)
 
 
 def _lightgbm_rank(host: str, train: Callable[..., Any]) -> Callable[..., Any]:
@@ -121,7 +121,7 @@ def _lightgbm_rank(host: str, train: Callable[..., Any]) -> Callable[..., Any]:
 
     @wraps(train)
     def rank(*args: Any, **named: Any) -> Any:
-        return listening_at(host, train, *args, **named)
+        return listening_at(host, run_rank, train, *args, **named)
 
     return rank
 

@@ -15,7 +15,34 @@ import slackwater
 MOST_REPEATS = 2
 NOTICE_SECONDS = 2.0  # by which another rank's error may come before the news of a loss
 RETURN_SECONDS = 15.0  # for which a lost worker, or one in its place, is awaited
-_OF_A_LOSS = ("was lost with", "which is not here")  # see core/scheduler/placement/gangs.py
+CAUSE_SECONDS = 5.0  # for which a rank that has lost the others lets the cause be told first
+_LOST_TOUCH = "a rank lost touch with the others"
+# See core/scheduler/placement/gangs.py and core/worker/restarts.py.
+_OF_A_LOSS = ("was lost with", "which is not here", "for longer than its lease")
+_OF_A_LINK = ("src/collective/result.cc", "Socket recv error", "Socket send error")  # libraries'
+
+
+def run_rank(rank: Callable[..., Any], /, *args: Any, **named: Any) -> Any:
+    """A rank that fails breaks the others' links, and they are stopped while they wait here.
+
+    So a broken link that is still unexplained after the wait was no fault of the training.
+    """
+    try:
+        return rank(*args, **named)
+    except Exception as error:
+        if not _is_of_a_link(error):
+            raise
+        time.sleep(CAUSE_SECONDS)
+        raise type(error)(f"{_LOST_TOUCH}: {error}") from error
+
+
+def _is_of_a_link(error: BaseException) -> bool:
+    """Not if the link failed only as the rank was closing it, after an error of its own."""
+    return (
+        type(error).__name__ in ("XGBoostError", "LightGBMError")
+        and any(words in str(error) for words in _OF_A_LINK)
+        and (error.__context__ is None or _is_of_a_link(error.__context__))
+    )
 
 
 class Attempts:
@@ -32,13 +59,13 @@ class Attempts:
         self._instance = self._client.link.welcome.instance
 
     def may_repeat(self, error: Exception) -> bool:
-        """If a worker or the scheduler was lost. It is then ready for the next attempt."""
+        """If a worker, a link or the scheduler was lost. It is then ready for the next attempt."""
         if self._repeats == MOST_REPEATS or isinstance(error, slackwater.SessionLost):
             return False
         is_told = isinstance(error, slackwater.KilledWorker) and any(
             words in str(error) for words in _OF_A_LOSS
         )
-        if not (is_told or _within(NOTICE_SECONDS, self._has_lost)):
+        if not (is_told or _LOST_TOUCH in str(error) or _within(NOTICE_SECONDS, self._has_lost)):
             return False
         warnings.warn(
             "a training will start again, because one of its workers or the scheduler was lost",

@@ -128,9 +128,10 @@ class Gangs:
         if 0 < user.max_slots < gang.size and not gang.started:
             return f"the user {user.name!r} has a max_slots of {user.max_slots}"
         for task in gang.ranks:
-            if task.failure is not None:
-                ended = "was cancelled" if task.failure.cause is Cause.CANCELLED else "failed"
-                return f"the rank {task.name} {ended}"
+            if (failure := task.failure) is not None:
+                if failure.cause is Cause.CANCELLED:
+                    return f"the rank {task.name} was cancelled"
+                return f"the rank {task.name} failed ({failure.text})"
             unwanted = task.state in (IDLE, FORGOTTEN) and not (task.made or task.needed)
             if unwanted and not self._lifecycle.activating:
                 return f"the rank {task.name} was released"
