@@ -60,7 +60,7 @@ class _Outputs:
                 arguments = [renamed if type(a) is list and a == keys else a for a in arguments]
             else:
                 inspect.signature(rebuild).bind({}, *arguments, rename=names)
-                rebuild = partial(rebuild, rename=names)
+                rebuild = partial(_rebuilt, rebuild, names, keys)
         except TypeError:  # a home-made collection, which can't be renamed
             renamed = keys
         self.sources.update(zip(renamed, keys, strict=True))
@@ -89,6 +89,25 @@ class _Outputs:
         return lambda futures: collection.__dask_rebuild_from_exprs__(
             [build(futures).expr for build in parts]
         )
+
+
+def _rebuilt(
+    rebuild: Callable[..., Any], names: dict[str, str], keys: list[Any], own: Futures, *state: Any
+) -> Any:
+    try:
+        return rebuild(own, *state, rename=names)
+    except TypeError as error:
+        if "unexpected keyword argument 'rename'" not in str(error):
+            raise
+    # xarray passes `rename` on to arrays of expressions, which name themselves after their futures.
+    return rebuild({key: own[replace_name_in_key(key, names)] for key in keys}, *state)
+
+
+def _to_rebuild(collection: Any, expr: Any) -> Any:
+    """A rebuilder that is a method may carry a frame's own state, which is of its partitions."""
+    optimised = new_collection(expr)
+    has_state = hasattr(expr, "divisions") and inspect.ismethod(optimised.__dask_postpersist__()[0])
+    return collection if has_state and collection.divisions == expr.divisions else optimised
 
 
 class _Union(Expr):
@@ -134,5 +153,6 @@ def plan(collections: list[Any], optimize_graph: bool, persist: bool) -> Plan:
                 builders[index] = outputs.persisted_parts(collections[index], expr)
             else:  # optimising may have changed its partitions, but Dask keeps its old label
                 label = seeds.label_for(expr, key_split(collections[index].expr._name))
-                builders[index] = outputs.persisted(new_collection(expr), keys, label)
+                model = _to_rebuild(collections[index], expr)
+                builders[index] = outputs.persisted(model, keys, label)
     return outputs.plan(parts, [builders[index] for index in sorted(builders)])
