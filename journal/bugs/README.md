@@ -7,39 +7,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 Worst first.
 
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
-- [A second run updates a file again, if it rewrites all of it](second-run-updates-a-file-again.md)
-- [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
-- [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
+- [A second run updates a file again, if its first run created it](second-run-updates-a-file-again.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
 - [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
-- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
-- [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
-- [Some changes that a task makes to a class are lost with no error](some-class-changes-go-unnoticed.md)
-- [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
+- [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
+- [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
-- [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
+- [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
-- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
-- [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
-- [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
-- [A link that is reset as a `once` task is sent fails that task](reset-link-fails-an-unbegun-once.md)
-- [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
-- [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
-- [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
-- [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
-- [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
-- [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
@@ -48,10 +34,8 @@ Worst first.
 - [A large inventory takes more than one policy cycle](large-inventory-takes-cycles.md)
 - [A large cache is filled again for every task whose key has a new prefix, and for every new client](cache-is-filled-for-every-new-name.md)
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
-- [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
-- [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 
 ## Stated limits
 
@@ -116,6 +100,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`scatter(broadcast=True)` and `replicate` sent a whole copy to every worker from one source](broadcast-enters-each-machine-many-times.md)
 - [A client whose own code kept the GIL lost its futures](busy-client-is-taken-for-gone.md)
 - [A holder that kept the GIL for 30 s failed those who waited](busy-holder-fails-waiters.md)
+- [A new scheduler that is never idle keeps no room for a full disk](busy-journal-has-no-ballast.md)
 - [Rows that tasks write to set-up's C stream are lost](c-stream-is-never-flushed.md)
 - [A single CSV behind a cache lost rows](cached-csv-loses-rows.md)
 - [A task's writes to set-up's HDF5 file are lost](cached-hdf5-writes-are-lost.md)
@@ -146,6 +131,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A change to the value of an Enum's member outlasts its task](changed-enum-value-outlasts-its-task.md)
 - [A file on a tmpfs counts whole for each process that changes it](changed-files-count-whole.md)
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
+- [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
+- [The fault tests excused any second run beside a slow disk](checker-trusts-status-of-a-sick-machine.md)
 - [A class's count or list keeps one task's additions](class-tally-keeps-one-task.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
@@ -160,6 +147,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Constant blocks and views of integers gave other last digits](constant-and-integer-views-are-stored-dense.md)
 - [A script's methods may miss a change to a global until the next submit](copied-methods-miss-a-global.md)
 - [`scatter` and `replicate` ignored the kept quota](copies-ignore-kept-quota.md)
+- [A copy to the same names in another store is taken for an update](copy-between-stores-runs-once.md)
 - [A copy that had to be made kept a worker's tasks from ever starting](copy-spills-queued-inputs.md)
 - [A costly result did not get its second copy back](costly-result-stays-on-one-machine.md)
 - [A crashed task left a program that had a session of its own](crashed-task-leaves-its-program.md)
@@ -178,6 +166,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
+- [Six of Dask's own tests failed on its cache of divisions](dasks-cache-of-divisions-has-no-length.md)
 - [A script's dataclass had no required fields in tasks](dataclass-loses-missing.md)
 - [A dataset stays failed after its team's workers return](dataset-fails-while-its-team-is-away.md)
 - [A published result never reaches the store if its holders lack the mount](dataset-on-an-unmounted-worker-is-never-stored.md)
@@ -234,7 +223,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [The fence left a connection to DuckDB busy](fence-leaves-duckdb-busy.md)
 - [The fence misjudged whose rows an SQLite file holds](fence-misjudges-whose-rows-sqlite-holds.md)
+- [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
 - [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
+- [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
 - [The fence stops some refills, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
 - [The fence stopped tasks that logged, read HDF5 or used a database of their own](fence-stops-loggers-and-readers.md)
 - [The fence stops some harmless second runs](fence-stops-some-harmless-runs.md)
@@ -243,6 +234,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [The fence's error blamed a file when none was involved](fences-error-names-the-wrong-cause.md)
 - [A fetch cut a class off from the script's settings](fetch-cuts-a-class-off.md)
 - [A fetched constant was not the one that its class has](fetched-constant-is-a-copy.md)
+- [`nodes` with fewer workers drops the last reports of those that it merges](fewer-nodes-drop-reports.md)
 - [`nodes` with fewer workers leaves out the spill folders that 0.3 wrote](fewer-nodes-strand-older-folders.md)
 - [`nodes` with fewer workers than before never opens the other spill folders](fewer-nodes-strand-spill-folders.md)
 - [Files that were updated in place got the update twice](files-updated-in-place-twice.md)
@@ -250,12 +242,15 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A result whose `__del__` deletes files through other code loses them too early](finaliser-deletes-through-other-code.md)
 - [A result loses its folder if its finaliser checks the process id](finaliser-that-checks-its-process.md)
 - [One finaliser's program lets every other remove scratch files](finalisers-program-frees-scratch-files.md)
+- [A finished job's tasks run again only so that their results can be saved](finished-job-runs-again-for-its-saves.md)
 - [A script that had exited ran again after a long outage](finished-script-runs-again-after-an-outage.md)
 - [A writer that had been reported finished ran again](finished-writer-awaits-its-save.md)
 - [A fired task lost its persisted argument when its client closed](fired-task-loses-persisted-input.md)
 - [A plain merge crashes the scheduler, and its state folder never opens again](first-merge-crashes-the-scheduler.md)
 - [The first of a plugin's teardowns takes away what the others need](first-teardown-spoils-the-rest.md)
 - [A library hangs its task if its constructor waits for a thread that sleeps](first-wait-deadlocks-loading.md)
+- [After a long outage, the first worker back repeats the tasks that the others had finished](first-worker-back-repeats-the-others-tasks.md)
+- [A user whose minimum is their maximum keeps the worker with the GPU](fixed-share-keeps-the-gpu-worker.md)
 - [`--follow` shows output and ends that are not on record](follow-tells-an-unrecorded-end.md)
 - [A test of forks hung now and then](fork-test-hangs.md)
 - [A forked child's client hung](forked-client-hangs.md)
@@ -273,6 +268,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [On a wrong state folder, a full spill disk deletes the right folder's results](full-disk-deletes-unclaimed-results.md)
 - [A full spill disk failed a sliced merge](full-disk-fails-sliced-merge.md)
 - [A spill disk that was once full makes a later clean restart lose results](full-disk-loses-catalogue-rows.md)
+- [A scheduler that starts on a full disk of small blocks dies of SIGBUS](full-disk-of-small-blocks-ends-the-scheduler.md)
 - [A worker whose spill disk had filled went silent, and was given up](full-disk-silences-a-worker.md)
 - [A full worker's tasks start again elsewhere, unannounced](full-worker-repeats-a-task.md)
 - [An unmarked call's effect is repeated with the chain that it is fused into](fused-call-repeats-its-effect.md)
@@ -286,6 +282,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A bundle that had been given up was deleted when it came back](given-up-bundle-not-revived.md)
 - [A script's global keeps only one task's additions](global-keeps-one-tasks-additions.md)
 - [`X.T @ X` differed in its last digits beside another product](gram-matrix-differs.md)
+- [Building a graph fails while another thread imports `distributed`](graph-fails-while-distributed-loads.md)
 - [Of two tasks that outgrow a worker together, one starts again](growing-task-repeats-side-effects.md)
 - [On crowded cores, a program with no gate passed its limit by up to 25 MiB](guard-is-slow-for-a-new-program.md)
 - [A generator whose state had been restored by hand was seeded afresh in each fork](hand-set-state-is-reseeded.md)
@@ -316,6 +313,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's change to an index's cached array reached later tasks](index-cache-leaks-between-tasks.md)
 - [`set_index` reused the divisions of a job with other variables](index-comes-from-another-jobs-variables.md)
 - [A plugin that loads a large table through SQLAlchemy fails each process's first query](inherited-pool-fails-tasks.md)
+- [A lost result of over 16 MiB that holds futures can't be made again](inner-futures-diverge.md)
 - [The futures inside a published value never reach the store](inner-futures-miss-the-store.md)
 - [An input was fetched from a disk that was known to be slow, though a sound worker had it](inputs-are-fetched-from-a-slow-disk.md)
 - [Installed with no C compiler, every worker died of signal 11](install-without-a-compiler.md)
@@ -324,6 +322,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An error in one joblib call cancels another in the same `parallel_config` block](joblib-call-cancels-another.md)
 - [joblib's later calls run without their job's variables and packages](joblib-calls-miss-their-variables.md)
 - [joblib calls that write into a shared memory map write into copies](joblib-memmap-writes-vanish.md)
+- [A joblib call gets an argument's old contents while an earlier call is unfinished](joblib-reuses-an-unfinished-calls-argument.md)
 - [A job's `DASK_*` variables miss its tasks' `dask.config`](jobs-dask-variables-miss-its-tasks.md)
 - [The journal retried errors that can't pass, and a copy by `VACUUM INTO` lost its log mode](journal-retries-for-ever.md)
 - [A worker that is killed while a plugin is unregistered loses its rows silently](kill-during-unregistering-loses-rows-silently.md)
@@ -363,6 +362,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A reader that held a file's lock lent its slot, and the job hung](lent-slot-never-comes-back.md)
 - [dask-ml's searches, Prefect's flows and XGBoost's `predict` failed after one lost worker](libraries-diverge-after-a-lost-worker.md)
 - [An installed library keeps another job's version of a shipped package](library-keeps-another-jobs-package.md)
+- [A task's pandas options and Dask settings reach another client's tasks](library-options-reach-another-client.md)
 - [LightGBM's trainings are reported as `listening_at`](lightgbm-ranks-lose-their-name.md)
 - [A generator of an XML document's elements takes minutes](linked-slots-are-walked-for-each-item.md)
 - [A scattered value stays lost beside a standby's whole copy](literal-stays-lost-beside-standby.md)
@@ -396,6 +396,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
+- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
 - [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
@@ -427,6 +428,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
 - [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
 - [An open h5py dataset fails as an input, or as a fetched result](open-h5py-object-is-refused.md)
+- [An opened netCDF dataset or a fitted vectorizer can't be made again](opened-dataset-diverges.md)
 - [Opening tiles deleted irreplaceable results on live workers](opened-tiles-lose-last-copies.md)
 - [Opening tiles slowed a night on 2,000 nodes](opening-tiles-searches-hot-input.md)
 - [An operator's `client.run` inserts its rows into SQLite twice](operators-call-inserts-twice.md)
@@ -445,6 +447,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task with its own SIGTERM handler can keep part of a program's output](own-handler-lets-a-signal-cut-output.md)
 - [A task that handles SIGUSR1 is killed by it, if it has a child process](own-sigusr1-kills-a-task.md)
 - [A user with her own token could not start a `LocalCluster`](own-token-breaks-local-cluster.md)
+- [A task with a package fails on a worker whose spill disk has just filled](package-fails-on-a-full-spill-disk.md)
+- [An installed package that asked for the thread's id in set-up gets that id in every slot](package-keeps-set-ups-thread-id.md)
 - [A dataset could not be made again after an upgrade of pandas](pandas-upgrade-loses-datasets.md)
 - [A partial copy of the store counts as whole](partial-copy-of-the-store.md)
 - [A persisted collection that was passed to a task was freed before the task had run](passed-collection-is-freed-early.md)
@@ -508,6 +512,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task process dies as it starts if its link has one particular descriptor](reserved-descriptor-kills-a-new-process.md)
 - [One reset of a client's connection fails its XGBoost training](reset-client-link-ends-its-sidecar.md)
 - [A worker's brief reconnection ends a healthy gang](reset-link-ends-a-gang.md)
+- [A link that is reset as a `once` task is sent fails that task](reset-link-fails-an-unbegun-once.md)
 - [A link that is reset just as a gang starts fails the gang](reset-link-fails-an-unsent-gang.md)
 - [A brief reconnection restarts a waiting task and all its children](reset-link-restarts-a-parent.md)
 - [Just after a restart, `status` says that the store has every published result](restart-calls-all-stored.md)
@@ -521,6 +526,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
+- [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
@@ -564,10 +570,12 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`retry` does nothing for a future that failed after it had finished](retry-skips-a-finished-future.md)
 - [A retry skips what its first run read, if the same result holds a file to write](retry-skips-rows-beside-an-output.md)
 - [An exception that a task returns has its message twice](returned-exception-is-made-again.md)
+- [A lost result that is a lazy collection of delayed calls can't be made again](returned-frame-diverges.md)
 - [A future that a task returns goes to a client of another cluster](returned-future-goes-to-another-client.md)
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
 - [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
+- [A result whose save a broken link interrupted is never saved](returned-result-is-never-saved.md)
 - [Writes to a returned text file that is also open for reading never reach it](returned-text-file-loses-writes.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
 - [A short pause empties a job's folder, if the tasks that fill it are its outputs](returned-writers-are-not-run-again.md)
@@ -631,6 +639,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run could not remove its own earlier output](second-run-may-not-clear-its-own-folder.md)
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
+- [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
 - [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
@@ -657,6 +666,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
+- [The simulator excused any divergence after a rewrite](simulator-excuses-all-after-a-rewrite.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
 - [`to_csv(single_file=True)` repeated rows after a lost worker](single-csv-repeats-rows.md)
 - [Single rows that Dask joins in several steps may lie another way after an exchange](single-rows-joined-in-steps.md)
@@ -668,6 +678,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A sliced merge differed from Dask's if a key was -0.0](sliced-merge-differs-on-negative-zero.md)
 - [A sliced merge was taken to differ when a larger worker made it again](sliced-merge-diverges-on-larger-worker.md)
 - [A sliced merge gave its key another type than Dask's](sliced-merge-key-becomes-objects.md)
+- [A sliced merge left labels as objects, where Dask infers their type](sliced-merge-leaves-labels-as-objects.md)
 - [A sliding window was stored with every window written out](sliding-window-is-stored-whole.md)
 - [Tasks that run at once have one `current_thread().native_id`](slots-share-one-native-id.md)
 - [Tasks that run at once have one `threading.get_ident()`](slots-share-one-thread-id.md)
@@ -754,6 +765,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`Bag.to_delayed(optimize_graph=False)` drops the bag's annotations](to-delayed-loses-annotations.md)
 - [`to_hdf5` raises PicklingError](to-hdf5-cannot-be-pickled.md)
 - [A finished export is cleared again after a full state disk and a restart](told-work-reruns-after-a-full-disk.md)
+- [Options at the top of a script miss the tasks of its `LocalCluster`](top-level-settings-miss-tasks.md)
 - [Training opens ports on every address](training-opens-ports-with-no-token.md)
 - [A worker with two generations of a result can't be retired](two-generations-block-retirement.md)
 - [A leader that had been given up led again, beside its successor](two-leaders-after-new-name.md)
@@ -768,6 +780,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Work that needs a copy which can't be read fails after five minutes](unreadable-holder-is-given-up.md)
 - [Tasks that finish while the journal fails silently run again](unrecorded-finishes-run-again.md)
 - [`gather(map(simulate, ...))` failed when a worker was lost](unseeded-map-fails-with-its-worker.md)
+- [An incremental search of an unseeded model fails after a lost worker](unseeded-search-diverges.md)
 - [Some of the dashboard's reports are untrue](untrue-reports.md)
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
@@ -781,6 +794,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An upgrade started an append again that had been cut short](upgrade-repeats-a-cut-append.md)
 - [After an upgrade from 0.3, a job whose input had stayed in a process fails](upgrade-revives-stub.md)
 - [A shuffled dataset from 0.2 could not be made again](upgrade-shuffled-dataset-lost.md)
+- [After an upgrade, loading two old results stripped a script's Enum of its members](upgrade-strips-an-enum.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto an empty etcd](upgraded-standby-leads-on-new-etcd.md)
 - [A standby's folder from 0.3 leads with old values when it is upgraded onto a restored etcd](upgraded-standby-leads-on-restored-etcd.md)
 - [A team that upgraded took a plugin from the team that stayed](upgraded-team-takes-a-plugin.md)
@@ -803,6 +817,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A plugin that had been withdrawn failed the next task](withdrawn-plugin-fails-a-task.md)
 - [A script that prints much and exits in a long outage counts as lost](wordy-script-is-lost-in-a-long-outage.md)
 - [A worker that was given an address joins the cluster in a scheduler file](worker-ignores-its-address.md)
+- [A restore of a newer backup after an older one can bring back a revoked token](worker-vouches-for-an-unknown-token.md)
 - [Two workers with one contact address evict each other for ever](workers-at-one-address-evict-each-other.md)
 - [A task's working folder and NumPy error settings reach another client's tasks](working-folder-reaches-another-client.md)
 - [A write to one column changed its copy](write-to-a-column-changes-its-copy.md)

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import errno
 import os
 import random
 import resource
@@ -13,7 +14,7 @@ import pytest
 import uvloop
 import xxhash
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.stored import Shelf
 from slackwater.net.channel import wrap
 from slackwater.protocol.base import KEY_MASK, as_checksum
@@ -208,6 +209,25 @@ def test_a_journal_that_was_never_idle_has_its_ballast(folder, monkeypatch):
         for name in range(20):
             write_now(journal, [(0, name, b"row")])
     assert (folder / "ballast").exists()
+
+
+def test_a_full_disk_of_small_blocks_is_opened_only_with_the_ballasts_room(folder, monkeypatch):
+    def refuse_while(is_full):
+        def allocate(*_):
+            if is_full():
+                raise OSError(errno.ENOSPC, "No space left on device")
+
+        monkeypatch.setattr(os, "posix_fallocate", allocate)
+
+    Journal(folder).close()
+    small_blocks = os.statvfs_result((KIB, KIB, *[0] * 8))
+    monkeypatch.setattr(os, "statvfs", lambda _: small_blocks)
+    refuse_while((ballast := folder / "ballast").exists)
+    Journal(folder).close()
+    assert not ballast.exists()
+    refuse_while(lambda: True)
+    with pytest.raises(journal_module.DiskFailing, match="No space"):
+        Journal(folder)
 
 
 def test_a_row_of_history_stays_until_its_replacement_fits(journal):

@@ -105,6 +105,7 @@ class Journal:
             self._written = os.open(self._folder / "written", os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, self._written)
             self._note_opened()
+            self._shortage.make_room_to_open()
             self._path.touch(mode=0o600)
             self._inode = self._path.stat().st_ino
             self._database = resources.enter_context(self._connect())

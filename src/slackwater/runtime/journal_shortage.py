@@ -3,15 +3,18 @@
 from __future__ import annotations
 
 import contextlib
+import mmap
 import os
+import tempfile
 from pathlib import Path
 
-from slackwater.config.limits import MIB
+from slackwater.config.limits import KIB, MIB
 from slackwater.core.state.past_jobs import SHORTAGE_BYTES
 from slackwater.core.state.stored import Shelf
 from slackwater.runtime.journal_tail import Entry
 
 BALLAST_BYTES = 4 * MIB  # given up when the disk is full, since deleting rows takes room too
+_INDEX_BYTES = 256 * KIB  # enough for a log of over 100 MiB
 _HISTORY = (Shelf.PAST_JOB, Shelf.PAST_DAY)
 
 
@@ -31,6 +34,20 @@ class Shortage:
     def begin(self) -> None:
         self.is_on, self._is_made = True, False
         self._ballast.unlink(missing_ok=True)
+
+    def make_room_to_open(self) -> None:
+        """SQLite maps its log's index after writing one byte to each page. Where a page is several
+        blocks, a full disk would then end the process with SIGBUS."""
+        if os.statvfs(self._ballast.parent).f_bsize < mmap.PAGESIZE:
+            try:
+                self._try_room()
+            except OSError:
+                self.begin()
+                self._try_room()
+
+    def _try_room(self) -> None:
+        with tempfile.TemporaryFile(dir=self._ballast.parent) as file:
+            os.posix_fallocate(file.fileno(), 0, _INDEX_BYTES)
 
     def limit(self, free: int) -> int:
         return min(free, BALLAST_BYTES) if self.is_on else free
