@@ -149,10 +149,13 @@ def test_it_does_not_rebuild_a_table_from_itself_again(worker, tmp_path):
     assert duck(path) == [(2,)]
 
 
-def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path):
-    sqlite(path := tmp_path / "rows.db", TABLE, ROW)
-    move = "drop table if exists done", "create table done as select * from t", "delete from t"
-    deed = partial(sqlite, path, *move)
+@pytest.mark.parametrize(
+    "source", ["t", pytest.param("shown", marks=open_bug("fence-misses-some-changes"))]
+)
+def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path, source):
+    sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
+    refill = "drop table if exists done", f"create table done as select * from {source}"
+    deed = partial(sqlite, path, *refill, "delete from t")
     is_stopped(worker, deed, first_run(worker, deed))
     assert sqlite(path, "select * from done") == [(1, 1)]
 
