@@ -10,6 +10,7 @@ Worst first.
 - [A second run updates a file again, if its first run created it](second-run-updates-a-file-again.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
 - [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
+- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
@@ -356,6 +357,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An unregistered plugin's slow teardown removes the next plugin's folder](late-teardown-removes-successors-folder.md)
 - [A worker that returns long after a restore stops new jobs](late-witness-stops-new-jobs.md)
 - [A script that is cut short drops the fired tasks of one that it submitted](launchers-end-drops-childs-fired-tasks.md)
+- [A refused command makes the scheduler log a frame that can't be decoded](leader-logs-a-question-as-garbage.md)
 - [A leader waits for ever for a silent standby that it had gone on without](leader-waits-for-lost-standby.md)
 - [A user at its least keeps the worker with the GPU](least-keeps-the-gpu-worker.md)
 - [A worker that leaves fails `register_plugin`](leaving-worker-fails-registration.md)
@@ -396,7 +398,6 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Scripts and tasks' clients hang when the scheduler moves to another address](moved-scheduler-hangs-scripts.md)
 - [A scheduler that comes back at another address waits for its former self](moved-scheduler-waits-for-itself.md)
 - [A failed name look-up ended a worker as it reconnected](name-lookup-ends-worker.md)
-- [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A dead holder kept its lock if its worker went by a host name](named-host-keeps-dead-holders-lock.md)
 - [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
@@ -424,6 +425,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A lost `once` task's error waits behind a busy worker](once-error-waits-for-a-slot.md)
 - [One long task had a healthy worker called slow](one-long-task-is-a-slow-worker.md)
 - [A bag of one partition with its own generators can't be reduced twice](one-partition-generator-is-refused.md)
+- [One pause or cut of 3 to 4 s fails a training](one-pause-fails-training.md)
 - [One user's failures closed a worker to everyone](one-user-closes-a-worker-to-all.md)
 - [An array of Dask 2026.8's `ones` can't be made again under 2027.1](ones-of-an-earlier-dask.md)
 - [A zip archive that a task leaves open is unreadable afterwards](open-archive-is-left-unreadable.md)
@@ -459,6 +461,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A short pause destroys finished results whose unseeded input has been released](pause-replaces-released-input.md)
 - [A short pause has all of a result's inputs made again, though the result is back](pause-reruns-whole-lineage.md)
 - [Periods from Parquet became numbers](periods-from-parquet-become-numbers.md)
+- [`persist` rebuilds some collections wrongly](persist-drops-collections-own-state.md)
 - [A worker with its own process ids counted its neighbours' memory](pid-namespace-counts-neighbours.md)
 - [One user's plugin changes everyone's tasks](plugin-changes-other-users-tasks.md)
 - [A plugin that reads its table from S3 passes the cap, or stalls its worker](plugin-copies-pass-the-cap.md)
@@ -548,6 +551,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Fetching an instance of a script's class rewinds the class's data](result-rewinds-its-class.md)
 - [A result that owns no file is pinned to its process, and shared by its tasks](result-with-cleanup-is-pinned.md)
 - [Retiring the only worker deadlocks a task that waits for its children](retire-deadlocks-waiting-task.md)
+- [`retire` waits with no message while the state disk fails](retire-waits-for-a-failing-state-disk.md)
 - [`retire` deadlocks with a script whose tasks need that worker](retiring-a-scripts-worker-deadlocks.md)
 - [A retiring worker took a result's second copy with it](retiring-takes-the-second-copy.md)
 - [Remaking a retried tile after a restart ended the scheduler](retried-cut-tile-crashes-scheduler.md)
@@ -714,6 +718,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A standby on another Python was in step, and ended every worker when it took over](standby-of-other-python-ends-workers.md)
 - [A standby without the store counts as protection, and exits at the takeover](standby-without-the-store.md)
 - [`status` and `history` crash on a letter that the terminal's encoding lacks](status-crashes-in-other-locale.md)
+- [After a restore, `status` hides suspended tokens and counts deleted objects](status-is-untrue-after-a-restore.md)
 - [A worker that is stopped while its only peer is silent exits with last copies](stop-gives-up-on-silent-peer.md)
 - [A task's `StopIteration` ended a loop over `as_completed` silently](stop-iteration.md)
 - [A worker writes its results to a removed file, and exits with 0](stop-writes-to-a-removed-spill-file.md)

@@ -1,6 +1,6 @@
 # A named cache on another machine's disk gives rows from before a write
 
-Status: fixed
+Status: open
 
 - **Found by:** an independent test of the fixes to the clients and connectors
 - **Showed as:** A read through `simplecache::` with a `cache_storage` gives a file's old rows after
@@ -12,5 +12,5 @@ Status: fixed
   [signature](unseen-update-applies-twice.md) from one of Dask's writers. If the store gives no answer
   in 3 s, the copy is used, and the store is not asked for 30 s. Other stores carry no signature.
 - **Cost:** One `HEAD` for each cached object that a task reads.
-- **Test:**
-  `tests/libraries/test_updates_in_place.py::test_a_named_cache_on_another_disk_finds_what_was_just_written`
+- **Left:** A `single_file` CSV, and stores other than S3, carry no signature.
+- **Test:** the tests of a named cache in `tests/libraries/test_updates_in_place.py`, of which the last is an expected failure

@@ -153,6 +153,21 @@ def test_an_old_state_folder_deletes_nothing_that_a_later_one_published(folder, 
         eventually(lambda: not folder.parts())
 
 
+def test_a_restored_folder_stops_counting_what_was_deleted_since(folder, tmp_path):
+    def start(state, workers):
+        settings = folder.settings | {"state_dir": tmp_path / state}
+        return LocalCluster(n_workers=workers, memory_limit=CAP, recovery_wait=0, **settings)
+
+    with start("right", 1) as cluster, Client(cluster, set_as_default=False) as client:
+        publish(client, sizes=[MIB])
+        cluster.scale(0)
+    shutil.copytree(tmp_path / "right", tmp_path / "old")
+    (tmp_path / "old" / "restored").touch()
+    folder.files.rm(folder.parts())
+    with start("old", 0) as cluster, Client(cluster, set_as_default=False) as client:
+        assert eventually(lambda: client.ask("status")["store"]["results"] == 0)
+
+
 @pytest.mark.parametrize(
     ("url", "named"),
     [("nonesuch://a/b", "nonesuch"), ("oci://a/b", "ocifs"), ("/dev/null/a", "Not a directory")],

@@ -2,9 +2,11 @@
 
 from copy import deepcopy
 
+import msgspec
 import pytest
 
 from slackwater.core.scheduler.events import StoreAnswered, WorkerSpoke
+from slackwater.observe.findings import Status, problems
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, Rejected
 from slackwater.protocol.stamps import Stamps
@@ -263,3 +265,15 @@ def test_a_worker_vouches_for_no_token_that_it_never_knew():
     remembered, desk.journal = memory(desk), newer
     desk = served(desk.restored(), 2, stamps=remembered)
     assert not desk.machine.accepts(5)
+
+
+def test_status_says_that_tokens_are_suspended():
+    def findings():
+        return " ".join(problems(msgspec.convert(operator.ask("status").value, Status)))
+
+    desk = Desk()
+    desk.client(1, "operator").ask("set_user", name="ann", ticket=5)
+    operator = served(desk.restored(), 1).client(2, "operator")
+    assert "slackwater user trust" in findings()
+    operator.ask("trust_tokens")
+    assert "trust" not in findings()

@@ -3,7 +3,8 @@
 import pytest
 from core.desk import Desk
 
-from slackwater.core.scheduler.events import Closed, Tick, WorkerSpoke
+from slackwater.core.replicas.tuning import ORDER_SECONDS
+from slackwater.core.scheduler.events import Closed, DiskState, Tick, WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import Options
@@ -118,3 +119,23 @@ def test_the_last_worker_to_be_stopped_waits_for_a_replacement():
     desk.worker("b", process=2)
     desk.wait(1)
     assert key in [each.key for each in desk.heard("b", workers.Acquire)]
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_it_fails_with_the_reason_while_the_state_folder_takes_no_write(is_drained):
+    desk = Desk()
+    for number, name in enumerate("ab"):
+        desk.worker(name, process=number)
+    ann = desk.client(1)
+    desk.wait(1)
+    desk.syncing = False
+    desk.handle(DiskState(1 << 40, "" if is_drained else "can't write"))
+    request = ann.pose("retire", workers=["a"])
+    desk.wait(1)
+    desk.handle(DiskState(1 << 40, "can't write"))
+    desk.wait(ORDER_SECONDS + 1)
+    assert "can't write" in ann.answer(request).error
+    desk.syncing = True
+    desk.handle(DiskState(1 << 40, ""))
+    desk.wait(1)
+    assert desk.cluster.workers["a"].retiring == bool(desk.heard("a", workers.Stop)) == is_drained

@@ -123,3 +123,19 @@ def test_a_named_cache_on_another_disk_finds_what_was_just_written(default, tmp_
         dd.from_dict({"v": [2]}, 1).to_csv(url, index=False, storage_options=options)
         shutil.copytree(aside, cache, dirs_exist_ok=True)
         assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/named-cache-misses-own-write.md"
+)
+def test_a_named_cache_on_another_disk_finds_a_single_file_that_was_just_written(default, tmp_path):
+    url, cache, aside = "simplecache::s3://bucket/all.csv", tmp_path / "cache", tmp_path / "aside"
+    with S3() as s3:
+        options = {"s3": s3.options, "simplecache": {"cache_storage": str(cache)}}
+        s3.objects["all.csv"] = b"v\n1\n"
+        dd.read_csv(url, storage_options=options).compute()
+        shutil.copytree(cache, aside)
+        new = dd.from_dict({"v": [2]}, 1)
+        new.to_csv("s3://bucket/all.csv", single_file=True, storage_options=s3.options, index=False)
+        shutil.copytree(aside, cache, dirs_exist_ok=True)
+        assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]

@@ -77,6 +77,11 @@ def _storage(status: Status) -> list[str]:
             "The state folder is an older copy. These datasets changed later, and must be "
             f"published again: {', '.join(storage.outdated)}."
         )
+    if storage.suspended:
+        found.append(
+            f"The restored state folder refuses {count_text(storage.suspended, 'token')}. Revoke "
+            "any that were revoked since its backup, and run `slackwater user trust`."
+        )
     if keeping := [worker.unclaimed for worker in status.workers if worker.unclaimed]:
         found.append(
             f"{size_text(sum(keeping))} on {count_text(len(keeping), 'worker')} is unknown to this "

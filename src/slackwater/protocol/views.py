@@ -192,6 +192,7 @@ class Storage(Struct):
     largest_user: str = ""
     largest_stored: int = 0
     outdated: list[str] = []  # datasets that changed after this copy of the folder was made
+    suspended: int = 0  # users' tokens that may have been revoked since then
 
 
 class Standbys(Struct):

@@ -198,6 +198,8 @@ class Scheduler:
                 return await self._relay.serve(channel)
             if purpose is Purpose.PACKAGE:
                 return None if channel.ticket else await self._relay.packages.serve(channel)
+            if purpose is Purpose.VACANCY:  # this one leads, and waits for no operator
+                return
             if purpose is Purpose.PROBE:  # and then it may go on as a control link
                 channel.send(self._name)
             if purpose is Purpose.SIDECAR:

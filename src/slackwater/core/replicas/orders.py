@@ -204,7 +204,12 @@ class Orders:
         return None
 
     def await_drained(self, workers: list[Worker]) -> Order:
-        while alive := [each for each in map(self._cluster.incarnation, workers) if each.alive]:
+        cluster, writable_at = self._cluster, self._cluster.now
+        while alive := [each for each in map(cluster.incarnation, workers) if each.alive]:
+            if not cluster.history.error:
+                writable_at = cluster.now
+            elif cluster.now > writable_at + ORDER_SECONDS:
+                raise OrderFailed(f"{alive[0].name} can't retire yet: {cluster.history.error}")
             if kept := next((each for each in alive if not each.retiring), None):
                 if fixed := next((r for r in kept.held.values() if r.stays), None):
                     why = f"{fixed.name} can't be pickled, so it can't leave {kept.name}"

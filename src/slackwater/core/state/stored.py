@@ -223,7 +223,7 @@ class StoredObject(Struct, array_like=True, gc=False):
     is_doomed: bool = False  # it will never be used again
     doomed_at: float = 0.0
     is_unclaimed: bool = False  # a later copy of this folder may need it, so it is not deleted
-    is_unchecked: bool = False  # since the store was replaced by a copy, which may lack it
+    is_unchecked: bool = False  # since the store or this folder was replaced by a copy
 
 
 class StoredJury(Struct, array_like=True):

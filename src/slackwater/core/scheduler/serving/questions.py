@@ -319,7 +319,8 @@ class Questions:
             yield from self._engine.orders.await_drained(leaving)
         except OrderFailed:
             for worker in leaving:
-                membership.reinstate(worker)
+                if worker.name not in self._cluster.drained:  # or its order to stop stands
+                    membership.reinstate(worker)
             raise
         names = [
             *(name.strip().removeprefix("tcp://") for name in absent),

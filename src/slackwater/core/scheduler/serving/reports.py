@@ -214,6 +214,7 @@ class Reports:
             users[0].name if users else "",
             users[0].stored if users else 0,
             [name for name, (_, dataset) in datasets.items() if dataset.outdated][:SHOWN],
+            len(self._durable.folder.suspended & self._durable.tickets.keys()),
         )
 
     def explain(self, name: str, partial: bool) -> Order:

@@ -122,7 +122,8 @@ class Storing:
             text = "its objects in the store stay until `slackwater unclaimed --delete`"
             self._cluster.note("old-folder", None, None, f"the state folder is an old copy: {text}")
         for row in [row for row in self._objects.rows if row < self.rows.first]:
-            self.rows.change(row, is_unclaimed=True)
+            is_whole = self._objects.rows[row].is_whole  # though it may have been deleted since
+            self.rows.change(row, is_unclaimed=True, is_unchecked=is_whole)
 
     def unclaimed(self, delete: bool = False) -> dict[str, int]:
         found = {row: each for row, each in self._objects.rows.items() if each.is_unclaimed}
