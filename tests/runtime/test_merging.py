@@ -15,7 +15,7 @@ from slackwater.protocol.tasks import Erred
 from slackwater.runtime import last_reports
 from slackwater.runtime.catalogue import Catalogue
 from slackwater.runtime.merging import merge
-from slackwater.runtime.spill import catalogue_of
+from slackwater.runtime.spill_claims import catalogue_of
 
 
 def value(key):

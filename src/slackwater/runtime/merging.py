@@ -14,7 +14,7 @@ from slackwater.core.worker.extents import whole_pages
 from slackwater.runtime import last_reports
 from slackwater.runtime.catalogue import Catalogue, is_leaving
 from slackwater.runtime.owners import note_owner
-from slackwater.runtime.spill import LOOK_SECONDS, catalogue_of, claim, upgrade
+from slackwater.runtime.spill_claims import LOOK_SECONDS, catalogue_of, claim, upgrade
 
 
 def merge(source: Path, folder: Path, name: str) -> None:
