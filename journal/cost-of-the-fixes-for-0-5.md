@@ -40,6 +40,10 @@ So a round trip costs one more sync, a quarter more on that disk. On a busy one 
 12.1, 11.3 and 9.84 s on 4 workers against 11.7, 11.5 and 9.84. One task took 5.40, 4.95 and 4.61 ms
 against 4.36, 3.94 and 3.13.
 
+`071233c1`, which notes the files that each task reads, took 15.4, 13.6 and 13.9 s on 64 nodes against
+18.0, 13.6 and 13.4. On 4 workers it was slower in two rounds: 13.2, 9.72 and 12.6 s against 11.2, 12.0 and 9.26.
+One task took 4.90, 4.55 and 6.07 ms against 4.36, 4.61 and 3.30.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

@@ -13,7 +13,7 @@ from slackwater.config.limits import MIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import whole_pages
 from slackwater.former.tiles import stand_in
-from slackwater.runtime import StartError, spill
+from slackwater.runtime import StartError, spill_claims
 from slackwater.runtime.catalogue import FORMER_MARK, Catalogue, is_former
 from slackwater.serialization import Bundle, Packed, serialize
 
@@ -40,8 +40,8 @@ def compressed(value):
 def old_file(folder, is_compressed=False, others=()):
     folder.mkdir(exist_ok=True)
     path, values, disk = folder / "spill-0", [(KEY, BUNDLE), *others], 0
-    spill.catalogue_of(path).write_bytes(FORMER_MARK)
-    (catalogue := Catalogue(spill.catalogue_of(path))).load()
+    spill_claims.catalogue_of(path).write_bytes(FORMER_MARK)
+    (catalogue := Catalogue(spill_claims.catalogue_of(path))).load()
     with path.open("wb", buffering=0) as file:
         for key, value in values:
             os.pwrite(file.fileno(), compressed(value) if is_compressed else value.tobytes(), disk)
@@ -53,7 +53,7 @@ def old_file(folder, is_compressed=False, others=()):
 
 def listed(path):
     """The bytes of each copy but the bundle, by its key and recorder. No two may overlap."""
-    copies = sorted(Catalogue(spill.catalogue_of(path)).load(), key=lambda each: each.disk)
+    copies = sorted(Catalogue(spill_claims.catalogue_of(path)).load(), key=lambda each: each.disk)
     assert all(a.disk + a.size <= b.disk for a, b in itertools.pairwise(copies))
     assert (copies[0].checksum, copies[0].disk) == (BUNDLE.checksum(), 0)
     data = path.read_bytes()
@@ -64,15 +64,15 @@ def listed(path):
 
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_every_member_is_stored_by_itself(tmp_path, is_compressed):
-    spill.upgrade(path := old_file(tmp_path, is_compressed))
-    assert listed(path) == MEMBERS and not is_former(spill.catalogue_of(path))
-    members = (each for each in Catalogue(spill.catalogue_of(path)).load() if each.disk)
+    spill_claims.upgrade(path := old_file(tmp_path, is_compressed))
+    assert listed(path) == MEMBERS and not is_former(spill_claims.catalogue_of(path))
+    members = (each for each in Catalogue(spill_claims.catalogue_of(path)).load() if each.disk)
     assert {each.basis for each in members} == {~stand_in(BUNDLE.checksum())}
 
 
 def test_a_result_that_is_there_already_is_not_hidden(tmp_path):
     later = serialize("made again")
-    spill.upgrade(path := old_file(tmp_path, others=[(KEY + 3, later)]))
+    spill_claims.upgrade(path := old_file(tmp_path, others=[(KEY + 3, later)]))
     assert listed(path) == MEMBERS | {(KEY + 3, RECORDER): later.tobytes()}
 
 
@@ -90,10 +90,10 @@ def test_it_can_be_cut_short_at_any_call_and_repeated(tmp_path, monkeypatch, cal
         with monkeypatch.context() as patches:
             patches.setattr(os, call, failing)
             try:
-                spill.upgrade(path)
+                spill_claims.upgrade(path)
             except StartError as error:
                 assert "Nothing is lost" in str(error)
-        spill.upgrade(path)
+        spill_claims.upgrade(path)
         assert listed(path) == MEMBERS
         path.unlink()
         if next(calls) <= allowed:
@@ -104,5 +104,5 @@ def test_it_can_be_cut_short_at_any_call_and_repeated(tmp_path, monkeypatch, cal
 def test_a_damaged_bundle_gives_nothing(tmp_path):
     with (path := old_file(tmp_path)).open("r+b") as file:
         os.pwrite(file.fileno(), b"damage", PAGE)
-    spill.upgrade(path)
+    spill_claims.upgrade(path)
     assert not listed(path)
