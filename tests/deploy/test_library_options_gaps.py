@@ -1,0 +1,72 @@
+"""Where a LocalCluster's tasks still differ from their script, and from Dask's."""
+
+import subprocess
+import sys
+
+import pytest
+
+NOISY_IMPORT = """
+import noisy
+warnings.simplefilter("error", UserWarning)
+look = noisy.look
+"""
+PICKLED_FILTERS = """
+import pickle, numpy
+warnings.simplefilter("error", numpy.exceptions.ComplexWarning)
+def look():
+    return bool(pickle.dumps(warnings.filters))  # as scikit-learn's Parallel has it done
+"""
+LIBRARYS_FILTER = """
+import numpy
+warnings.simplefilter("error", numpy.exceptions.RankWarning)
+def look():
+    with contextlib.suppress(numpy.exceptions.RankWarning):
+        return numpy.polyfit([1, 1, 1], [1, 2, 3], 2).tolist()
+"""
+INFINITY = """
+import numpy
+numpy.set_printoptions(threshold=numpy.inf)
+def look():
+    return len(str(numpy.arange(2000)))
+"""
+ENDED_BLOCK = """
+import pandas
+around = pandas.option_context("display.precision", 1)
+def look():
+    return pandas.get_option("display.precision")
+"""
+SCRIPT = """
+import contextlib, warnings
+from slackwater import Client
+around = contextlib.nullcontext()
+{}
+with around:
+    client = Client(n_workers=1, threads_per_worker=1, memory_limit="1GiB")
+with client:
+    assert (seen := client.submit(look).result()) == look(), seen
+"""
+
+
+def open_bug(name):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+
+
+def check(top, folder):
+    command = [sys.executable, "-c", SCRIPT.format(top)]
+    run = subprocess.run(command, cwd=folder, capture_output=True, check=False, timeout=120)
+    assert run.returncode == 0, run.stderr.decode()
+
+
+@open_bug("scripts-filters-fail-sound-tasks")
+@pytest.mark.parametrize("top", [NOISY_IMPORT, PICKLED_FILTERS], ids=["import", "pickle"])
+def test_a_scripts_filter_fails_no_sound_task(top, tmp_path):
+    (tmp_path / "noisy.py").write_text("import warnings\nwarnings.warn('x')\ndef look(): return 1")
+    check(top, tmp_path)
+
+
+@open_bug("tasks-options-differ-from-the-scripts")
+@pytest.mark.parametrize(
+    "top", [LIBRARYS_FILTER, INFINITY, ENDED_BLOCK], ids=["filter", "infinity", "block"]
+)
+def test_a_task_answers_as_its_script_does(top, tmp_path):
+    check(top, tmp_path)
