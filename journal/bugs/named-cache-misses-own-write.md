@@ -12,5 +12,6 @@ Status: open
   [signature](unseen-update-applies-twice.md) from one of Dask's writers. If the store gives no answer
   in 3 s, the copy is used, and the store is not asked for 30 s. Other stores carry no signature.
 - **Cost:** One `HEAD` for each cached object that a task reads.
-- **Left:** A `single_file` CSV, and stores other than S3, carry no signature.
-- **Test:** the tests of a named cache in `tests/libraries/test_updates_in_place.py`, of which the last is an expected failure
+- **Left:** A `single_file` CSV, and stores other than S3, carry no signature. A named `blockcache::`
+  of S3 still gives old rows, or a mix of old and new, even on one machine, as it did in 0.4.
+- **Test:** the tests of a named cache in `tests/libraries/test_updates_in_place.py`, of which the last two are expected failures

@@ -139,3 +139,13 @@ def test_a_named_cache_on_another_disk_finds_a_single_file_that_was_just_written
         new.to_csv("s3://bucket/all.csv", single_file=True, storage_options=s3.options, index=False)
         shutil.copytree(aside, cache, dirs_exist_ok=True)
         assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]
+
+
+@open_bug("named-cache-misses-own-write")
+def test_a_named_cache_of_blocks_finds_what_was_just_written(default, tmp_path):
+    url = "blockcache::s3://bucket/*.csv"
+    with S3() as s3:
+        options = {"s3": s3.options, "blockcache": {"cache_storage": str(tmp_path / "cache")}}
+        for value in range(9):
+            dd.from_dict({"v": [value] * 4}, 2).to_csv(url, index=False, storage_options=options)
+            assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [value] * 4
