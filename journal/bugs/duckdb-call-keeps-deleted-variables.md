@@ -1,6 +1,6 @@
 # A call to DuckDB keeps its caller's deleted variables alive
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the fence
 - **Showed as:** With no fault, a task calls a DuckDB connection's `execute`, and then deletes a
@@ -9,5 +9,6 @@ Status: open
   Both work in 0.4. Seen on Python 3.11.
 - **Cause:** `task/databases._among_callers_names` reads the caller's `f_locals`. Before Python 3.13
   that leaves a copy of all its variables on the frame. Since 8a0470e3 first runs are wrapped too.
-- **Test:** `tests/task/test_watched_databases.py::test_a_variable_that_is_deleted_after_a_query_is_freed`,
-  an expected failure
+- **Fix:** The copy is emptied, unless the caller holds it as `locals()`.
+- **Cost:** None.
+- **Test:** `tests/task/test_watched_databases.py::test_a_variable_that_is_deleted_after_a_query_is_freed`

@@ -11,11 +11,9 @@ Status: open
   truncates an older file which it opened with `r+` or `a+`. `repeatable` avoids it.
 - **Cause:** A statement's text does not show whether it adds rows again. The release allowed all of
   them, and so doubled rows silently.
-- **Fixed in part:** SQLite's `INSERT OR REPLACE` of plain values is tried in its transaction, and the
-  run is stopped if that adds a row. The file must be as the last run left it, with no view or trigger,
-  and the run must not have read the table. Each such statement counts the table's rows twice.
 - **Next:** In a file that is as the last run left it, compare the changed tables before each commit.
   Allowing every `DELETE ... WHERE` would let one that pops a queue take a second row. Allowing
   statements that match no row was tried, and [lost rows](looser-fence-loses-rows.md).
+- **Tried:** Letting an upsert through if it adds no row [overwrote a total](second-run-upserts-other-values.md).
 - **Test:** `tests/task/test_fenced_databases.py::test_it_may_put_its_own_rows_in_place_again` and
   `test_a_reader_may_send_statements_that_change_nothing`

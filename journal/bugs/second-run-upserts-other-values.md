@@ -1,6 +1,6 @@
 # A second run replaces an SQLite row with other values
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the fence
 - **Showed as:** A task with a large result sums the files in a folder, saves the total with
@@ -8,5 +8,6 @@ Status: open
   total goes from 6 to 0 with no error. At 005aea11 it failed with `DataLost`, and the row was kept.
 - **Cause:** Since 8a0470e3 `task/databases` lets a second run's upsert through if the table's count
   of rows stays the same. It does not compare the values.
-- **Test:** `tests/task/test_watched_databases.py::test_a_second_run_does_not_replace_a_row_with_other_values`,
-  an expected failure
+- **Fix:** That is undone, so an upsert stops a second run.
+- **Cost:** [Harmless ones fail too](fence-stops-repeatable-updates.md).
+- **Test:** `tests/task/test_watched_databases.py::test_a_second_run_does_not_replace_a_row_with_other_values`

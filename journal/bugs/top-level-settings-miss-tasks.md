@@ -6,5 +6,5 @@ Status: fixed
 - **Showed as:** After `xarray.set_options(arithmetic_join="outer")`, a task gave `[3]`, where one machine and Dask gave `[nan, 3, nan]`. Likewise for pandas, NumPy's printing, `decimal.DefaultContext` and warnings that were made errors.
 - **Cause:** Dask's local workers run the script's top level again. Ours were given only `dask.config`.
 - **Fix:** A `LocalCluster` notes these options as it is made, and task processes set them as each library is imported.
-- **Cost:** Warnings that the script has made errors are now errors in its tasks too. Options that are no literals, filters that would fail imports, other libraries' options and registrations still stay behind.
+- **Cost:** Filters of warnings, options that are no literals, and other libraries' options [still stay behind](tasks-options-differ-from-the-scripts.md).
 - **Test:** `tests/deploy/test_library_options.py::test_a_scripts_options_reach_its_tasks`

@@ -4,29 +4,18 @@ import subprocess
 import sys
 
 SCRIPT = """
-import decimal, warnings, numpy, pandas
+import decimal, numpy, pandas
 from slackwater import Client
 
 pandas.set_option("display.precision", 1)
 numpy.set_printoptions(precision=2)
 decimal.DefaultContext.rounding = decimal.ROUND_HALF_UP
-warnings.simplefilter("error", RuntimeWarning)
-warnings.simplefilter("error", pandas.errors.DtypeWarning)
-warnings.filterwarnings("ignore", "harmless")
-
-def raises(text, kind):
-    try:
-        warnings.warn(text, kind)
-    except kind:
-        return True
 
 def look():
-    kinds = RuntimeWarning, pandas.errors.DtypeWarning, UserWarning
     return (
         pandas.get_option("display.precision"),
         str(numpy.array([1 / 3])),
         decimal.Context().rounding,
-        [raises(text, kind) for text in ("harmless", "other") for kind in kinds],
     )
 
 with Client(n_workers=1, threads_per_worker=1, memory_limit="1GiB") as client:

@@ -57,7 +57,6 @@ def check(top, folder):
     assert run.returncode == 0, run.stderr.decode()
 
 
-@open_bug("scripts-filters-fail-sound-tasks")
 @pytest.mark.parametrize("top", [NOISY_IMPORT, PICKLED_FILTERS], ids=["import", "pickle"])
 def test_a_scripts_filter_fails_no_sound_task(top, tmp_path):
     (tmp_path / "noisy.py").write_text("import warnings\nwarnings.warn('x')\ndef look(): return 1")

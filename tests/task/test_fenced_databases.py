@@ -174,7 +174,10 @@ def test_an_upsert_neither_adds_a_row_nor_counts_again(worker, others, key):
 @pytest.mark.parametrize(
     "statements",
     [
-        ["insert or replace into t values (1, 1)"],
+        pytest.param(
+            ["insert or replace into t values (1, 1)"],
+            marks=open_bug("fence-stops-repeatable-updates"),
+        ),
         pytest.param(
             ["delete from t where k = 1", ROW], marks=open_bug("fence-stops-repeatable-updates")
         ),

@@ -6,12 +6,11 @@ from contextlib import closing
 import pytest
 
 from tests.task.test_fence import first_run, is_stopped, worker
-from tests.task.test_fenced_databases import TABLE, open_bug, sqlite
+from tests.task.test_fenced_databases import TABLE, sqlite
 
 __all__ = ["worker"]
 
 
-@open_bug("duckdb-call-keeps-deleted-variables")
 def test_a_variable_that_is_deleted_after_a_query_is_freed(worker, tmp_path):
     pytest.importorskip("duckdb")
     draft, copy = tmp_path / "draft", tmp_path / "copy"
@@ -29,7 +28,6 @@ def test_a_variable_that_is_deleted_after_a_query_is_freed(worker, tmp_path):
     assert copy.read_text() == "hello"
 
 
-@open_bug("second-run-upserts-other-values")
 def test_a_second_run_does_not_replace_a_row_with_other_values(worker, tmp_path):
     sqlite(path := tmp_path / "rows.db", TABLE)
     tmp_path.joinpath("a.in").write_text("6")

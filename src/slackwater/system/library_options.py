@@ -6,7 +6,6 @@ Dask's get them by running the script's top level again.
 from __future__ import annotations
 
 import ast
-import builtins
 import contextlib
 import os
 import sys
@@ -19,11 +18,8 @@ from slackwater.system.imports import after_import
 
 _VARIABLE = "_SLACKWATER_LIBRARY_OPTIONS"
 DECIMAL_FIELDS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
-# Imports raise these, and a task's imports come after the filters, where the script's came before.
-_OF_IMPORTS = DeprecationWarning, PendingDeprecationWarning, FutureWarning, ImportWarning
 
 _Options = dict[str, Any]
-_warnings: Any = warnings
 
 
 def as_variables() -> dict[str, str]:
@@ -82,40 +78,9 @@ def _set_decimal(options: _Options, decimal: Any) -> None:
         setattr(decimal.DefaultContext, name, value)
 
 
-def _of_warnings(_: object) -> _Options:
-    """The filters that make errors of certain warnings, and the exceptions that precede them."""
-    filters, count = list[Any](), 0
-    for action, message, kind, module, line in _warnings.filters:
-        is_broad = not message and any(issubclass(each, kind) for each in _OF_IMPORTS)
-        if action != "error" or not is_broad:
-            message, module = (getattr(each, "pattern", each) for each in (message, module))
-            filters.append((action, message, _name_of(kind), module, line))
-            count = len(filters) if action == "error" else count
-    return {"filters": filters[:count]}
-
-
-def _set_warnings(options: _Options, _: object) -> None:
-    for action, message, kind, module, line in reversed(options["filters"]):
-        built_in = vars(builtins).get(kind.removeprefix("builtins."))
-        category = built_in or _ByName(kind, (Warning,), {})
-        _warnings.filterwarnings(action, message or "", category, module or "", line)
-
-
-class _ByName(type):
-    """Stands for a category whose library may never be imported."""
-
-    def __subclasscheck__(cls, kind: type) -> bool:
-        return cls.__name__ in map(_name_of, kind.__mro__)
-
-
-def _name_of(kind: type) -> str:
-    return kind.__name__ if type(kind) is _ByName else f"{kind.__module__}.{kind.__qualname__}"
-
-
 _LIBRARIES: dict[str, tuple[Callable[[Any], _Options], Callable[[_Options, Any], None]]] = {
     "pandas": (_of_pandas, _set_pandas),
     "xarray": (lambda xarray: dict(xarray.get_options()), _set_xarray),
     "numpy": (lambda numpy: numpy.get_printoptions(), _set_numpy),
     "decimal": (_of_decimal, _set_decimal),
-    "warnings": (_of_warnings, _set_warnings),
 }

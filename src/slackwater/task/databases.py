@@ -15,6 +15,7 @@ from collections.abc import Callable
 from contextlib import closing
 from enum import IntEnum
 from functools import partial, wraps
+from inspect import CO_OPTIMIZED
 from typing import TYPE_CHECKING, Any
 
 from slackwater.system.imports import after_import
@@ -29,14 +30,6 @@ _LISTINGS = dict.fromkeys(("mysql", "mariadb", "duckdb"), _LISTING)
 _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
 _DUCKDBS_FILE = "select path from duckdb_databases() where database_name = current_database()"
 _MAY_READ_OR_EMPTY = re.compile("from|drop|truncate|create")
-_UPSERT = re.compile(  # of values that come from no query
-    r'(?is)(?!.*\bselect\b)\s*(?:insert\s+or\s+)?replace\s+into\s+"?(\w+)"?\s*(?:\(|\bvalues\b)'
-)
-# A trigger could add rows elsewhere, and a view could hide a read.
-_IS_PLAIN_TABLE = (
-    "select type = 'table' from sqlite_master "
-    "where name = ? collate nocase or type in ('trigger', 'view')"
-)
 _HAS_MOVED_ROWS = "it has moved rows"  # is left as the version of an object is
 
 
@@ -162,39 +155,6 @@ class Databases:
     def _watch_sqlite(self, module: Any) -> None:
         execute = module.Cursor.execute
 
-        def rows_replaced(sender: Any, text: str) -> int | None:
-            """Counts the rows of the table, if this upsert may be tried, and then rolled back."""
-            link = sender.connection if isinstance(sender, module.Cursor) else sender
-            is_legacy = getattr(link, "autocommit", -1) == -1
-            can_undo = link.in_transaction or (is_legacy and link.isolation_level is not None)
-            if not (can_undo and (found := _UPSERT.match(text))) or found[1].lower() in self._read:
-                return None
-            with closing(module.Cursor(link)) as cursor:
-                file = os.fsdecode(execute(cursor, "pragma database_list").fetchall()[0][2])
-                is_own = (file, found[1].lower()) in self._effects.made
-                if is_own or self._rows_in(file) != Rows.AS_LEFT or self._follows_a_move():
-                    return None
-                if execute(cursor, _IS_PLAIN_TABLE, [found[1]]).fetchall() != [(1,)]:
-                    return None
-                self._effects.vouch_for(file)
-                return int(execute(cursor, f'select count(*) from "{found[1]}"').fetchall()[0][0])
-
-        def watch_upserts(kind: type, name: str, unchecked: Any) -> None:
-            checked = getattr(kind, name)
-
-            @wraps(checked)
-            def try_or_check(sender: Any, *args: Any, **kwargs: Any) -> Any:
-                text = str(args[0]) if args and self._effects.is_fenced else ""
-                if not text or (before := rows_replaced(sender, text)) is None:
-                    return checked(sender, *args, **kwargs)
-                try:
-                    return unchecked(sender, *args, **kwargs)
-                finally:
-                    if rows_replaced(sender, text) != before:
-                        self._effects.overreach()
-
-            claims.set_method(kind, name, try_or_check)
-
         def check(sender: Any, args: Any, _: Any) -> set[object]:
             self._follow(text := str(args[0]) if args else "")
             if not self._needs_check(text):
@@ -214,10 +174,7 @@ class Databases:
 
         for kind in (module.Cursor, module.Connection):
             for name in ("execute", "executemany", "executescript"):
-                unchecked = getattr(kind, name)
                 self._watch(kind, name, check)
-                if name != "executescript":  # which commits
-                    watch_upserts(kind, name, unchecked)
 
     def _watch_duckdb(self, module: Any) -> None:
         execute = module.DuckDBPyConnection.execute
@@ -261,7 +218,13 @@ class Databases:
 def _among_callers_names(method: Any, /, *args: Any, **kwargs: Any) -> Any:
     """Makes a call for a wrapper. DuckDB takes its caller's variables for tables."""
     caller = sys._getframe(2)
-    names = {**caller.f_locals, "__call__": partial(method, *args, **kwargs)}
+    code, own = caller.f_code, caller.f_locals
+    names = {**own, "__call__": partial(method, *args, **kwargs)}
+    # Before Python 3.13 a function's frame keeps that copy, in which variables would outlive `del`.
+    # A further reference is the caller's, from `locals()`.
+    if code.co_flags & CO_OPTIMIZED and type(own) is dict and sys.getrefcount(own) == 3:
+        for name in (*code.co_varnames, *code.co_cellvars, *code.co_freevars):
+            own.pop(name, None)
     return eval("__call__()", caller.f_globals, names)
 
 
