@@ -82,3 +82,25 @@ def test_none_is_made_again_only_to_be_saved():
     lose(desk, "a")
     end_copy(desk, False)
     assert desk.cluster.result(total).ready and not runs(desk, "b")
+
+
+NEVER_SAVED = pytest.mark.xfail(strict=True, reason="journal/bugs/returned-input-is-never-saved.md")
+
+
+@pytest.mark.parametrize("link_breaks", [False, pytest.param(True, marks=NEVER_SAVED)])
+def test_one_that_only_a_lineage_needs_is_saved(link_breaks):
+    client, key = finished_with_an_effect(desk := Desk())
+    follower = client.submit([key])
+    client.change(clients.Release, [key])
+    say(desk, "a", report(follower, key, size=SIZE))
+    if link_breaks:
+        desk.handle(Closed("a"))
+        end_copy(desk, False)
+        copies = [(key, 0), (follower, key)]
+        desk.worker("a", inventory=[workers.Held(k, k, SIZE, k, b, False) for k, b in copies])
+        desk.wait(1)
+    while desk.to_save:
+        end_copy(desk, True)
+    desk.worker("b", process=2)
+    lose(desk, "a")
+    assert runs(desk, "b") == [follower]
