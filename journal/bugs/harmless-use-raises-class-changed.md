@@ -5,6 +5,8 @@ Status: open
 - **Found by:** an independent test of the fixes to scripts' classes
 - **Showed as:** These were right in version 0.4, and need `__task_local__` if the task returns an instance:
   - a read of a missing key of a global `defaultdict`;
+  - a cache in a dict that a cached property made, or a read of a `StringIO` that one made;
+  - a property of an `Enum` that keeps its result in the member;
   - a helper under `toolz.memoize` that returns more than a number or text;
   - a library's object that caches objects in plain attributes. Of 37 more that were tried, three do: SQLAlchemy's `Table`,
     a Dask frame and SciPy's `ShortTimeFFT`.

@@ -12,6 +12,9 @@ Status: open
     or is a container with a future among over 1,000 objects;
   - a fetched member of a class's set that has another member just like it.
 
+  Two came with the fixes to views. An array parts from its sliding windows, if the value has a view with gaps that reaches
+  beyond it: `gaps.moves_of` moves the array and leaves the windows. An argument is loaded unaligned, if it overlaps bytes that
+  start at an odd address: `overlaps.union_of` does not pad.
   A rechunk of masked blocks under a `meta` that is
   not masked keeps other empty masks than Dask's.
   A bag's items that are generators over their partition's variables stay in their process, so a

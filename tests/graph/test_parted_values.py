@@ -191,6 +191,22 @@ def test_stored_views_share_the_items_that_they_did_or_none(seed):
                 assert own[second].tobytes() == loaded[second].tobytes()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
+def test_windows_stay_with_their_array_beside_a_view_with_gaps(client):
+    def make(whole):
+        return whole[:500], np.lib.stride_tricks.sliding_window_view(whole[:500], 3), whole[::2]
+
+    half, windows, _ = client.submit(make, np.arange(1000.0)).result()
+    assert np.shares_memory(half, windows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
+def test_an_argument_that_overlaps_odd_bytes_is_aligned(client):
+    whole = np.arange(100.0)
+    arguments = whole.view("B")[3:700], whole[1:]
+    assert client.submit(lambda _, numbers: numbers.flags.aligned, *arguments).result()
+
+
 def test_an_argument_that_holds_a_future_shares_its_other_objects(client):
     station = SimpleNamespace()
     network = [station, client.submit(abs, -1)]

@@ -383,6 +383,25 @@ def change():
     return Model()
 """
     + UNNOTICED,
+    "memoized-id-is-lost": """
+import toolz, uuid
+from slackwater import ClassChanged
+alias = toolz.memoize(lambda name: uuid.uuid4().hex)
+class Model:
+    def __init__(self): self.id = alias("a")
+    def look(self): return self.id == alias("a")
+future = client.submit(Model)
+assert type(future.exception()) is ClassChanged or future.result().look()
+""",
+    "harmless-use-raises-class-changed, of a cached dict": """
+class Rates:
+    @functools.cached_property
+    def known(self): return {}
+RATES = Rates()
+class Model:
+    def __init__(self): self.rate = RATES.known.setdefault(1, 2)
+"""
+    + HARMLESS,
     "harmless-use-raises-class-changed": """
 RATES = collections.defaultdict(int)
 class Model:
