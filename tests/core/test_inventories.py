@@ -40,3 +40,17 @@ def test_copies_that_would_take_longer_stay_on_record_through_a_reset(monkeypatc
     desk.handle(Closed("a"))
     desk.wait(desk.cluster.settings.worker_timeout + 1)
     assert not any(each.ready for each in results)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/large-inventory-takes-cycles.md"
+)
+def test_the_tasks_of_a_killed_worker_with_many_copies_move_within_four_seconds(monkeypatch):
+    monkeypatch.setattr(tuning, "COPIES_A_CYCLE", 2)
+    ann = (desk := Desk()).client(1)
+    desk.worker("a", inventory=[Held(ann.submit(), 1, 2_000, 7, 0, False) for _ in range(3)])
+    key = ann.submit()
+    desk.worker("b", process=2)
+    desk.handle(Closed("a"))
+    desk.wait(3.9)
+    assert "a" not in desk.cluster.workers or key not in desk.cluster.workers["a"].assigned
