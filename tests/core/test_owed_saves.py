@@ -84,10 +84,7 @@ def test_none_is_made_again_only_to_be_saved():
     assert desk.cluster.result(total).ready and not runs(desk, "b")
 
 
-NEVER_SAVED = pytest.mark.xfail(strict=True, reason="journal/bugs/returned-input-is-never-saved.md")
-
-
-@pytest.mark.parametrize("link_breaks", [False, pytest.param(True, marks=NEVER_SAVED)])
+@pytest.mark.parametrize("link_breaks", [False, True])
 def test_one_that_only_a_lineage_needs_is_saved(link_breaks):
     client, key = finished_with_an_effect(desk := Desk())
     follower = client.submit([key])

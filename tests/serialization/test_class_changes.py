@@ -228,14 +228,15 @@ class Chained:
 for kind in Stream, Sometimes, Chained:
     assert "the global random" in str(client.submit(kind, 1).exception())
 """,
-    "a memoized number is no change": """
-import toolz
-rate, names = toolz.memoize(lambda day: day * 2), toolz.memoize(lambda day: [])
+    "a memoized id is not lost": """
+import toolz, uuid
+from slackwater import ClassChanged
+alias = toolz.memoize(lambda name: uuid.uuid4().hex)
 class Model:
-    def __init__(self, day): self.rate = rate(day)
-    def add(self): return names(1).append("a") or self
-assert [each.rate for each in client.gather(client.map(Model, range(3)))] == [0, 2, 4]
-assert "closure" in str(client.submit(Model(1).add).exception())
+    def __init__(self): self.id = alias("a")
+    def look(self): return self.id == alias("a")
+future = client.submit(Model)
+assert type(future.exception()) is ClassChanged or future.result().look()
 """,
     "a class may cache a model for a task that returns no instance": """
 class Scorer:
@@ -383,15 +384,14 @@ def change():
     return Model()
 """
     + UNNOTICED,
-    "memoized-id-is-lost": """
-import toolz, uuid
-from slackwater import ClassChanged
-alias = toolz.memoize(lambda name: uuid.uuid4().hex)
+    "harmless-use-raises-class-changed, of a memoized number": """
+import toolz
+rate, names = toolz.memoize(lambda day: day * 2), toolz.memoize(lambda day: [])
 class Model:
-    def __init__(self): self.id = alias("a")
-    def look(self): return self.id == alias("a")
-future = client.submit(Model)
-assert type(future.exception()) is ClassChanged or future.result().look()
+    def __init__(self, day): self.rate = rate(day)
+    def add(self): return names(1).append("a") or self
+assert [each.rate for each in client.gather(client.map(Model, range(3)))] == [0, 2, 4]
+assert "closure" in str(client.submit(Model(1).add).exception())
 """,
     "harmless-use-raises-class-changed, of a cached dict": """
 class Rates:

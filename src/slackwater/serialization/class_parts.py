@@ -17,7 +17,6 @@ from slackwater.serialization.tables import SCALARS
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
 _PYTHONS_OWN = "__module__", "__doc__", "__qualname__", "__firstlineno__", "__slots__"
 _NEVER_DATA = {*_PYTHONS_OWN, "__hash__", "__annotations__", "__slotnames__"}
-_MEMOIZED = "memoize.<locals>.memof"
 MEMBERS_OWN = "_name_", "_value_", "_sort_order_"
 _NOT_ADDED = *MEMBERS_OWN, "__objclass__", "_inverted_"
 
@@ -36,7 +35,6 @@ class Parts:
         self.values = {n: each for n, each in attributes.items() if is_data(kind, n, each)}
         self.members = members_of(kind)
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
-        self._memos: set[int] = set()  # the ids of the dicts that `toolz.memoize` fills
         code: list[Any] = []
         met: set[int] = set()
         named: set[str] = set()
@@ -48,8 +46,6 @@ class Parts:
             elif id(each) not in met:
                 met.add(id(each))
                 code.append(each.__code__)
-                if each.__code__.co_qualname == _MEMOIZED:
-                    self._note_memo(each)
                 named.update(each.__code__.co_names)
                 stack += gc.get_referents(*each.__closure__ or ())
                 stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
@@ -70,22 +66,6 @@ class Parts:
                 self.values.setdefault(part, value)
                 self._namespaces.setdefault(part, []).append(namespace)
         return code
-
-    def _note_memo(self, function: FunctionType) -> None:
-        if function.__globals__.get("__name__") == "toolz.functoolz":
-            cells = dict(
-                zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-            )
-            self._memos.add(id(cells["cache"].cell_contents))
-
-    def code_without_memos(self) -> list[Any]:
-        """The methods, less the memoized results that nothing can have changed since."""
-        return [
-            {key: result for key, result in each.copy().items() if type(result) not in SCALARS}
-            if id(each) in self._memos and type(each) is dict
-            else each
-            for each in self.values[METHODS]
-        ]
 
     def set_global(self, part: str, value: Any) -> None:
         for namespace in self._namespaces.get(part, ()):

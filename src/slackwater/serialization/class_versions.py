@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from slackwater.serialization import seeded
-from slackwater.serialization.class_parts import METHODS, Parts
+from slackwater.serialization.class_parts import Parts
 from slackwater.serialization.glances import Watch
 
 Stamp = dict[str, tuple[Any, ...]]  # two counts for each part, and more if version 0.4 wrote it
@@ -76,7 +76,6 @@ class Ledger:
     def _digests(self, parts: Parts, task: int | None) -> dict[str, bytes | None]:
         values: dict[str, Any] = parts.values | parts.members
         if task is not None:
-            values[METHODS] = parts.code_without_memos()
             for name in seeded.parts_in(parts):
                 values[name] = type(values[name]), getattr(values[name], "__name__", "")
         return {n: self._watches[n].digest(each, task is None) for n, each in values.items()}

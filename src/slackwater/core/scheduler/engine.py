@@ -180,7 +180,7 @@ class Engine:
         self.misfits = Misfits(cluster, members)
         outcomes.failed_on, self.retries.steer = self.misfits.failed, self.misfits.retried
         self.retries.enlist = gangs.add
-        claims.erred, claims.lost_unsaved = outcomes.erred, saving.lost
+        claims.erred, claims.saving = outcomes.erred, saving
         self._handlers: dict[type, Callable[[Worker, Any], object]] = {
             workers.Done: outcomes.done,
             workers.Erred: outcomes.erred,

@@ -17,6 +17,7 @@ from slackwater.core.scheduler.again.precedence import Precedence
 from slackwater.core.scheduler.chores import Chore, consume, pieces
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.native import native
@@ -43,7 +44,7 @@ class Claims:
     """
 
     erred: Callable[[Worker, link.Erred], None]  # see Outcomes
-    lost_unsaved: Callable[[Result], None]  # see Saving
+    saving: Saving
 
     def __init__(
         self,
@@ -84,6 +85,7 @@ class Claims:
             for piece in consume(copies):
                 yield from self._states.chores.spend(len(piece))
                 self._judge_all([worker] * len(piece), piece, True)
+                self.saving.found(each.key for each in piece)
 
     def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
         """These tasks outlived a broken link. Those that are still to do may finish there.
@@ -186,7 +188,7 @@ class Claims:
         if result.ready:
             self._states.idle(result.task)
         if result.awaits_save:
-            self.lost_unsaved(result)
+            self.saving.lost(result)
         if result.refs:
             cluster.note("recompute", result, worker, reason)
             unseen.ask(cluster, result)
@@ -326,7 +328,7 @@ class Claims:
         task = cluster.tasks.get(held.key)
         if (
             task is None
-            or (task.state == IDLE and needs_known)
+            or (task.state == IDLE and needs_known and not self.saving.is_owed(task.result))
             or not (_is_current(task, held) or self._is_current_once_named(task, held))
         ):
             cluster.discard(worker, held.key, held.copy)

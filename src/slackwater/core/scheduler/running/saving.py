@@ -8,7 +8,7 @@ So does one with futures in it, since a second run would give others, and one th
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -137,6 +137,12 @@ class Saving:
         """Its last copy is gone, and it is not to be made again for this alone."""
         if result in self._held:
             self._let_go(result)
+
+    def found(self, keys: Iterable[int]) -> None:
+        """A worker is back with these, which would go at once if nothing else needs them."""
+        if self._away:
+            for result in self._cluster.results(list(keys)):
+                self._is_unique(result)
 
     def give_up(self, result: Result) -> None:
         """If it is lost, it fails rather than repeat an effect. Dask's writers may rewrite."""
