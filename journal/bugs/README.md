@@ -8,24 +8,29 @@ Worst first.
 
 - [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
 - [A second run updates a file again, if its first run created it](second-run-updates-a-file-again.md)
+- [A second run repeats an update that two of its tasks share](family-repeats-an-update.md)
+- [A second run brings back a variable or dataset that was removed](second-run-revives-removed-names.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
 - [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
 - [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
 - [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
+- [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
 - [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
 - [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
+- [Some options in a `LocalCluster`'s tasks differ from the script's](tasks-options-differ-from-the-scripts.md)
 - [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
+- [A restarted scheduler forgets to save a result that can't be made again](restart-forgets-to-save-a-unique-result.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
 - [Training's ports take no token](training-ports-take-no-token.md)
@@ -37,6 +42,7 @@ Worst first.
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
+- [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
 
 ## Stated limits
 
@@ -174,6 +180,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker that could open no connection hung every shuffle](deaf-worker-hangs-shuffle.md)
 - [A task's decimal context reaches another client's tasks](decimal-context-reaches-another-client.md)
 - [The default cap left no room under the cgroup's limit](default-cap-equals-cgroup-limit.md)
+- [A ballast that someone deletes is not made again](deleted-ballast-is-not-made-again.md)
 - [A scheduler acknowledged writes into a state folder that had been removed](deleted-folder-still-acknowledges.md)
 - [A task runs again after its result was delivered](delivered-task-runs-again.md)
 - [A deposed leader read its settings again, and could lead alone](deposed-leader-rereads-settings.md)
@@ -182,6 +189,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [SIGUSR1 to all of a worker's processes kills its tasks](dismissal-kills-tasks.md)
 - [A retiring worker offers a result only to the emptiest worker, though that has no room](drain-asks-only-the-emptiest-worker.md)
 - [256 results that can't move keep all later ones on a retiring worker](drain-stops-at-unmovable-results.md)
+- [A call to DuckDB keeps its caller's deleted variables alive](duckdb-call-keeps-deleted-variables.md)
 - [A sentinel is found only in the result that was loaded last](each-result-has-its-own-sentinel.md)
 - [An earlier task's signal handler let SIGTERM cut a later task's output](earlier-handler-lets-a-signal-cut-output.md)
 - [A driver's client that connects before its script is adopted outlives its run](early-driver-outlives-its-run.md)
@@ -392,6 +400,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A stored masked array lost its hard mask, or gained a mask](masked-arrays-change-when-stored.md)
 - [A rechunk of masked arrays was taken to differ when it was made again](masked-rechunk-diverges.md)
 - [A tile's members failed together after two crashes](members-lose-their-checksums.md)
+- [An id that a task memoizes for a class is lost with no error](memoized-id-is-lost.md)
 - [A writing task that is too large is not always told the cap](memory-error-omits-the-cap.md)
 - [An unoptimised graph lost the step after a merge](merge-then-mean-loses-its-key.md)
 - [A worker whose preload failed ran tasks without it](misspelt-preload-is-accepted.md)
@@ -579,6 +588,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Futures that a task had returned were lost when its result moved](returned-future-lost-when-moved.md)
 - [A result with futures in it fails if its worker dies just after it is delivered](returned-futures-delivered-before-saved.md)
 - [A published list of futures did not outlive the worker that made it](returned-futures-die-with-worker.md)
+- [A marked result is never saved if a link breaks after its last use](returned-input-is-never-saved.md)
 - [A result whose save a broken link interrupted is never saved](returned-result-is-never-saved.md)
 - [Writes to a returned text file that is also open for reading never reach it](returned-text-file-loses-writes.md)
 - [Tasks queued behind a run that the scheduler had forgotten](returned-worker-swallows-tasks.md)
@@ -621,6 +631,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A script that has no room anywhere is queued for ever](script-past-a-quota-is-queued-for-ever.md)
 - [A script's children outlive a worker that is killed with its guard](scripts-children-outlive-the-guard.md)
 - [A script's Enum changed in tasks](scripts-enum-changes-in-tasks.md)
+- [A script's warning filters fail sound tasks of its `LocalCluster`](scripts-filters-fail-sound-tasks.md)
 - [A script started in a used process, outlived its worker, or hung behind a plugin](scripts-take-used-processes.md)
 - [The search for updates in place was slow, or never ended](search-for-updates-stalls.md)
 - [An array is written outside the region that its task sought](second-array-leaves-its-region.md)
@@ -645,6 +656,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
+- [A second run replaces an SQLite row with other values](second-run-upserts-other-values.md)
 - [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
 - [A refused second `up` deletes the running one's token file](second-up-deletes-the-token.md)
 - [scikit-learn estimators that share a generator among jobs were refused](seeded-estimators-are-refused.md)

@@ -101,3 +101,16 @@ def test_one_that_only_a_lineage_needs_is_saved(link_breaks):
     desk.worker("b", process=2)
     lose(desk, "a")
     assert runs(desk, "b") == [follower]
+
+
+def test_one_that_only_a_lineage_needs_is_saved_after_a_restart():
+    client, key = finished_with_an_effect(desk := Desk())
+    follower = client.submit([key])
+    client.change(clients.Release, [key])
+    say(desk, "a", report(follower, key, size=SIZE))
+    desk.wait(1)
+    (desk := desk.restarted()).client(1)
+    copies = [(key, 0), (follower, key)]
+    desk.worker("a", inventory=[workers.Held(k, k, SIZE, k, b, False) for k, b in copies])
+    desk.wait(3)
+    assert desk.to_save == [(key, key)]

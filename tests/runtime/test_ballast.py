@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from slackwater.runtime.journal import Journal
 
 
@@ -15,9 +13,6 @@ def appears(path, seconds):
     return path.exists()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/deleted-ballast-is-not-made-again.md"
-)
 def test_a_deleted_ballast_is_made_again(tmp_path):
     with contextlib.closing(Journal(tmp_path)):
         appears(ballast := tmp_path / "ballast", 60)

@@ -29,10 +29,10 @@ class Shortage:
     def __init__(self, ballast: Path) -> None:
         self.put_off: dict[tuple[int, int], bytes] = {}
         self.is_on = False
-        self._ballast, self._is_made = ballast, ballast.exists()
+        self._ballast = ballast
 
     def begin(self) -> None:
-        self.is_on, self._is_made = True, False
+        self.is_on = True
         self._ballast.unlink(missing_ok=True)
 
     def make_room_to_open(self) -> None:
@@ -53,7 +53,7 @@ class Shortage:
         return min(free, BALLAST_BYTES) if self.is_on else free
 
     def prepare(self, free: int) -> None:
-        if free > 4 * BALLAST_BYTES and not self._is_made:
+        if free > 4 * BALLAST_BYTES and not self._ballast.exists():
             self._make_ballast(BALLAST_BYTES)
 
     def adjust(self, writes: list[list[Entry]], is_failing: bool) -> None:
@@ -86,4 +86,3 @@ class Shortage:
                 self._ballast.unlink()
                 raise
             file.truncate(BALLAST_BYTES)
-        self._is_made = True

@@ -71,4 +71,3 @@ FAILED_SAVE_SECONDS = 5.0  # before the next try, which a full disk would fail t
 RESERVED_A_SLOT = 2  # one running, and one whose inputs are being fetched
 WORKERS_COMPARED = 16  # for each task, beside those that hold its inputs
 GANG_SECONDS = 60.0  # for the next rank to be submitted, or for workers to join
-COPIES_A_CYCLE = 200_000  # of an inventory, that can be put on record in one policy cycle

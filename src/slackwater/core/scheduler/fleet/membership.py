@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable
 from itertools import zip_longest
 
 from slackwater.config.limits import HEARTBEAT_SECONDS
-from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.chores import Chore, consume
 from slackwater.core.scheduler.placement import Placements
@@ -254,15 +253,12 @@ class Membership:
             self._placement.opened(worker)
 
     def link_closed(self, worker: Worker) -> None:
-        """Its results are lost at once, unless it is likely to be back with them, or they are too
-        many to be put back on record in time."""
+        """Its results are lost at once, unless it is likely to be back with them."""
         now = self._cluster.now
         self._note_contact()
         # One that was retiring reconnects, or restarts with its results in its spill file.
-        holds_much = len(worker.held) > (0 if worker.retiring else tuning.COPIES_A_CYCLE)
-        if worker.alive and (holds_much or now < self._patient_until):
+        if worker.alive and ((worker.retiring and worker.held) or now < self._patient_until):
             self._expected_back[worker] = now + self._cluster.settings.worker_timeout
-            self._update_open(worker, may_open=not holds_much)
         else:
             self.leave(worker, "its connection closed")
 
