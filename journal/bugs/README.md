@@ -24,6 +24,7 @@ Worst first.
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
 - [Some options in a `LocalCluster`'s tasks differ from the script's](tasks-options-differ-from-the-scripts.md)
+- [After a restart, results that were about to be saved are given up](restart-gives-up-pending-saves.md)
 - [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)

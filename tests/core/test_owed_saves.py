@@ -103,7 +103,14 @@ def test_one_that_only_a_lineage_needs_is_saved(link_breaks):
     assert runs(desk, "b") == [follower]
 
 
-def test_one_that_only_a_lineage_needs_is_saved_after_a_restart():
+CHARGED_TWICE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restart-gives-up-pending-saves.md"
+)
+
+
+@pytest.mark.parametrize("room", [10 * SIZE, pytest.param(SIZE * 3 // 2, marks=CHARGED_TWICE)])
+def test_one_that_only_a_lineage_needs_is_saved_after_a_restart(monkeypatch, room):
+    monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", room)
     client, key = finished_with_an_effect(desk := Desk())
     follower = client.submit([key])
     client.change(clients.Release, [key])
