@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from slackwater.config.limits import MIB
 from slackwater.core.state.native import laid_out
-from slackwater.core.worker.files import PLAIN, Files
+from slackwater.core.worker.files import PLAIN, Files, Outfit
 from slackwater.core.worker.processes.line import Line
 from slackwater.core.worker.processes.process import Holder, Process, State
 from slackwater.core.worker.processes.setup import SetUp
@@ -119,7 +119,7 @@ class Pool:
 
     def note_outfit(self, process: Process, task: Task) -> None:
         """One that must serve two outfits, as it keeps an input, takes no task that it need not."""
-        outfit = self.files.outfit_of(task.run)
+        outfit = self._outfit_with(process, task)
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.outfit = outfit
 
@@ -127,7 +127,12 @@ class Pool:
         """Its task has changed a setting, so that client has processes of its own from now on."""
         if process.task:
             self.files.set_apart(process.task.run)
-            process.outfit = self.files.outfit_of(process.task.run)
+            process.outfit = self._outfit_with(process, process.task)
+
+    def _outfit_with(self, process: Process, task: Task) -> Outfit:
+        """One that is set apart stays its client's, since a visitor's settings leave with it."""
+        variables, code, only_for = self.files.outfit_of(task.run)
+        return variables, code, (process.outfit or PLAIN)[2] or only_for
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
