@@ -12,9 +12,6 @@ Status: open
     or is a container with a future among over 1,000 objects;
   - a fetched member of a class's set that has another member just like it.
 
-  Two came with the fixes to views. An array parts from its sliding windows, if the value has a view with gaps that reaches
-  beyond it: `gaps.moves_of` moves the array and leaves the windows. An argument is loaded unaligned, if it overlaps bytes that
-  start at an odd address: `overlaps.union_of` does not pad.
   A rechunk of masked blocks under a `meta` that is
   not masked keeps other empty masks than Dask's.
   A bag's items that are generators over their partition's variables stay in their process, so a
@@ -28,7 +25,8 @@ Status: open
 
   Fixed are: other views with gaps, which are stored in one buffer with shorter gaps; other arguments that overlap in part;
   an array and its view as two arguments; an object in a keyword of `map_blocks`, or
-  in a container that holds a future; a view beside bytes that start at an odd address; and a
+  in a container that holds a future; a view or an argument beside bytes that start at an odd address;
+  sliding windows, broadcasts and unaligned views, which were left behind when their array moved to such a buffer; and a
   class's constant in a partial, error, bound method, function, masked array or record array.
 - **Cost:** Views with gaps that share items take up to four times their items' size, and their value is pickled twice.
 - **Test:** `tests/graph/test_parted_values.py`

@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from dask import delayed
+from numpy.lib.stride_tricks import sliding_window_view
 
 from slackwater import LimitExceeded
 from slackwater.serialization import deserialize, serialize
@@ -191,20 +192,46 @@ def test_stored_views_share_the_items_that_they_did_or_none(seed):
                 assert own[second].tobytes() == loaded[second].tobytes()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
 def test_windows_stay_with_their_array_beside_a_view_with_gaps(client):
     def make(whole):
-        return whole[:500], np.lib.stride_tricks.sliding_window_view(whole[:500], 3), whole[::2]
+        return whole[:500], sliding_window_view(whole[:500], 3), whole[::2]
 
     half, windows, _ = client.submit(make, np.arange(1000.0)).result()
-    assert np.shares_memory(half, windows)
+    assert np.shares_memory(half, windows) and not windows.flags.writeable
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open")
-def test_an_argument_that_overlaps_odd_bytes_is_aligned(client):
-    whole = np.arange(100.0)
-    arguments = whole.view("B")[3:700], whole[1:]
-    assert client.submit(lambda _, numbers: numbers.flags.aligned, *arguments).result()
+@pytest.mark.parametrize(
+    "view",
+    ["windows(a[:500], 3)", "np.broadcast_to(a[:9], (4, 9))", "a.view('B')[3:83].view('f8')"],
+)
+@pytest.mark.parametrize("others", ["a[:500], a[::2]", "a[::2]", "a[:500:2], a[::4]"])
+def test_a_view_that_repeats_or_is_unaligned_moves_with_the_others(view, others):
+    names = {"a": np.arange(1000.0), "np": np, "windows": sliding_window_view}
+    own = eval(f"{view}, {others}", names)
+    loaded = deserialize(memoryview(serialize(own).tobytes()), copy=True)
+    own[-1][...] = loaded[-1][...] = -0.1
+    for one, copy in zip(own, loaded, strict=True):
+        assert (one.tobytes(), one.flags.writeable) == (copy.tobytes(), copy.flags.writeable)
+
+
+def test_windows_that_move_take_the_room_of_their_items():
+    column = np.arange(2_000_000.0).reshape(-1, 20)[:, 3]
+    stored = serialize((column, sliding_window_view(column, 50_000)))
+    assert np.shares_memory(*deserialize(memoryview(stored.tobytes())))
+    assert stored.size < 3 * column.nbytes
+
+
+@pytest.mark.parametrize("size", [10, 100_000])
+@pytest.mark.parametrize("stop", [None, 5], ids=["in part", "within"])
+def test_an_argument_that_overlaps_odd_bytes_is_aligned(client, size, stop):
+    def write(odd, numbers):
+        numbers += 1
+        return numbers.flags.aligned, odd.tobytes()
+
+    for start in range(1, 8):
+        whole = np.arange(float(size))
+        arguments = whole.view("B")[start:-9], whole[1:stop]
+        assert client.submit(write, *arguments).result() == write(*arguments), start
 
 
 def test_an_argument_that_holds_a_future_shares_its_other_objects(client):

@@ -182,16 +182,17 @@ def _remember(memo: dict[Any, Any], key: Any, entry: Any) -> None:
 
 def _part(census: Census, before: _Part | None, owners: list[Any]) -> _Part:
     table = [each for each in census.lasting if not before or before.number_of(id(each)) is None]
+    start = before.end if before else 0
+    numbers = {id(each): number for number, each in enumerate(table, start)}
+    hosts = before.hosts if before else []
+    own = overlaps.whole_hosts([each for each in table if not overlaps.host_of(each, hosts)])
+    table += chain.from_iterable(map(overlaps.anchors_of, own))
     sent: Any = census.value, table
     if before is not None:
         as_view = partial(overlaps.reduce_guest, before.hosts) if before.hosts else None
         write = partial(serialize_among, elsewhere=before.number_of, first=as_view)
         sent = loans.lend(sent, write(sent), owners, write).tobytes()
-    start = before.end if before else 0
-    numbers = {id(each): number for number, each in enumerate(table, start)}
-    hosts = before.hosts if before else []
-    own = [each for each in table if not overlaps.host_of(each, hosts)]
-    hosts = sorted([*hosts, *overlaps.whole_hosts(own)], key=attrgetter("start"))
+    hosts = sorted([*hosts, *own], key=attrgetter("start"))
     return _Part(sent, numbers, before, start + len(table), hosts)
 
 

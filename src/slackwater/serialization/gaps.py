@@ -42,15 +42,19 @@ Moves = dict[_Place, tuple[Any, int, tuple[int, ...]]]  # to a buffer, with an o
 
 
 def moves_of(arrays: list[Any], hosts: list[overlaps.Host]) -> Moves:
-    """For those that share items, but do not all lie in one of the `hosts`."""
+    """For those that share items, but do not all lie in one of the `hosts`.
+
+    A group moves whole, so a host's arrays stay together. Broadcasts alone are left to `views`.
+    """
     moves: Moves = {}
     if len(arrays) < 2 or all(each.flags.forc for each in arrays):
         return moves
     for stretch in overlaps.stretches(arrays):
         if 1 < len(stretch) <= MOST_VIEWS:
-            for group in _sharing(list(filter(_can_move, stretch))):
+            for group in _sharing(stretch):
                 homes = {overlaps.host_of(each, hosts) for each in group}
-                if len(group) > 1 and (len(homes) > 1 or None in homes):
+                is_apart = len(group) > 1 and (len(homes) > 1 or None in homes)
+                if is_apart and not all(0 in _Place.of(each).steps for each in group):
                     moves |= _moved(group)
     return moves
 
@@ -58,11 +62,7 @@ def moves_of(arrays: list[Any], hosts: list[overlaps.Host]) -> Moves:
 def reduce(array: Any, dtype: Any, moves: Moves) -> Any:
     """None unless it has been moved."""
     move = moves.get(_Place.of(array)) if moves else None
-    return move and (overlaps.load, (True, array.shape, dtype, *move))
-
-
-def _can_move(array: Any) -> bool:
-    return bool(array.flags.aligned and views.core_of(array).items.size == array.size)
+    return move and (overlaps.load, (overlaps.is_writeable(array), array.shape, dtype, *move))
 
 
 def _sharing(arrays: list[Any]) -> Iterator[list[Any]]:
@@ -81,17 +81,20 @@ def _sharing(arrays: list[Any]) -> Iterator[list[Any]]:
 def _moved(group: list[Any]) -> Moves:
     import numpy as np
 
-    old, alignment = list(map(_Place.of, group)), max(each.dtype.alignment for each in group)
-    steps = sorted({step for each in old for step in each.steps})
+    # Each item once, as windows may have far more than their array.
+    cores = [views.core_of(e).items if views.has_repeats(e) else e for e in group]
+    old, alignment = list(map(_Place.of, cores + group)), max(e.dtype.alignment for e in group)
+    steps = sorted({step for each in old for step in each.steps if step})
     unit = math.lcm(*(each.itemsize for each in old))  # or complex numbers are added otherwise
     new = min([old, *(_closer(old, step, unit) for step in steps)], key=_room)
-    if _room(new) > overlaps.MOST_GROWTH * sum(each.nbytes for each in group):
+    if _room(new) > overlaps.MOST_GROWTH * sum(each.nbytes for each in cores):
         return {}
     low = min(each.bounds()[0] for each in new)
     buffer, moves = np.zeros(low % alignment + _room(new), "B"), {}
-    for array, before, place in zip(group, old, new, strict=True):
+    for before, place in zip(old, new, strict=True):
         moves[before] = buffer, place.start - low + low % alignment, place.strides
-        np.ndarray(array.shape, array.dtype, *moves[before])[...] = array
+    for core in cores:
+        np.ndarray(core.shape, core.dtype, *moves[_Place.of(core)])[...] = core
     return moves
 
 

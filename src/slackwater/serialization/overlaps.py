@@ -90,11 +90,20 @@ def reduce(array: Any, dtype: Any, hosts: list[Host]) -> Any:
     """NotImplemented unless it lies in a host."""
     if (host := host_of(array, hosts)) is None or host.data is array:
         return NotImplemented
-    writeable = (
-        array.flags.writeable or array.size < 2 or views.core_of(array).items.size == array.size
-    )
     offset = array.ctypes.data - host.start + host.padding
-    return load, (writeable, array.shape, dtype, host.data, offset, array.strides)
+    return load, (is_writeable(array), array.shape, dtype, host.data, offset, array.strides)
+
+
+def is_writeable(array: Any) -> bool:
+    """Once it is loaded."""
+    return array.flags.writeable or not views.has_repeats(array)
+
+
+def anchors_of(host: Host) -> list[Any]:
+    """Aligned views to store beside one of `whole_hosts`, so that later guests are aligned too."""
+    data = bytes_of(host.array)
+    skips = ((-host.start % size, size) for size in (2, 4, 8))
+    return [data[at : at + n].view(f"u{n}") for at, n in skips if at and at + n <= len(data)]
 
 
 def whole_hosts(objects: list[Any]) -> list[Host]:

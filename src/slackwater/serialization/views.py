@@ -53,6 +53,11 @@ def core_of(array: Any) -> Core:
     return Core(_restrided(forwards, counts or [1], units or [array.itemsize]), places)
 
 
+def has_repeats(array: Any) -> bool:
+    """Whether it shows an item twice, as a broadcast or a sliding window does."""
+    return bool(array.size > 1 and core_of(array).items.size < array.size)
+
+
 def reduce_view(array: Any, spaced: Callable[[Any], Any] = lambda _: None) -> Any:
     """NotImplemented if a dense copy with the same order of axes would act the same.
 
