@@ -1,10 +1,8 @@
 """What a second run and its tasks still change, though they should be stopped."""
 
-from contextlib import suppress
-
 import pytest
 
-from slackwater import Event, Queue, Variable
+from slackwater import Event, Queue
 from tests.cluster.test_fenced_families import failures_of_second_runs
 
 
@@ -41,23 +39,3 @@ def test_an_update_that_two_tasks_share_is_made_once(fleet, how):
     failures_of_second_runs(fleet, [update])
     if (text := path.read_text()) != "xx":
         pytest.fail(f"the file holds {text!r}")
-
-
-@_open_bug("second-run-revives-removed-names")
-def test_names_that_another_client_removed_stay_removed(fleet):
-    revived = []
-
-    def variable(client, _):
-        yield lambda _: Variable("job").set("to do")
-        yield Variable("job", client).delete()
-        with suppress(TimeoutError):
-            revived.append(Variable("job", client).get(0.5))
-
-    def dataset(client, _):
-        yield lambda own: own.publish_dataset(job=1)
-        yield client.unpublish_dataset("job")
-        revived.extend(client.list_datasets())
-
-    failures_of_second_runs(fleet, [variable, dataset])
-    if revived:
-        pytest.fail(f"these are back: {revived}")

@@ -138,6 +138,13 @@ def test_a_second_run_may_use_the_names_that_only_its_family_has_changed(fleet):
     def private_event(*_):
         yield lambda own: (Event("go").clear(), own.submit(Event("go").set).result())
 
+    def passing_names(*_):
+        def step(own):
+            own.submit(Variable("busy").set, True).result(), own.publish_dataset(draft=1)
+            Variable("busy").delete(), own.unpublish_dataset("draft")
+
+        yield step
+
     def waiting_item(client, _):
         yield lambda _: Queue("waiting").put("first")
         yield
@@ -149,7 +156,7 @@ def test_a_second_run_may_use_the_names_that_only_its_family_has_changed(fleet):
         assert not Queue("taken", client).qsize()
 
     cases = [progress, shared_future, private_queue, private_event, waiting_item, taken_item]
-    assert failures_of_second_runs(fleet, cases) == {}
+    assert failures_of_second_runs(fleet, [*cases, passing_names]) == {}
 
 
 def test_a_second_run_disturbs_nothing_that_came_later(fleet):
@@ -186,6 +193,26 @@ def test_a_second_run_disturbs_nothing_that_came_later(fleet):
         yield lambda _: [Variable("status").set(each) for each in ("busy", "done")]
         yield Variable("status", client).set("busy")
         assert Variable("status", client).get() == "busy"
+
+    def deleted(client, _):
+        yield lambda _: Variable("job").set("to do")
+        yield Variable("job", client).delete()
+        with pytest.raises(TimeoutError):
+            Variable("job", client).get(0)
+
+    def replaced_and_deleted(client, _):
+        yield lambda own: own.submit(Variable("turn").set, "first").result()
+        yield Variable("turn", client).set("later"), Variable("turn", client).delete()
+
+    def unpublished(client, _):
+        yield lambda own: own.publish_dataset(job=1)
+        yield client.unpublish_dataset("job")
+        assert not client.list_datasets()
+
+    def toggle(client, _):
+        yield lambda _: Event("on").clear() if Event("on").is_set() else Event("on").set()
+        yield
+        assert Event("on", client).is_set()
 
     def csv(_, out):
         yield lambda _: table.to_csv(str(out), single_file=True)
@@ -247,6 +274,7 @@ def test_a_second_run_disturbs_nothing_that_came_later(fleet):
         assert out.read_text() == "later"
 
     cases = [put, get, clear, signal, counter, status, csv, more_csv, more_rows, programs_name]
+    cases += [deleted, replaced_and_deleted, unpublished, toggle]
     cases += [update, siblings_update, parents_update, childs_update]
     stopped = {case.__name__: DataLost for case in cases}
     failures = failures_of_second_runs(fleet, [*cases, programs_task])

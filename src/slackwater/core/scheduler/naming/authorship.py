@@ -6,7 +6,7 @@ use a queue only if no item has passed between that family and anyone else.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from enum import Enum, auto
 from hashlib import blake2b
 from itertools import islice
@@ -21,6 +21,7 @@ from slackwater.protocol import coordination as steps
 from slackwater.protocol.families import Author
 
 _Value = StoredItem | StoredDataset
+_DISPLACED = b"\0displaced"  # with a name: someone else has replaced or removed the family's value
 
 
 class Verdict(Enum):
@@ -52,10 +53,14 @@ class Authorship:
 
     def of_dataset(self, by: Author | None, name: str, description: bytes | None) -> Verdict:
         """None stands for its removal."""
-        if not (by and by.is_fenced) or name not in self._durable.datasets:
+        if not (by and by.is_fenced):
             return Verdict.ALLOW
-        _, old = self._durable.datasets[name]
-        return self._replacing(self._families.head(by.task), old, old.description == description)
+        head = self._families.head(by.task)
+        if name in self._durable.datasets:
+            _, old = self._durable.datasets[name]
+            return self._replacing(head, old, old.description == description)
+        revives = description is not None and self._was_displaced(head, name)
+        return Verdict.STOP if revives and not self._is_resumed(head) else Verdict.ALLOW
 
     def of_step(self, by: Author | None, step: steps.Step, rows: Sequence[int]) -> Verdict:
         """`rows` are the items of its name."""
@@ -69,6 +74,8 @@ class Authorship:
                 verdict = self._replacing(head, first, is_same)
                 if first.owned:  # a variable
                     return verdict
+            case steps.Set(name) if self._was_displaced(head, name):
+                verdict = Verdict.STOP
             case steps.Set(name, owned=False) if self._has_shared(head, name):
                 verdict = Verdict.STOP  # someone has acted on this event, and cleared it
             case steps.Append(name, item) if not self._is_private(head, name, rows, 1):
@@ -82,10 +89,17 @@ class Authorship:
 
     def read(self, by: Author | None, value: _Value) -> None:
         """A run that has seen its forerunner's value might count on from there."""
-        if by and by.is_fenced and (isinstance(value, StoredDataset) or value.owned):
+        if by and by.is_fenced:
             head = self._families.head(by.task)
             if head in _givers(value) and not _is_from_second_run(value, head):
                 self._families.record([head], Deed.SHARED, [_digest(value.name)])
+
+    def displaced(self, by: Author | None, values: Iterable[_Value]) -> None:
+        """They are about to be replaced or removed, which a giver's second run must not undo."""
+        own = self._families.lineage(by.task) if by else []
+        for value in values:
+            if others := [each for each in _givers(value) if each not in own]:
+                self._families.record(others, Deed.SHARED, [_digest(value.name, _DISPLACED)])
 
     def removed(self, by: Author | None, rows: Sequence[int]) -> None:
         """Each item joins the families that gave it to those that take it."""
@@ -112,6 +126,9 @@ class Authorship:
 
     def _has_shared(self, head: int, name: str) -> bool:
         return _digest(name) in self._families.deeds(head, Deed.SHARED)
+
+    def _was_displaced(self, head: int, name: str) -> bool:
+        return _digest(name, _DISPLACED) in self._families.deeds(head, Deed.SHARED)
 
     def _is_resumed(self, head: int) -> bool:
         """A backup has it as unfinished, with its queues and events as they were then."""

@@ -312,6 +312,8 @@ class Coordination:
             _check_current(shared.items[rows[0]])
         match step:
             case steps.Count():
+                if rows:
+                    self._authorship.read(waiter.by, shared.items[rows[0]])
                 return Outcome(count=len(rows) + len(shared.leases.get(step.name, ())))
             case steps.Scan(_, start):
                 return Outcome(count=len(rows), items=self._page(rows, start))
@@ -416,6 +418,7 @@ class Coordination:
         others = (owners | {lease.user for lease in leases.values()}) - {user}
         if others and not waiter.session.operator:
             raise _Refusal(f"the {name} is {min(others)}'s, and you are {user}")
+        self._authorship.displaced(waiter.by, map(shared.items.__getitem__, rows))
         for row in rows:
             self._durable.commit(Shelf.ITEM, row, None)
         if rows:

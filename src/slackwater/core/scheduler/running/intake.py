@@ -269,6 +269,8 @@ class Intake:
         verdict = self._names.authorship.of_dataset(change.by, change.name, value)
         if verdict is Verdict.STOP:
             raise _Refusal(FENCED_OFF)
+        if verdict is Verdict.ALLOW and (old := self._durable.datasets.get(change.name)):
+            self._names.authorship.displaced(change.by, [old[1]])
         return verdict is Verdict.ALLOW
 
     def _check_owner(self, session: Session, name: str) -> None:
