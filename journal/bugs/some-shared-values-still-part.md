@@ -4,8 +4,8 @@ Status: open
 
 - **Found by:** the author of the fixes to arguments and stored values, and an independent test of them
 - **Showed as:** A write to one misses the other, or last digits differ, for:
-  - views whose array is not in the value, if there are over 64 with gaps, or if they cross as a row and a column do;
-  - two arguments that overlap in part, if they have gaps or one is over four times the other's size;
+  - views whose array is not in the value, if they cross as a row and a column do;
+  - two arguments that overlap in part, if one is over four times the other's size;
   - a bag's item that its `map` also gets otherwise, and an object in a joblib argument of over 1 MiB;
   - a persisted transpose, multiplied by its matrix;
   - an object in two arguments, if one is an object that holds a future,
@@ -23,10 +23,11 @@ Status: open
   - Two results, such as a matrix and its persisted transpose, or a bag's partition and its function, may be loaded on two machines.
   - The masks follow from Dask's own steps. Under a plain `meta`, every rechunk would have to take those, and move its data once for each.
 
-  Fixed are: other views with gaps, which are stored in one buffer with shorter gaps; other arguments that overlap in part;
+  Fixed are: other views with gaps, however many, which are stored in one buffer with shorter gaps; other arguments that overlap in part, with gaps or not;
   an array and its view as two arguments; an object in a keyword of `map_blocks`, or
   in a container that holds a future; a view or an argument beside bytes that start at an odd address;
   sliding windows, broadcasts and unaligned views, which were left behind when their array moved to such a buffer; and a
   class's constant in a partial, error, bound method, function, masked array or record array.
 - **Cost:** Views with gaps that share items take up to four times their items' size, and their value is pickled twice.
+  Over 64 of them are first marked in an empty buffer of that size, to see whether they share any.
 - **Test:** `tests/graph/test_parted_values.py`

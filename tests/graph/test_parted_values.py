@@ -154,6 +154,32 @@ def test_two_arguments_may_overlap_in_part(client, size):
     assert client.gather([once, *several]) == [write(*arguments)] * 3
 
 
+@pytest.mark.parametrize("rows", [9, 30_000])
+@pytest.mark.parametrize(
+    "views",
+    ["a[:-1, 1], a[1:, 1]", "a[::2, :2], a[:, 1]", "a[:-2, :3], a[2:]", "a[1:], a[:-1, ::-1]"],
+)
+def test_two_arguments_with_gaps_may_overlap(client, rows, views):
+    def write(early, late):
+        early += 1
+        return late["view"].tobytes(), late["view"].sum()
+
+    early, late = eval(views, {"a": np.random.default_rng(0).random((rows, 5))})
+    once = client.submit(write, early, {"view": late})
+    several = client.map(write, [early] * 2, late={"view": late}, pure=False)
+    assert client.gather([once, *several]) == [write(early, {"view": late})] * 3
+
+
+def test_any_number_of_views_with_gaps_share_items():
+    matrix = np.arange(90_000, dtype="i4").reshape(300, 300)
+    lags = [matrix[at : at + 200, 7] for at in range(100)]
+    loaded = deserialize(memoryview(serialize(lags).tobytes()), copy=True)
+    lags[0][150] = loaded[0][150] = -1
+    assert np.array_equal(lags, loaded)
+    columns = list(matrix.T[::3])  # which share none, and so need no more room
+    assert serialize(columns).size < 1.2 * sum(each.nbytes for each in columns)
+
+
 def test_lagged_columns_share_items_without_the_room_of_their_matrix():
     matrix = np.arange(100_000.0).reshape(1000, 100)
     stored = serialize((matrix[:-1, 5], matrix[1:, 4:6]))

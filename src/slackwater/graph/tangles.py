@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
+from itertools import chain, pairwise
 from operator import attrgetter
 from types import FunctionType, MethodType
 from typing import Any
@@ -25,7 +25,7 @@ from slackwater.graph.nodes import (
     is_fused,
     is_plain,
 )
-from slackwater.serialization import links, loans, overlaps
+from slackwater.serialization import gaps, links, loans, overlaps
 from slackwater.serialization.links import Census
 from slackwater.serialization.values import goes_by_name, serialize_among
 
@@ -72,7 +72,7 @@ class Tangles:
     def __init__(self) -> None:
         self._censuses: dict[int, tuple[Census, Any]] = {}
         self._parts: dict[tuple[Census, ...], _Part] = {}
-        self._made: dict[tuple[int, int, int], Census] = {}  # see `_unions`
+        self._made: dict[Hashable, list[Census]] = {}  # see `_once`
 
     def find(self, data: Iterable[Any]) -> tuple[list[Any], list[Any]]:
         """The values that share objects, largest first, and the others that are given twice."""
@@ -136,7 +136,9 @@ class Tangles:
             return []
         censuses = {self._census(each): each for each in values}
         unions = list(self._unions(holders := _holders(list(censuses))))
-        censuses |= {each: each.value for each in unions}
+        alike = _of_like_sizes(holders + unions)
+        groups = self._once(alike, _groups(alike)) if alike else []
+        censuses |= {each: each.value for each in unions + groups}
         *others, most = sorted(censuses, key=lambda each: len(each.objects))  # which is not walked
         uses = Counter(chain.from_iterable(each.ids for each in others))
         common = {number for number, count in uses.items() if count > 1 or number in most.ids}
@@ -152,15 +154,19 @@ class Tangles:
         homes = {id(array): each for each in holders for array in each.arrays}
         arrays = [array for each in holders for array in each.arrays if array.flags.forc]
         for stretch in overlaps.stretches(arrays):
-            sizes = [each.size for each in {homes[id(array)] for array in stretch}]
-            if len(sizes) < 2 or max(sizes) > overlaps.MOST_GROWTH * min(sizes):
+            if not (size := _size_before(stretch, homes)):
                 continue
             if (union := overlaps.union_of(stretch)).nbytes > max(e.nbytes for e in stretch):
-                key = union.ctypes.data, union.nbytes, max(sizes)
-                census = self._made.pop(key, None) or Census(union, [union], max(sizes) + 1)
-                _remember(self._made, key, census)
-                _remember(self._censuses, id(census.value), (census, census.value))
-                yield census
+                key = union.ctypes.data, union.nbytes, size
+                yield from self._once(key, [Census(union, [union], size)])
+
+    def _once(self, key: Hashable, extras: Iterable[Census]) -> list[Census]:
+        """The same censuses for all the calls that need such values."""
+        made = self._made.pop(key) if key in self._made else list(extras)
+        _remember(self._made, key, made)
+        for each in made:
+            _remember(self._censuses, id(each.value), (each, each.value))
+        return made
 
     def _census(self, value: Any) -> Census:
         if (entry := self._censuses.pop(id(value), None)) is None:
@@ -178,6 +184,29 @@ def _remember(memo: dict[Any, Any], key: Any, entry: Any) -> None:
     if len(memo) > MEMO_ENTRIES:
         for oldest in list(memo)[: MEMO_ENTRIES // 2]:
             del memo[oldest]
+
+
+def _groups(holders: Collection[Census]) -> Iterator[Census]:
+    """As `_unions`, for arrays with gaps. Each value is a list, which `gaps` keeps together."""
+    homes = {id(array): each for each in holders for array in each.arrays}
+    arrays = list({id(array): array for each in holders for array in each.arrays}.values())
+    for group in gaps.groups(arrays, overlaps.whole_hosts(arrays)):
+        if size := _size_before(group, homes):
+            yield Census(group, group, size)
+
+
+def _of_like_sizes(censuses: list[Census]) -> tuple[Census, ...]:
+    """Those whose size is near some other's."""
+    pairs = pairwise(sorted(censuses, key=attrgetter("size")))
+    near = (pair for pair in pairs if pair[1].size <= overlaps.MOST_GROWTH * pair[0].size)
+    return tuple(dict.fromkeys(chain.from_iterable(near)))
+
+
+def _size_before(arrays: list[Any], homes: dict[int, Census]) -> int:
+    """One that sorts before the values that hold them. 0 unless they are several and alike."""
+    sizes = [each.size for each in {homes[id(array)] for array in arrays}]
+    are_alike = len(sizes) > 1 and max(sizes) <= overlaps.MOST_GROWTH * min(sizes)
+    return max(sizes) + 1 if are_alike else 0
 
 
 def _part(census: Census, before: _Part | None, owners: list[Any]) -> _Part:

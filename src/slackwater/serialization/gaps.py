@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from slackwater.serialization import overlaps, views
 
-MOST_VIEWS = 64  # in one stretch of memory, since each is compared with every other
+MOST_COMPARED = 64  # views, each with every other. More in a stretch of memory are one group
 _MOST_WORK = 1_000  # for NumPy to show that two have nothing in common
 
 
@@ -42,21 +42,33 @@ Moves = dict[_Place, tuple[Any, int, tuple[int, ...]]]  # to a buffer, with an o
 
 
 def moves_of(arrays: list[Any], hosts: list[overlaps.Host]) -> Moves:
-    """For those that share items, but do not all lie in one of the `hosts`.
+    """A group moves whole, so a host's arrays stay together."""
+    return {old: new for group in groups(arrays, hosts) for old, new in _moved(group).items()}
 
-    A group moves whole, so a host's arrays stay together. Broadcasts alone are left to `views`.
-    """
-    moves: Moves = {}
+
+def groups(arrays: list[Any], hosts: list[overlaps.Host]) -> Iterator[list[Any]]:
+    """Of those that share items, some with gaps, but do not all lie in one of the `hosts`."""
     if len(arrays) < 2 or all(each.flags.forc for each in arrays):
-        return moves
+        return
     for stretch in overlaps.stretches(arrays):
-        if 1 < len(stretch) <= MOST_VIEWS:
-            for group in _sharing(stretch):
-                homes = {overlaps.host_of(each, hosts) for each in group}
-                is_apart = len(group) > 1 and (len(homes) > 1 or None in homes)
-                if is_apart and not all(0 in _Place.of(each).steps for each in group):
-                    moves |= _moved(group)
-    return moves
+        if not _are_apart(stretch, hosts):
+            continue
+        if len(stretch) <= MOST_COMPARED:
+            yield from (each for each in _sharing(stretch) if _are_apart(each, hosts))
+        elif _any_share(stretch):
+            yield stretch
+
+
+def _are_apart(group: list[Any], hosts: list[overlaps.Host]) -> bool:
+    """Broadcasts alone are left to `views`."""
+    if len(group) < 2 or all(e.flags.forc for e in group) or all(map(_is_broadcast, group)):
+        return False
+    homes = {overlaps.host_of(each, hosts) for each in group}
+    return len(homes) > 1 or None in homes
+
+
+def _is_broadcast(array: Any) -> bool:
+    return any(n > 1 and not step for n, step in zip(array.shape, array.strides, strict=True))
 
 
 def reduce(array: Any, dtype: Any, moves: Moves) -> Any:
@@ -78,13 +90,39 @@ def _sharing(arrays: list[Any]) -> Iterator[list[Any]]:
         yield group
 
 
+def _any_share(arrays: list[Any]) -> bool:
+    """Marks their items in an empty buffer. False too if that would be too large."""
+    import numpy as np
+
+    if not (moves := _places_for(cores := _cores_of(arrays), [])):
+        return False
+    for core in cores:
+        buffer, start, steps = moves[_Place.of(core)]
+        mark = np.bytes_(b"1" * core.itemsize)
+        np.ndarray(core.shape, mark.dtype, buffer, start, steps)[...] = mark
+    return bool(np.count_nonzero(buffer) < sum(each.nbytes for each in cores))
+
+
+def _cores_of(arrays: list[Any]) -> list[Any]:
+    """Each item once, as windows may have far more than their array."""
+    return [views.core_of(each).items if views.has_repeats(each) else each for each in arrays]
+
+
 def _moved(group: list[Any]) -> Moves:
     import numpy as np
 
-    # Each item once, as windows may have far more than their array.
-    cores = [views.core_of(e).items if views.has_repeats(e) else e for e in group]
-    old, alignment = list(map(_Place.of, cores + group)), max(e.dtype.alignment for e in group)
-    steps = sorted({step for each in old for step in each.steps if step})
+    moves = _places_for(cores := _cores_of(group), [*filter(views.has_repeats, group)])
+    for core in cores if moves else ():
+        np.ndarray(core.shape, core.dtype, *moves[_Place.of(core)])[...] = core
+    return moves
+
+
+def _places_for(cores: list[Any], repeating: list[Any]) -> Moves:
+    """In one buffer of zeros, unless that would be too large."""
+    import numpy as np
+
+    old, alignment = list(map(_Place.of, cores + repeating)), max(e.dtype.alignment for e in cores)
+    steps = sorted({step for each in old for step in each.steps if step})[-MOST_COMPARED:]
     unit = math.lcm(*(each.itemsize for each in old))  # or complex numbers are added otherwise
     new = min([old, *(_closer(old, step, unit) for step in steps)], key=_room)
     if _room(new) > overlaps.MOST_GROWTH * sum(each.nbytes for each in cores):
@@ -93,8 +131,6 @@ def _moved(group: list[Any]) -> Moves:
     buffer, moves = np.zeros(low % alignment + _room(new), "B"), {}
     for before, place in zip(old, new, strict=True):
         moves[before] = buffer, place.start - low + low % alignment, place.strides
-    for core in cores:
-        np.ndarray(core.shape, core.dtype, *moves[_Place.of(core)])[...] = core
     return moves
 
 
