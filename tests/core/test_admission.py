@@ -261,7 +261,7 @@ def test_every_restart_is_announced_and_limited(reason):
     tasks.board.clear()
     for _ in range(reason.limit + 1):
         node.machine.slots.queue.remove(task)
-        tasks.restart(task, reason)
+        tasks.endings.restart(task, reason)
     node.tell()
     expected = [reason.words] * reason.limit + ["elsewhere"] * (reason.cause is Cause.NO_ROOM)
     assert all(words in each.text for words, each in zip(expected, node.take(Output), strict=True))

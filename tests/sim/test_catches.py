@@ -25,6 +25,7 @@ from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.running.keeping import Keeping
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.state.history import History
+from slackwater.core.worker.endings import Endings
 from slackwater.core.worker.lease import Leasing
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Slots
@@ -113,7 +114,7 @@ BREAKAGES = {
         "promise 3: .* holds",
     ),
     "inventories are ignored": (Claims, "inventory", ignore_inventories, "promise 4"),
-    "a crash goes unnoticed": (Tasks, "died", lambda *_: None, "hang"),
+    "a crash goes unnoticed": (Endings, "died", lambda *_: None, "hang"),
     "leases are not awaited": (Strays, "left", Strays._end_all, "after it had started elsewhere"),
     "the journal keeps batches": (History, "emptied", lambda *_: None, "leak: journal"),
 }
@@ -315,7 +316,7 @@ STORIES = {
     ),
     "a deserted second run finishes": (
         (leave_in_a_second_run, 0, LARGE_BYTES),
-        (Tasks, "_wind_up", lambda tasks, _, task: tasks.end(task)),
+        (Tasks, "_wind_up", lambda tasks, _, task: tasks.endings.end(task)),
     ),
 }
 

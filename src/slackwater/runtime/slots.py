@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from slackwater.config.limits import HOLD_SECONDS, HUGE_PAGE, MIB, MOST_OFFERS
+from slackwater.config.limits import HOLD_SECONDS, HUGE_PAGE, MIB
 from slackwater.config.settings import WorkerSettings
 from slackwater.core.worker import effects, events
 from slackwater.core.worker.machine import WorkerMachine
@@ -44,7 +44,6 @@ from slackwater.protocol.slots import (
     Rested,
     Result,
     Ring,
-    Take,
     ToSlot,
 )
 from slackwater.runtime import StartError
@@ -52,6 +51,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import anonymous_memory
+from slackwater.runtime.pacing import Pacing
 from slackwater.runtime.packages import Packages
 from slackwater.runtime.processes import Command, TaskProcess, reap_orphans
 from slackwater.runtime.recorder import Recorder
@@ -103,11 +103,8 @@ class SlotDriver:
         self._congested = congested
         self._sightings = sightings
         self.porter_memory: Callable[[], int] = lambda: 0
-        self.has_news: Callable[[], object] = bool  # that has waited for the next step
         self._board = board
-        self._gathering: asyncio.TimerHandle | None = None
-        self._steps_seen, self._is_step_due = 0, False
-        self._dealt: list[tuple[TaskProcess, Take]] = []  # and not yet woken
+        self.pacing = Pacing(machine, board, step, lambda: self._closed)
         self._schedulers, self._token = schedulers, token
         self._loop = asyncio.get_running_loop()
         self._files = spill.path.with_name(spill.path.name + "-files").absolute()
@@ -211,40 +208,6 @@ class SlotDriver:
         ):
             self._measure()
 
-    @property
-    def is_gathering(self) -> bool:
-        """Whether a step is sure to follow within its `linger`, if the machine needs one."""
-        return self._gathering is not None
-
-    def after_step(self) -> None:
-        """A task's end is heard of at once, unless many are ending and plenty are on offer."""
-        machine, board = self._machine, self._machine.board
-        if self._dealt:
-            self._wake_dealt()
-        if machine.is_behind:
-            return
-        if machine.has_plenty and board.steps != self._steps_seen:
-            if self._gathering is not None:
-                self._gathering.cancel()
-            self._gathering = self._loop.call_later(machine.linger, self._gather)
-        self._steps_seen = board.steps
-        if machine.has_plenty and self._gathering:
-            self._board.listen(self._settings.slots + len(board.offered) // 4)
-        elif board.offered and self._board.listen(MOST_OFFERS):
-            self._loop.call_soon(self._step)
-
-    def _wake_dealt(self) -> None:
-        """Only after the offers, as a process may take the worker's core and find none."""
-        for process, take in self._dealt:
-            process.tell(take)
-        self._dealt.clear()
-
-    def _gather(self) -> None:
-        self._gathering = None
-        is_behind = self._machine.is_behind or self.has_news()
-        if is_behind or self._board.listen(0) or self._board.listen(MOST_OFFERS):
-            self._step()
-
     def _is_writing(self, process: TaskProcess) -> bool:
         return process.is_writing(self._board.began_at.get(process.index, 0.0))
 
@@ -256,7 +219,7 @@ class SlotDriver:
             return self._board.offer(effect)
         if type(effect) is effects.Tell:
             return self._tell(effect.slot, effect.message)
-        self._wake_dealt()
+        self.pacing.wake_dealt()
         match effect:
             case effects.Start():
                 try:
@@ -320,8 +283,8 @@ class SlotDriver:
             if message.output_size:
                 self._arena.claim(message.output_offset, message.output_size)
             process.gate.begin_task(message.allowance)
-            return self._dealt.append((process, self._board.deal(index, message)))
-        self._wake_dealt()
+            return self.pacing.dealt(process, self._board.deal(index, message))
+        self.pacing.wake_dealt()
         if isinstance(message, Recount):
             process.gate.trim(message.keep, partial(self._recount, process))
         elif isinstance(message, Allow):
@@ -351,10 +314,7 @@ class SlotDriver:
         process = self._processes[index]
         if isinstance(message, Ring):
             process.gate.wake_guard()
-            if self._gathering is not None:
-                self._gathering.cancel()
-                self._gathering = None
-            return self._step()
+            return self.pacing.step_now()
         if type(message) is not Sampled:
             self._machine.collect(time.monotonic())
         if isinstance(message, Rested):
@@ -362,8 +322,7 @@ class SlotDriver:
             return self._slot_said(index, self._board.outcome(message))
         self._slot_said(index, message)
         self._board.heard(index, process.messages)
-        if self._machine.board.steps != self._steps_seen:  # and the message led to no step
-            self._step()
+        self.pacing.catch_up()  # if the message led to no step
 
     def _slot_said(self, index: int, message: FromSlot | Outcome | NeedMemory) -> None:
         if isinstance(message, Output) and self._congested():
@@ -400,22 +359,10 @@ class SlotDriver:
             self._report(events.SlotSaid(index, process.gate.lower()))
         self._report(events.SlotSaid(index, message))
         if type(message) is Result and len(self._machine.slots.queue) > 1:
-            return self._step_soon()
+            return self.pacing.step_soon()
         self._step()
         if isinstance(message, Raised) and message.failure.exception:
             self._measure()  # its process pays for what this took only until its next order
-
-    def _step_soon(self) -> None:
-        """Processes come to rest together, and one step serves all that have by then."""
-
-        def step() -> None:
-            self._is_step_due = False
-            if not self._closed:
-                self._step()
-
-        if not self._is_step_due:
-            self._is_step_due = True
-            self._loop.call_soon(step)
 
     def _slot_died(self, index: int, code: int) -> None:
         if not self._has_worked and code >= 0:

@@ -156,7 +156,7 @@ class Worker:
             *(self._depositing, self._step, self._exit),
         )
         self._done = self._performer.done
-        self._slots.has_news = self._done.__len__
+        self._slots.pacing.has_news = self._done.__len__
         self._channel: Channel | None = None
         self._unsent: list[link.FromWorker] = []
         self._lingering: asyncio.TimerHandle | None = None
@@ -384,7 +384,7 @@ class Worker:
             (work, events_of), now = self._done.popleft(), time.monotonic()
             for event in events_of(work.result()):
                 self._machine.handle(event, now)
-        ready = self._machine.ready(time.monotonic(), self._slots.is_gathering)
+        ready = self._machine.ready(time.monotonic(), self._slots.pacing.is_gathering)
         if ready.greeting is not None:
             assert self._channel is not None
             for page in ready.greeting:
@@ -395,10 +395,10 @@ class Worker:
             self._performer.perform(ready.effects)
             if self._arena.unfreed and not self._arena.is_counted.is_set():
                 self._loop.call_soon(self._step)
-        self._slots.after_step()
+        self._slots.pacing.after_step()
         if ready.messages:
             self._unsent += ready.messages
-            have_waited = self._slots.is_gathering and not self._machine.is_behind
+            have_waited = self._slots.pacing.is_gathering and not self._machine.is_behind
             if have_waited or not self._machine.linger:
                 self._send()
             elif self._lingering is None:

@@ -133,7 +133,7 @@ class Performer:
             if work.cancelled():  # the worker is stopping
                 return
             self.done.append((work, events_of))
-            if not self._slots.is_gathering:
+            if not self._slots.pacing.is_gathering:
                 with contextlib.suppress(RuntimeError):  # the worker has stopped meanwhile
                     self._loop.call_soon_threadsafe(step)
 

@@ -49,6 +49,7 @@ class Admission:
         self._store = store
         self._slots = slots
         self._tasks = tasks
+        self._endings = tasks.endings
         self._board = tasks.board
         self._reserve_share = reserve_share
 
@@ -111,7 +112,7 @@ class Admission:
                 keep_free = 0 if first_in_line else int(self._ledger.usable * share)
                 short = task.stage(store, task.resident_inputs, keep_free)
                 if short is None:
-                    self._tasks.end(task)
+                    self._endings.end(task)
                     return True
                 if short > 0 and first_in_line is not None:
                     return self._make_room(task, first_in_line, short)
@@ -166,7 +167,7 @@ class Admission:
         inputs = {each.key for each in task.resident_inputs}
         when = reclaim(self._store, self._slots, short, slot, inputs, task.waiting_since)
         if when is When.NEVER:
-            self._tasks.refuse(task)
+            self._endings.refuse(task)
             return True
         self.blocked = when is not When.NOW
         return when is When.NOW
@@ -190,10 +191,10 @@ class Admission:
         for each in task.stored:
             copy = store.copies.get(each.key)
             if copy is None or copy.checksum != each.checksum:
-                self._tasks.end(task)
+                self._endings.end(task)
                 return True
             if not store.put_on_disk(copy):
-                self._tasks.refuse(task)
+                self._endings.refuse(task)
                 return True
             waiting |= bool(copy.busy) or copy.packed >= 0
         self.blocked = waiting

@@ -123,7 +123,7 @@ class Enrolment:
             drew=[(each.key, each.drew) for each in reports.finished if each.drew],
             reports=[e for e in reports.finished if e.had_effect or e.data or e.progress],
             runs=[task.run.number for task in running.values()],
-            begun=list(self._tasks.begun),
+            begun=list(self._tasks.endings.begun),
             jury=jury,
             erred=[(each.key, each.run) for each in erred],
             scripts_ended=reports.scripts_ended,

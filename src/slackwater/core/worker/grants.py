@@ -41,6 +41,7 @@ class Grants:
         self._store = store
         self._slots = slots
         self._tasks = tasks
+        self._endings = tasks.endings
         self._board = tasks.board
 
     def advance(self) -> When:
@@ -278,7 +279,7 @@ class Grants:
         elif slot.task is None:
             self._slots.end(slot)
         else:
-            self._tasks.cannot_fit(slot, size)
+            self._endings.cannot_fit(slot, size)
 
     def _break_deadlock(self, line: list[Process], victim: Process | None) -> None:
         """Nothing more can be freed. With no victim, the only running task does not fit."""
@@ -292,7 +293,7 @@ class Grants:
         else:
             if request := line[0].request:  # or else the victim might start again in that room
                 line[0].expected = max(line[0].expected, request.wanted)
-            self._tasks.oust(victim)
+            self._endings.oust(victim)
 
     def _serve_output(self, slot: Process, task: Task, size: int) -> When:
         ledger, store = self._ledger, self._store
@@ -313,7 +314,7 @@ class Grants:
             slot.output = Copy(task.run.key, size, 0, disk=offset)
             self._answer(slot, process.Granted(offset=offset, to_disk=True))
         else:
-            self._tasks.cannot_fit(slot, slot.allowance + size)
+            self._endings.cannot_fit(slot, slot.allowance + size)
         return When.NOW
 
     def _others_may_free(self, size: int, short: int) -> bool:
@@ -335,7 +336,7 @@ class Grants:
         short = task.stage(self._store, [each for each in inputs if each.data is None])
         if short is None:
             self._board.clear()
-            self._tasks.end(task)  # an input is out of date
+            self._endings.end(task)  # an input is out of date
         elif not short and task.has_inputs(self._store):
             task.losses_when_staged, task.is_crowded = -1, True
             placed = self._slots.pin(slot.pinned, task, inputs, are_asked_for=True)

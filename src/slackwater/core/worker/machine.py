@@ -117,7 +117,7 @@ class WorkerMachine:
             Stamps: self._enrolment.heard,
             HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
-            events.SlotDied: tasks.died,
+            events.SlotDied: tasks.endings.died,
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
             events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
@@ -275,7 +275,7 @@ class WorkerMachine:
                 self._disk_hung()
             case events.StuckOnDisk():
                 self.board.clear()
-                self._tasks.leave_hung_disk(self.slots.at(event.slot))
+                self._tasks.endings.leave_hung_disk(self.slots.at(event.slot))
                 self._disk_hung()
             case events.Signal.HEARTBEAT:
                 self._report_health()
@@ -313,7 +313,7 @@ class WorkerMachine:
         self.board.clear()
         self._pausing.disk_hung()
         for slot in [each for each in self.slots.all if each.waiting_since]:
-            self._tasks.leave_hung_disk(slot)
+            self._tasks.endings.leave_hung_disk(slot)
         self._tasks.hand_back()
 
     def _advance(self) -> None:
@@ -392,7 +392,7 @@ class WorkerMachine:
         self._tasks.tick()
         self._seceding.tick(stuck)
         if ousted := self._tasks.lending.tick():
-            self._tasks.oust(*ousted)
+            self._tasks.endings.oust(*ousted)
         self.slots.tick(self.admission.blocked, stuck)
         # Punching holds up reads of the same file, and peers may still be fetching from it.
         quiet = not self.assigned and all(now - s.started > QUIET_SECONDS for s in self.slots.all)

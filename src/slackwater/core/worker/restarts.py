@@ -1,6 +1,6 @@
 """Every reason for which a worker starts a task again, and how often it may.
 
-`Tasks.restart` alone acts on them. If any of the task's own code had run, its user is warned.
+`Endings.restart` alone acts on them. If any of the task's own code had run, its user is warned.
 """
 
 from __future__ import annotations

@@ -28,6 +28,7 @@ class Seceding:
         self._slots = slots
         self._admission = admission
         self._tasks = tasks
+        self._endings = tasks.endings
         self._refused = 0  # the latest task to be refused, which returns if nowhere has room
         self._stuck_for = self._ticked_at = 0.0
 
@@ -79,7 +80,7 @@ class Seceding:
         self._tasks.board.clear()
         if task := self._locked_out():
             reason = "takes a result that can't be pickled, from the process of a task that waits"
-            return self._tasks.end(task, Failure(Cause.NO_ROOM, reason))
+            return self._endings.end(task, Failure(Cause.NO_ROOM, reason))
         depths = Counter(map(_depth, slots.seceded))
         hungry = [each.task for each in slots.all if each.task and each.waiting_since is not None]
         since = self._store.now - RELIEF_SECONDS
@@ -87,7 +88,7 @@ class Seceding:
         # Nothing here can be waiting for these, and a child may be behind them.
         for task in [task for task in queue if depths and task.run.depth <= min(depths)]:
             if not (task.run.sets_up or task.run.once):
-                self._tasks.end(task)
+                self._endings.end(task)
         deeper = [task for task in queue if depths and task.run.depth > min(depths)]
         # Those that are only behind one that waits for memory may well fit.
         held_up = hungry or [task for task in deeper if task.waiting_since] or deeper
@@ -99,7 +100,7 @@ class Seceding:
             each for each in rivals if (it := each.task) and not (it.run.once or it.must_go_on)
         ]
         if rivals and (held_up or stalled):
-            self._tasks.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
+            self._endings.oust(max(rivals, key=lambda each: (-_depth(each), each.started)))
         elif held_up and not (slots.working() or just_asked):
             held = sum(each.held for each in slots.seceded) // MIB
             task = max(held_up, key=lambda task: task.run.depth)
@@ -110,7 +111,7 @@ class Seceding:
                     ". Those that have had side effects were not started again to make room. "
                     "If they may be, give them retries or annotate them repeatable"
                 )
-            self._tasks.end(task, Failure(Cause.NO_ROOM, reason))
+            self._endings.end(task, Failure(Cause.NO_ROOM, reason))
 
     def _would_be_smaller(self, slot: Process) -> bool:
         """Whether a task should start again in a new process, which has only shared imports."""
