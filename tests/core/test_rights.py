@@ -39,6 +39,7 @@ QUESTIONS = {
         verb: ({}, EVERYONE)
         for verb in ("status", "workers", "size", "has_what", "history", "processing", "users")
     },
+    "writers_ended": ({}, EVERYONE),
     "datasets": ({}, EVERYONE),
     "dataset": ({"name": "table"}, EVERYONE),
     "who_has": ({"keys": [2 << 32]}, EVERYONE),

@@ -15,9 +15,12 @@ from dask._task_spec import convert_legacy_graph
 from dask.base import get_annotations
 from dask.core import flatten, toposort
 
+from slackwater import Variable
 from slackwater.dask_compat.writing import sql
+from slackwater.dask_compat.writing.drafts import home_of
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.graph import compile_graph
+from tests.deploy.processes import is_running
 from tests.libraries.databases import execute, postgres, tables
 from tests.libraries.s3 import S3
 
@@ -221,6 +224,25 @@ def test_a_failed_write_leaves_the_file_as_it_was(default, tmp_path, mode):
     assert path.read_text() == "older\n" and os.listdir(tmp_path) == ["rows.csv"]
 
 
+def test_a_failed_write_raises_only_once_its_other_steps_have_ended(default, tmp_path):
+    (folder := tmp_path / "out").mkdir()
+
+    class Endless:
+        def __str__(self):
+            Variable("writer").set(os.getpid())
+            signal.pause()
+
+    def rows(part):
+        if part.a.min():
+            raise ValueError(Variable("writer").get())
+        return part.assign(b=Endless())
+
+    failing = dd.from_pandas(ROWS, 2).map_partitions(rows, meta=ROWS.astype({"b": object}))
+    with pytest.raises(ValueError) as raised:
+        failing.to_csv(folder / "rows.csv", single_file=True)
+    assert not is_running(raised.value.args[0]) and not os.listdir(folder)
+
+
 def staged(path, token, text):
     stage = Stage(fsspec.filesystem("file"), str(path), token)
     stage.begin()
@@ -242,6 +264,12 @@ def cut_short(path, monkeypatch):
         stage.append(1)
     assert path.read_text() == "a,b\n1,2\n3"
     return stage
+
+
+def test_a_write_that_was_stopped_as_it_began_leaves_no_folder(tmp_path):
+    os.mkdir(home_of(path := str(tmp_path / "rows.csv")))
+    Stage(fsspec.filesystem("file"), path, "first").clear()
+    assert not os.listdir(tmp_path)
 
 
 def test_an_append_that_is_given_up_leaves_no_half_row(tmp_path, monkeypatch):

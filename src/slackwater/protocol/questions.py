@@ -66,6 +66,10 @@ class Processing(Question):
     pass
 
 
+class WritersEnded(Question):
+    """Answered once the asker's writers that are no longer needed have ended."""
+
+
 class Probe(Question):
     what: Literal["stacks", "profile", "logs"]
     workers: list[str] | None = None
@@ -172,6 +176,7 @@ VERBS: dict[str, type[Question]] = {
     "report": Report,
     "history": History,
     "processing": Processing,
+    "writers_ended": WritersEnded,
     "probe": Probe,
     "jobs": Jobs,
     "recipe": Recipe,

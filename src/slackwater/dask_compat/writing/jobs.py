@@ -10,7 +10,7 @@ from typing import Any
 from dask.base import compute, get_scheduler
 from dask.delayed import delayed
 
-CLEARING_SECONDS = 10  # for which a failed write's error waits
+CLEARING_SECONDS = 10  # for which a failed write's error waits, at each of two steps
 
 
 def new_token() -> str:
@@ -46,5 +46,7 @@ def at_once(
     except BaseException:
         with suppress(Exception):
             client = get_scheduler(scheduler=options.get("scheduler")).__self__
+            with suppress(TimeoutError):  # a step that is being stopped could still add notes
+                client.session.ask("writers_ended", {}, CLEARING_SECONDS)
             client.submit(clear, token).result(CLEARING_SECONDS)
         raise

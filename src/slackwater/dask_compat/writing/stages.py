@@ -155,7 +155,7 @@ class Stage:
 
     def clear(self) -> None:
         if self._is_disk and not os.path.isdir(self._folder):
-            return
+            return leave(self._home)
         with self.locked():
             if self._is_disk:
                 with suppress(OSError):

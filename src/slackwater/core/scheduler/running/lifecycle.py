@@ -95,6 +95,11 @@ class Lifecycle:
         """Whether some idle tasks may yet turn out to be needed."""
         return bool(self._states.wanted or self._failures.spreading)
 
+    @property
+    def letting_go(self) -> bool:
+        """Whether some active tasks may yet turn out not to be needed."""
+        return bool(self._states.unneeded or self._failures.spreading)
+
     def advance(self) -> None:
         states = self._states
         self._ancestors_left = chores.INPUTS_AT_ONCE
@@ -139,7 +144,7 @@ class Lifecycle:
                 self._release_running(task)
                 if task.group.job in self._cancelled and not task.result.watched:
                     self.call_off(task.result)
-        if not (self._states.unneeded or self._failures.spreading):  # so none is yet to be let go
+        if not self.letting_go:
             self._cancelled.clear()
 
     @native

@@ -201,6 +201,8 @@ class Questions:
                 return reports.history(question)
             case q.Processing():
                 return self._survey(asker, question, reports.processing)
+            case q.WritersEnded():
+                return self._writers_ended(asker)
             case q.Probe(workers=names):
                 probed = cluster.workers.values() if names is None else self._named(names)
                 return self._engine.probes.ask(question, list(probed), asker)
@@ -331,6 +333,12 @@ class Questions:
                 f"{', '.join(lost)} was lost before it had been drained; it will be if it returns"
             )
         return described
+
+    def _writers_ended(self, asker: Session) -> Generator[None, None, None]:
+        while self._engine.lifecycle.letting_go:
+            yield
+        while self._engine.states.strays.has_stopped_writers(asker):
+            yield
 
     def _give_up(self, names: list[str]) -> list[str]:
         """Of a worker that is connected, only the copies that can't be read are given up."""
