@@ -1,6 +1,6 @@
 # A second run repeats an update that two of its tasks share
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of [the fix for nested work](fence-stops-harmless-nested-work.md),
   on its author's lead
@@ -11,8 +11,13 @@ Status: open
     that is new with b97913a2: 005aea11 gives `DataLost` and leaves `xx`;
   - by a queue or variable from a child that is still running; or
   - in a child's exception. 005aea11 repeats these last two as well.
-- **Cause:** A read ends the family's right to the file only when it is shared: at a submission, or
-  when a child succeeds (`Families.finished`). Children and siblings that are running never hear of
-  it, as they got their stamps when they began.
-- **Test:** `tests/cluster/test_fence_gaps_in_families.py::test_an_update_that_two_tasks_share_is_made_once`,
-  expected to fail
+- **Cause:** A read ended the family's right to the file only when it was shared: at a submission, or
+  when a child succeeded. Children and siblings that were running never heard of it, as they got
+  their stamps when they began.
+- **Fix:** Contents can pass by any route, so the file itself tells. The read sets its modification
+  time back by a nanosecond, and no stamp then matches it.
+- **Cost:** A program that compares exact times takes that file for changed, as does an h5py object
+  that was pickled before. Only a file's owner can set its time, and NFS may cache the old one. There
+  the read is still shared only as before.
+- **Test:** the cases `to_a_running_child`, `from_a_running_child` and `in_an_error` in
+  `tests/cluster/test_fenced_families.py`

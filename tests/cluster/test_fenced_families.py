@@ -63,6 +63,12 @@ def test_a_second_run_may_change_the_files_that_only_its_family_has_written(flee
     def rewrite(_, out):
         yield lambda own: own.submit(out.write_text, "same").result()
 
+    def cached(_, out):
+        def load_or_save():
+            return out.read_text() if out.exists() else out.write_text("kept")
+
+        yield lambda own: (own.submit(load_or_save).result(), out.read_text())
+
     def grandchild(_, out):
         def child():
             get_client().submit(out.write_text, "inner").result()
@@ -116,7 +122,7 @@ def test_a_second_run_may_change_the_files_that_only_its_family_has_written(flee
         yield step
 
     cases = [rewrite, grandchild, scratch, handover, siblings, csv, parquet, zarr, new_table]
-    assert failures_of_second_runs(fleet, [*cases, filled_database, own_client]) == {}
+    assert failures_of_second_runs(fleet, [*cases, filled_database, own_client, cached]) == {}
 
 
 def test_a_second_run_may_use_the_names_that_only_its_family_has_changed(fleet):
@@ -251,6 +257,37 @@ def test_a_second_run_disturbs_nothing_that_came_later(fleet):
         yield
         assert out.read_text() == "xx"
 
+    def to_a_running_child(_, out):
+        def step(own):
+            event, queue = Event(), Queue()
+            child = own.submit(lambda: (event.set(), out.write_text(queue.get() + "x")))
+            event.wait(), queue.put(out.read_text()), child.result()
+
+        out.write_text("x")
+        yield step
+        yield
+        assert out.read_text() == "xx"
+
+    def from_a_running_child(_, out):
+        def step(own):
+            event, queue = Event(), Queue()
+            child = own.submit(lambda: (queue.put(out.read_text()), event.wait()))
+            out.write_text(queue.get() + "x"), event.set(), child.result()
+
+        out.write_text("x")
+        yield step
+        yield
+        assert out.read_text() == "xx"
+
+    def in_an_error(_, out):
+        def fail():
+            raise ValueError(out.read_text())
+
+        out.write_text("x")
+        yield lambda own: out.write_text(own.submit(fail).exception().args[0] + "x")
+        yield
+        assert out.read_text() == "xx"
+
     def more_csv(_, out):
         yield lambda _: table.to_csv(str(out), single_file=True, mode="a")
         yield
@@ -276,6 +313,7 @@ def test_a_second_run_disturbs_nothing_that_came_later(fleet):
     cases = [put, get, clear, signal, counter, status, csv, more_csv, more_rows, programs_name]
     cases += [deleted, replaced_and_deleted, unpublished, toggle]
     cases += [update, siblings_update, parents_update, childs_update]
+    cases += [to_a_running_child, from_a_running_child, in_an_error]
     stopped = {case.__name__: DataLost for case in cases}
     failures = failures_of_second_runs(fleet, [*cases, programs_task])
     assert failures == {**stopped, "programs_task": subprocess.CalledProcessError}
