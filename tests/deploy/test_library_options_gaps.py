@@ -63,9 +63,14 @@ def test_a_scripts_filter_fails_no_sound_task(top, tmp_path):
     check(top, tmp_path)
 
 
-@open_bug("tasks-options-differ-from-the-scripts")
 @pytest.mark.parametrize(
-    "top", [LIBRARYS_FILTER, INFINITY, ENDED_BLOCK], ids=["filter", "infinity", "block"]
+    "top",
+    [
+        pytest.param(LIBRARYS_FILTER, marks=open_bug("tasks-options-differ-from-the-scripts")),
+        INFINITY,
+        ENDED_BLOCK,
+    ],
+    ids=["filter", "infinity", "block"],
 )
 def test_a_task_answers_as_its_script_does(top, tmp_path):
     check(top, tmp_path)

@@ -19,7 +19,7 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
-from slackwater.client.kits import Kits
+from slackwater.client.kits import Kits, noted_options
 from slackwater.client.link import Link
 from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.session import Session
@@ -129,6 +129,7 @@ class Connection(MaybeAsynchronous):
                     raise TypeError(f"Client takes 'tcp://HOST:PORT' or a cluster, not {address!r}")
                 self.cluster, address = address, address.scheduler_address
                 token = token or getattr(self.cluster, "token", None)
+            self.kits.options = noted_options.get(address)
             cleanup.callback(self._callbacks.shutdown, wait=False)
             token = token.strip() if token else _of_task(address)
             link = Link(address, token, self.name, self._patience, self._file, self._environment)

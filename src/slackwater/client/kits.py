@@ -9,15 +9,20 @@ from contextvars import ContextVar
 from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec.msgpack import encode
 
 from slackwater.dask_compat import divisions
 from slackwater.protocol.kits import KIT_VARIABLE, Kit, Package, read_kit
+from slackwater.system.library_options import Noted
 
 T = TypeVar("T")
 
 _blocks: ContextVar[tuple[tuple[Kits, Kit], ...]] = ContextVar("kits", default=())
+noted_options: WeakValueDictionary[str, Noted] = (
+    WeakValueDictionary()
+)  # by a LocalCluster's address
 
 
 class Kits:
@@ -25,6 +30,7 @@ class Kits:
 
     def __init__(self, inherits: bool) -> None:
         self.uploaded: dict[str, Package] = {}  # oldest first
+        self.options: Noted | None = None  # that this process gave the cluster's workers
         self._inherits = inherits
 
     @property
@@ -46,11 +52,12 @@ class Kits:
     def current(self) -> bytes:
         """Empty if there is none."""
         blocks, inherited = _blocks.get(), self._inherits and os.environ.get(KIT_VARIABLE)
-        if not (blocks or inherited or self.uploaded):
+        options = self.options.for_job() if self.options else {}
+        if not (blocks or inherited or self.uploaded or options):
             return b""
         layers = [_read(inherited)] if inherited else []
         uploaded = list(reversed(self.uploaded.values()))
-        layers += [Kit({}, uploaded), *(kit for of, kit in blocks if of is self)]
+        layers += [Kit(options, uploaded), *(kit for of, kit in blocks if of is self)]
         variables = {name: value for each in layers for name, value in each.variables.items()}
         packages: dict[str, Package] = {}
         for package in (package for each in reversed(layers) for package in each.packages):

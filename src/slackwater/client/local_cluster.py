@@ -18,6 +18,7 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, seconds
 from slackwater.client.connection import Connection
 from slackwater.client.errors import complain_of_losses
+from slackwater.client.kits import noted_options
 from slackwater.config.settings import SchedulerSettings, SettingError, WorkerSettings
 from slackwater.deploy import machine, nodes
 from slackwater.deploy.adaptive import Adaptive, Launcher, LocalLauncher
@@ -31,6 +32,7 @@ from slackwater.net.tokens import TOKEN_VARIABLE, new_token, ticket_of, token_pa
 from slackwater.observe.access import dashboard_link
 from slackwater.protocol.plugins import plugin_name
 from slackwater.runtime import StartError
+from slackwater.system.library_options import Noted
 
 if TYPE_CHECKING:
     from slackwater.client.client import Client
@@ -99,9 +101,11 @@ class LocalCluster:
         self._adapting_client: Client | None = None
         self._indexes = itertools.count()
         self._growing = threading.Lock()
+        self._options = Noted()
         self._environment = nodes.child_environment(
             {key: str(value) for key, value in (env or {}).items()} | _log_level(silence_logs)
         )
+        self._environment |= self._options.for_workers()
         if ticket_of(self._environment.get(TOKEN_VARIABLE, "").strip()):  # hers, on another cluster
             self._environment[TOKEN_VARIABLE] = new_token()
         machine.raise_file_limit()
@@ -268,6 +272,7 @@ class LocalCluster:
         with reserved_port(settings.host, settings.port) as port:
             settings = replace(settings, port=port)
             self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
+            noted_options[self.scheduler_address] = self._options
             arguments = [SCHEDULER, *as_flags(settings)]
             child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
             # A scheduler with much to recover could outlast a `death_timeout`.

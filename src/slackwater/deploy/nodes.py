@@ -16,7 +16,6 @@ from slackwater.deploy import machine
 from slackwater.deploy.dask_settings import with_dask_settings
 from slackwater.deploy.sources import as_flags
 from slackwater.deploy.supervisor import Supervisor
-from slackwater.system import library_options
 
 log = logging.getLogger(__name__)
 
@@ -51,10 +50,9 @@ def with_memory_share(settings: WorkerSettings, count: int) -> WorkerSettings:
 
 
 def child_environment(extra: Mapping[str, str]) -> dict[str, str]:
-    """Lets children import whatever this process can, and gives them its libraries' settings."""
+    """Lets children import whatever this process can, and gives them its Dask settings."""
     path = os.pathsep.join(os.path.abspath(entry) for entry in sys.path)
-    settings = with_dask_settings(os.environ) | library_options.as_variables()
-    return {**settings, "PYTHONPATH": path, **extra}
+    return {**with_dask_settings(os.environ), "PYTHONPATH": path, **extra}
 
 
 def start_node(

@@ -1,6 +1,7 @@
 """Hands a script's library options to the tasks of the workers that it starts.
 
-Dask's get them by running the script's top level again.
+Dask's get them by running the script's top level again. Ours get those that are set as they start.
+One may be set only for a block, so later values of those options go with each job's variables.
 """
 
 from __future__ import annotations
@@ -8,68 +9,149 @@ from __future__ import annotations
 import ast
 import contextlib
 import os
+import pickle
 import sys
+import threading
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any
+from importlib.util import module_from_spec
+from numbers import Real
+from typing import Any, NamedTuple
 
-from slackwater.system.imports import after_import
+from slackwater.system.imports import after_import, imported
 
-_VARIABLE = "_SLACKWATER_LIBRARY_OPTIONS"
-DECIMAL_FIELDS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+_AT_START = "_SLACKWATER_LIBRARY_OPTIONS"
+_REVISED = "_SLACKWATER_REVISED_OPTIONS"
+_DECIMAL_FIELDS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+_NUMPY_DEFAULTS = {
+    "edgeitems": 3,
+    "threshold": 1000,
+    "floatmode": "maxprec",
+    "precision": 8,
+    "suppress": False,
+    "linewidth": 75,
+    "nanstr": "nan",
+    "infstr": "inf",
+    "sign": "-",
+    "legacy": False,
+}
 
 _Options = dict[str, Any]
 
+_at_start: dict[str, _Options] = {}  # in a task process, by library
+_wanted: dict[str, _Options] = {}  # by its latest task
 
-def as_variables() -> dict[str, str]:
-    imported = (name for name in _LIBRARIES if sys.modules.get(name))
-    found = {name: _literals(_LIBRARIES[name][0](sys.modules[name])) for name in imported}
-    return {_VARIABLE: ascii(found)}
+
+class Noted:
+    """The options that this process has set so far."""
+
+    def __init__(self) -> None:
+        self._thread = threading.current_thread()
+        self._options: dict[str, _Options] = {}
+        self._revised: dict[str, _Options] = {}
+        for name, library in _LIBRARIES.items():
+            if module := imported(name):
+                usual = library.defaults(module)
+                present = _plain({each: library.get(module, each) for each in usual})
+                self._options[name] = _differing(present, usual)
+
+    def for_workers(self) -> dict[str, str]:
+        decimal = imported("decimal")
+        return {_AT_START: _packed((self._options, decimal and _of_decimal(decimal)))}
+
+    def for_job(self) -> dict[str, str]:
+        """Those of them that have changed since, if any. NumPy's are each thread's own."""
+        for name, noted in self._options.items():
+            if noted and (name != "numpy" or threading.current_thread() is self._thread):
+                get = partial(_LIBRARIES[name].get, sys.modules[name])
+                self._revised[name] = _differing(_plain({each: get(each) for each in noted}), noted)
+        revised = {name: each for name, each in sorted(self._revised.copy().items()) if each}
+        return {_REVISED: _packed(revised)} if revised else {}
 
 
 def apply_on_import() -> None:
-    for name, options in ast.literal_eval(os.environ.pop(_VARIABLE, "{}")).items():
-        after_import(name, partial(_LIBRARIES[name][1], options), needed_by=name)
+    options, of_decimal = _unpacked(os.environ.pop(_AT_START, "")) or ({}, None)
+    for name in filter(options.get, options):
+        _at_start[name] = _wanted[name] = options[name]
+        after_import(name, partial(_set_wanted, name), needed_by=name)
+    if of_decimal:
+        after_import("decimal", partial(_set_decimal, of_decimal), needed_by="decimal")
 
 
-def _literals(options: _Options) -> _Options:
+def revise(variables: Mapping[str, str]) -> None:
+    """For a job with these variables. What set-up or a task has changed meanwhile stays."""
+    revised = _unpacked(variables.get(_REVISED, "")) or {}
+    for name, first in _at_start.items():
+        old, library = _wanted[name], _LIBRARIES[name]
+        _wanted[name] = first | _differing(revised.get(name, {}), first)
+        if (module := imported(name)) and (changes := _differing(_wanted[name], old)):
+            present = _plain({each: library.get(module, each) for each in changes})
+            untouched = present.keys() - _differing(present, old).keys()
+            library.put(module, {each: changes[each] for each in untouched})
+
+
+def _set_wanted(name: str, module: Any) -> None:
+    _LIBRARIES[name].put(module, _wanted[name])
+
+
+def _packed(value: object) -> str:
+    return pickle.dumps(value).hex()
+
+
+def _unpacked(text: str) -> Any:
+    return pickle.loads(bytes.fromhex(text)) if text else None
+
+
+def _differing(options: _Options, others: _Options) -> _Options:
+    return {name: it for name, it in options.items() if name in others and it != others[name]}
+
+
+def _plain(options: _Options) -> _Options:
+    """Those that are numbers or literals, and so need no import to load."""
     plain = {}
     for name, value in options.items():
         with contextlib.suppress(ValueError, SyntaxError):
-            plain[name] = ast.literal_eval(repr(value))
+            if isinstance(value, Real) and not isinstance(value, int):  # inf, or one of NumPy's
+                plain[name] = int(value) if hasattr(value, "__index__") else float(value)
+            else:
+                plain[name] = ast.literal_eval(repr(value))
     return plain
 
 
-def _of_pandas(pandas: Any) -> _Options:
-    config, options = pandas._config.config, {}
-    for name, option in config._registered_options.items():
-        branch, last = config._get_root(name)
-        if branch[last] is not option.defval and name != "compute.use_numexpr":  # see arithmetic.py
-            options[name] = branch[last]
-    return options
+def _pandas_defaults(pandas: Any) -> _Options:
+    options = pandas._config.config._registered_options.copy()
+    del options["compute.use_numexpr"]  # see arithmetic.py
+    return {name: each.defval for name, each in options.items()}
 
 
-def _set_pandas(options: _Options, pandas: Any) -> None:
+def _get_pandas(pandas: Any, name: str) -> Any:
+    """`get_option` would warn of those that are deprecated."""
+    branch, last = pandas._config.config._get_root(name)
+    return branch[last]
+
+
+def _set_pandas(pandas: Any, options: _Options) -> None:
     for name, value in options.items():
         with warnings.catch_warnings(action="ignore"):  # the script has been warned
             pandas.set_option(name, value)
 
 
-def _set_xarray(options: _Options, xarray: Any) -> None:
-    usual = xarray.get_options()
-    xarray.set_options(**{name: it for name, it in options.items() if it != usual[name]})
+def _xarray_defaults(xarray: Any) -> _Options:
+    """It keeps no copy of them."""
+    spec = xarray.core.options.__spec__
+    spec.loader.exec_module(again := module_from_spec(spec))
+    return dict(again.OPTIONS)
 
 
-def _set_numpy(options: _Options, numpy: Any) -> None:
-    usual = numpy.get_printoptions()
-    numpy.set_printoptions(**{name: it for name, it in options.items() if it != usual[name]})
+def _set_numpy(numpy: Any, options: _Options) -> None:
+    numpy.set_printoptions(**options, formatter=numpy.get_printoptions()["formatter"])
 
 
 def _of_decimal(decimal: Any) -> _Options:
     context = decimal.DefaultContext
     traps = {kind.__name__: is_set for kind, is_set in context.traps.items()}
-    return {name: getattr(context, name) for name in DECIMAL_FIELDS} | {"traps": traps}
+    return {name: getattr(context, name) for name in _DECIMAL_FIELDS} | {"traps": traps}
 
 
 def _set_decimal(options: _Options, decimal: Any) -> None:
@@ -78,9 +160,20 @@ def _set_decimal(options: _Options, decimal: Any) -> None:
         setattr(decimal.DefaultContext, name, value)
 
 
-_LIBRARIES: dict[str, tuple[Callable[[Any], _Options], Callable[[_Options, Any], None]]] = {
-    "pandas": (_of_pandas, _set_pandas),
-    "xarray": (lambda xarray: dict(xarray.get_options()), _set_xarray),
-    "numpy": (lambda numpy: numpy.get_printoptions(), _set_numpy),
-    "decimal": (_of_decimal, _set_decimal),
+class _Library(NamedTuple):
+    defaults: Callable[[Any], _Options]
+    get: Callable[[Any, str], Any]
+    put: Callable[[Any, _Options], object]
+
+
+_LIBRARIES = {
+    "pandas": _Library(_pandas_defaults, _get_pandas, _set_pandas),
+    "xarray": _Library(
+        _xarray_defaults,
+        lambda xarray, name: xarray.get_options()[name],
+        lambda xarray, options: xarray.set_options(**options),
+    ),
+    "numpy": _Library(
+        lambda _: _NUMPY_DEFAULTS, lambda numpy, name: numpy.get_printoptions()[name], _set_numpy
+    ),
 }

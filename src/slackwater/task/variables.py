@@ -8,6 +8,7 @@ from contextlib import ExitStack, suppress
 from typing import ClassVar
 
 from slackwater.protocol.kits import KIT_VARIABLE, Kit
+from slackwater.system import library_options
 from slackwater.task.imports import being_imported, is_library
 
 
@@ -39,6 +40,7 @@ class Variables:
             variables["PYTHONPATH"] = os.pathsep.join(filter(None, entries))
         self._latest = variables
         self.put_back()
+        library_options.revise(kit.variables)
         if kit.variables:
             _Noting.names.update(kit.variables)
             os.environ.__class__ = _Noting
