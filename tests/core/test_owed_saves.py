@@ -103,12 +103,7 @@ def test_one_that_only_a_lineage_needs_is_saved(link_breaks):
     assert runs(desk, "b") == [follower]
 
 
-CHARGED_TWICE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restart-gives-up-pending-saves.md"
-)
-
-
-@pytest.mark.parametrize("room", [10 * SIZE, pytest.param(SIZE * 3 // 2, marks=CHARGED_TWICE)])
+@pytest.mark.parametrize("room", [10 * SIZE, SIZE * 3 // 2])
 def test_one_that_only_a_lineage_needs_is_saved_after_a_restart(monkeypatch, room):
     monkeypatch.setattr(tuning, "MOST_KEPT_BYTES", room)
     client, key = finished_with_an_effect(desk := Desk())
@@ -121,3 +116,32 @@ def test_one_that_only_a_lineage_needs_is_saved_after_a_restart(monkeypatch, roo
     desk.worker("a", inventory=[workers.Held(k, k, SIZE, k, b, False) for k, b in copies])
     desk.wait(3)
     assert desk.to_save == [(key, key)]
+
+
+def test_one_whose_worker_misses_a_restart_is_saved():
+    client, key = finished_with_an_effect(desk := Desk())
+    follower = client.submit([key])
+    client.change(clients.Release, [key])
+    say(desk, "a", report(follower, key, size=SIZE))
+    desk.wait(1)
+    (desk := desk.restarted()).client(1)
+    desk.wait(3)
+    assert not desk.cluster.recovering
+    copies = [(key, 0), (follower, key)]
+    desk.worker("a", inventory=[workers.Held(k, k, SIZE, k, b, False) for k, b in copies])
+    desk.wait(1)
+    assert desk.to_save == [(key, key)]
+
+
+def test_its_copy_stays_until_the_journal_has_its_save():
+    client, key = finished_with_an_effect(desk := Desk())
+    follower = client.submit([key])
+    client.change(clients.Release, [key])
+    say(desk, "a", report(follower, key, size=SIZE))
+    desk.wait(1)
+    desk.syncing = False
+    end_copy(desk, True)
+    assert not desk.heard("a", workers.Free)
+    desk.syncing = True
+    desk.wait(1)
+    assert [each.copies for each in desk.heard("a", workers.Free)] == [[(key, key)]]

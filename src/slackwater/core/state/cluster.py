@@ -65,6 +65,7 @@ class Cluster:
         self.finishing_runs: dict[int, int] = {}  # see Fact.RUN
         self.erred_runs: dict[int, int] = {}  # see Fact.ERRED
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
+        self.save_costs: dict[int, int] = {}  # see Fact.EFFECT
         self.families: dict[int, Family] = {}  # see Fact.FAMILY
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.checkpointed: dict[Result, str] = {}  # and why. They linger, for write 0 if no other
@@ -117,7 +118,7 @@ class Cluster:
         self._least_large = self._untracked = 0  # the second is the most that the first has been
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
-            *(self.progress, self.finishing_runs, self.erred_runs, self.begun),
+            *(self.progress, self.finishing_runs, self.erred_runs, self.begun, self.save_costs),
             *(self.families, self.requested_copies, self.guest_copies),
         )
 

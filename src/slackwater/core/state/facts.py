@@ -113,6 +113,8 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         _apply_checksum(cluster, result, value)
     elif fact == Fact.EFFECT:
         task.has_effect = True
+        if value:
+            cluster.save_costs[task.key] = cluster.save_costs.get(task.key, 0) + value
         task.batch.saved += value
         task.batch.user.retained += value
         note_built_on(task)

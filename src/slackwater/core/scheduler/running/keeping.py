@@ -118,6 +118,8 @@ class Keeping:
         """After a restart, saves what the last scheduler had no time to."""
         for task in marked:
             self._save_again(task)
+            if task.key in self._cluster.save_costs:
+                self._saving.expect(task.result)
 
     def _save_again(self, task: Task) -> None:
         result = task.result
@@ -125,8 +127,10 @@ class Keeping:
             self._mark(task, result.size, not (result.stays or self._saving.is_due(result)))
 
     def _mark(self, task: Task, size: int, needs_saving: bool) -> None:
-        cost = max(size, LEAST_FILE_BYTES)
+        cost = max(size, LEAST_FILE_BYTES) - self._cluster.save_costs.get(task.key, 0)
         is_due = needs_saving and size <= MOST_SAVED_BYTES and not task.is_repeatable
+        if is_due and cost <= 0:  # it was given its room at an earlier try
+            return self._saving.secure(task.result)
         if is_due and self._quota.may_keep(task.batch.user, cost):
             self._facts.record(task.result, Fact.EFFECT, cost)
             return self._saving.secure(task.result)

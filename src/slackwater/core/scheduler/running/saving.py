@@ -133,6 +133,11 @@ class Saving:
         self._unique.add(result)
         self._away.pop(result, None)
 
+    def expect(self, result: Result) -> None:
+        """An earlier scheduler was to save it, and its holder may yet come back."""
+        if not (result.holders or result.is_at_scheduler):
+            self._away[result] = None
+
     def lost(self, result: Result) -> None:
         """Its last copy is gone, and it is not to be made again for this alone."""
         if result in self._held:
@@ -223,6 +228,8 @@ class Saving:
             self._strays.add(key)
             return None
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
+        if counts:  # a restart that lacks the fact deletes the file
+            self._lifecycle.linger(result)
         if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
             result.batch.made_in = self._cluster.history.taken + 1
         if counts or result not in self._unique:
