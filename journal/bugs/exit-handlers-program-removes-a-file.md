@@ -3,8 +3,8 @@
 Status: open
 
 - **Found by:** an independent test of the fixes to task processes
-- **Showed as:** A handler that ran `rm` removed a scratch file when its process was replaced, so later tasks could not open it. So did one that ran any program and then removed the file from Python. All of `multiprocessing`'s finalisers count as one handler, so one's program lets another remove a file, which the last release kept. The other way round, a spool that only native code or another handler's program reads stays, and may be saved twice.
+- **Showed as:** A handler that ran `rm` removed a scratch file when its process was replaced, so later tasks could not open it. So did one that ran any program and then removed the file from Python. The other way round, a spool that only native code or another handler's program reads stays, and may be saved twice.
 - **Cause:** Only Python's removals are [spared](exit-handlers-remove-files-in-use.md), and only until their handler [may have saved something](exit-handler-saves-a-spool-twice.md).
-- **Fix:** None yet. The fence could be lent to a handler's programs, but can't tell a spool from a scratch file. Each `multiprocessing.util.Finalize` could count as a handler, as each of `weakref`'s does.
+- **Fix:** Only in part: each of `multiprocessing`'s finalisers counts as a handler, as each of `weakref`'s does. The fence could be lent to a handler's programs, but can't tell a spool from a scratch file.
 - **Tried:** The gate told Python of each file that a handler's programs used, and their removals were put off. That was undone. A late removal deleted a Parquet file that had just been saved, a handler that looked before it saved kept old rows, and `cp -r` took ten times as long.
 - **Test:** `tests/cluster/test_left_behind.py::test_a_scratch_file_outlasts_an_exit_handlers_program`, and the others there that name this entry

@@ -9,9 +9,8 @@ Status: open
 - **Cause:** A write renews only its own machine's copy, and `system/cached_files` checked only
   temporary caches.
 - **Fix:** A named cache of S3 drops its copy when the object has a new
-  [signature](unseen-update-applies-twice.md) from one of Dask's writers. If the store gives no answer
+  [signature](unseen-update-applies-twice.md) from one of Dask's writers, or from the commit of a single or appended CSV. If the store gives no answer
   in 3 s, the copy is used, and the store is not asked for 30 s. Other stores carry no signature.
 - **Cost:** One `HEAD` for each cached object that a task reads.
-- **Left:** A `single_file` CSV, and stores other than S3, carry no signature. A named `blockcache::`
-  of S3 still gives old rows, or a mix of old and new, even on one machine, as it did in 0.4.
-- **Test:** the tests of a named cache in `tests/libraries/test_updates_in_place.py`, of which the last two are expected failures
+- **Left:** Stores other than S3 carry no signature. Their own versions would not do, since on one machine a named cache keeps its rows when another program replaces the file. A named `blockcache::` gives old rows after a write, but so it does with Dask's synchronous scheduler.
+- **Test:** the tests of a named cache in `tests/libraries/test_updates_in_place.py`, of which the last is an expected failure

@@ -164,7 +164,6 @@ def test_a_spool_that_another_handlers_program_has_saved_is_removed(tmp_path):
     assert os.listdir(tmp_path) == ["saved"]
 
 
-@open_bug("exit-handlers-program-removes-a-file")
 def test_multiprocessings_finalisers_are_each_judged_alone(tmp_path):
     def task():
         Finalize(None, scratch.unlink, exitpriority=1)

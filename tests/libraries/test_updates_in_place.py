@@ -113,39 +113,40 @@ def test_a_copy_to_the_same_names_in_another_store_is_no_update(default):
         assert not runs_any_once(rows.to_csv(url, storage_options=target.options, compute=False))
 
 
-def test_a_named_cache_on_another_disk_finds_what_was_just_written(default, tmp_path):
-    url, cache, aside = "simplecache::s3://bucket/*.csv", tmp_path / "cache", tmp_path / "aside"
+@pytest.mark.parametrize(
+    ("name", "how", "rows"),
+    [
+        ("*.csv", {}, [2]),
+        ("0.csv", {"single_file": True}, [2]),
+        ("0.csv", {"single_file": True, "mode": "a", "header": False}, [1, 2]),
+    ],
+    ids=["partitions", "single", "appended"],
+)
+def test_a_named_cache_on_another_disk_finds_what_was_just_written(
+    default, tmp_path, name, how, rows
+):
+    url, cache, aside = f"simplecache::s3://bucket/{name}", tmp_path / "cache", tmp_path / "aside"
     with S3() as s3:
         options = {"s3": s3.options, "simplecache": {"cache_storage": str(cache)}}
         s3.objects["0.csv"] = b"v\n1\n"
         dd.read_csv(url, storage_options=options).compute()
         shutil.copytree(cache, aside)  # the disk of a machine that takes no part in the write
-        dd.from_dict({"v": [2]}, 1).to_csv(url, index=False, storage_options=options)
+        dd.from_dict({"v": [2]}, 1).to_csv(url, index=False, storage_options=options, **how)
         shutil.copytree(aside, cache, dirs_exist_ok=True)
-        assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/named-cache-misses-own-write.md"
-)
-def test_a_named_cache_on_another_disk_finds_a_single_file_that_was_just_written(default, tmp_path):
-    url, cache, aside = "simplecache::s3://bucket/all.csv", tmp_path / "cache", tmp_path / "aside"
-    with S3() as s3:
-        options = {"s3": s3.options, "simplecache": {"cache_storage": str(cache)}}
-        s3.objects["all.csv"] = b"v\n1\n"
-        dd.read_csv(url, storage_options=options).compute()
-        shutil.copytree(cache, aside)
-        new = dd.from_dict({"v": [2]}, 1)
-        new.to_csv("s3://bucket/all.csv", single_file=True, storage_options=s3.options, index=False)
-        shutil.copytree(aside, cache, dirs_exist_ok=True)
-        assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]
+        assert dd.read_csv(url, storage_options=options).v.compute().tolist() == rows
 
 
 @open_bug("named-cache-misses-own-write")
-def test_a_named_cache_of_blocks_finds_what_was_just_written(default, tmp_path):
-    url = "blockcache::s3://bucket/*.csv"
-    with S3() as s3:
-        options = {"s3": s3.options, "blockcache": {"cache_storage": str(tmp_path / "cache")}}
-        for value in range(9):
-            dd.from_dict({"v": [value] * 4}, 2).to_csv(url, index=False, storage_options=options)
-            assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [value] * 4
+def test_a_named_cache_of_another_store_finds_what_was_just_written(default, tmp_path):
+    url, cache, aside = (
+        f"simplecache::file://{tmp_path}/*.csv",
+        tmp_path / "cache",
+        tmp_path / "aside",
+    )
+    options = {"simplecache": {"cache_storage": str(cache)}}
+    (tmp_path / "0.csv").write_text("v\n1\n")
+    dd.read_csv(url, storage_options=options).compute()
+    shutil.copytree(cache, aside)
+    dd.from_dict({"v": [2]}, 1).to_csv(url, index=False, storage_options=options)
+    shutil.copytree(aside, cache, dirs_exist_ok=True)
+    assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]

@@ -72,10 +72,10 @@ def sign(descriptor: int) -> None:
 
 
 @contextmanager
-def signing() -> Iterator[None]:
+def signing(is_repeatable: bool = False) -> Iterator[None]:
     """Has task/buckets.py sign the objects that are written meanwhile."""
-    global is_signing
-    is_signing = True
+    global is_signing, may_update_again
+    is_signing, may_update_again = True, may_update_again or is_repeatable
     try:
         yield
     finally:

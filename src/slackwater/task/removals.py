@@ -12,13 +12,12 @@ import contextlib
 import ctypes
 import os
 import sys
-import weakref
 from pathlib import Path
 from types import FrameType
 from typing import Any
 
 _gate = ctypes.PyDLL(None)
-_RUNS_FINALISERS = vars(weakref.finalize)["_exitfunc"].__func__.__code__  # each is a handler too
+_RUNNERS = "_exitfunc", "_run_finalizers"  # weakref's and multiprocessing's, of many handlers each
 
 
 def spare_files() -> None:
@@ -36,7 +35,7 @@ class _Sparing:
         self._spared: set[Path] = set()
 
     def note_call(self, frame: FrameType, *_: object) -> None:
-        if (back := frame.f_back) and (back is self._caller or back.f_code is _RUNS_FINALISERS):
+        if (back := frame.f_back) and (back is self._caller or back.f_code.co_name in _RUNNERS):
             self._ran_program = False
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:

@@ -15,7 +15,7 @@ from slackwater.dask_compat.writing import jobs, stages
 from slackwater.dask_compat.writing.drafts import beneath, check_target, is_disk, open_draft
 from slackwater.dask_compat.writing.jobs import call
 from slackwater.dask_compat.writing.stages import Stage
-from slackwater.system import cached_files, writes
+from slackwater.system import cached_files, sources, writes
 
 _Begun = tuple[str, int, list[str]]  # the token, the bytes that stay, and the writes that it ends
 _Part = tuple[Any, Any, dict[str, Any]]  # a partition, its file, and pandas' options
@@ -104,6 +104,7 @@ def stage_csv(frame: Any, begun: _Begun, file: Any, number: int, options: dict[s
 
 
 @writes.unfenced()
+@sources.signing(is_repeatable=True)
 def commit_csv(file: Any, begun: _Begun, staged: list[None]) -> _Begun:
     stage = Stage(file.fs, file.path, begun[0])
     if not begun[1] and is_disk(file.fs) and not file.compression and "b" not in file.mode:
