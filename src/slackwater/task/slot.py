@@ -230,7 +230,7 @@ class Slot:
             error = pack_exception(RuntimeError(obstacle))
             outcome = Raised(Failure(Cause.RAISED, f"RuntimeError: {obstacle}", error))
             if self._setup.code.lacks_room and not order.sets_up:  # another worker may have it
-                outcome = Raised(Failure(Cause.NO_ROOM, obstacle))
+                outcome = Raised(Failure(Cause.NO_ROOM, obstacle), is_refusal=True)
         else:
             outcome = Execution(order, link, allowance, self._kept).run()
         had_effect = self._effects.end_task()

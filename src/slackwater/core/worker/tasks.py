@@ -18,6 +18,7 @@ from slackwater.core.worker.printing import Printing
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.queueing import Queueing
 from slackwater.core.worker.records import Task
+from slackwater.core.worker.refusals import Refusals
 from slackwater.core.worker.reports import Reports
 from slackwater.core.worker.restarts import (
     Reason,
@@ -57,6 +58,7 @@ class Tasks:
         self.endings = Endings(
             store, slots, pausing, self.assigned, self._queueing, self.reports, self.printing
         )
+        self._refusals = Refusals(store, self.assigned, self.endings)
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -78,6 +80,9 @@ class Tasks:
                 self.finish(slot, message, goes_on=False)
             case process.Idle():
                 self._slots.became_idle(slot)
+            case process.Raised(is_refusal=True) if task := slot.task:
+                self.endings.leave(slot, message.tainted)
+                self._refusals.add(task, message.failure)
             case process.Raised():
                 self.endings.raised(slot, message)
             case process.Raising():
@@ -140,6 +145,7 @@ class Tasks:
         """Ends stopped runs in time, and keeps up with what long ones hold."""
         now = self._store.now
         self.printing.tick()
+        self._refusals.tick()
         for slot in self._slots.all + self._slots.parents:
             if (task := slot.task) is None:
                 continue
