@@ -146,6 +146,23 @@ class Model:
     def __init__(self): RIDGE.fit([[0], [1]], [0, 1])
 assert "the global RIDGE" in str(client.submit(Model).exception())
 """,
+    "a library's private fields and cached objects count": """
+import scipy.stats, sklearn.base
+from dateutil.rrule import rrule
+(known := sklearn.base.BaseEstimator())._rate = 0
+known._name = None
+for IT, use, change in [
+    (known, "repr(it)", "it._rate = 5"),
+    (known, "it.get_params()", "it._name = 'a'"),
+    (known, "it.get_params()", "it._is_fitted = True"),
+    (rrule(0, count=2), "it.count()", "it._count = 5"),
+    (scipy.stats.Covariance.from_precision([[1]]), "it.covariance", "it.covariance[0] = 5"),
+]:
+    class Model:
+        def __init__(self, code): exec(code, {"it": IT})
+    assert not client.submit(Model, use).exception(), use
+    assert "the global IT" in str(client.submit(Model, change).exception()), change
+""",
     "a cache counts once it is assigned": """
 import pandas as pd, scipy.sparse, uuid
 class Settings:
@@ -264,6 +281,16 @@ class Model:
         return self
 assert "Model.__registry__" in str(client.submit(Model().register).exception())
 assert "Model.__latest__" in str(client.submit(Model().note).exception())
+class Unnamed:
+    __registry__ = {}
+def register(): return Unnamed.__registry__.setdefault("a", Unnamed())
+assert "Unnamed.__registry__" in str(client.submit(register).exception())
+import pydantic
+class Checked(pydantic.BaseModel):
+    size: int = 1
+    _unit: str = "m"
+    def grow(self): return setattr(self, "size", 2) or self
+assert client.submit(Checked().grow).result().size == 2
 earlier = sent(Model())
 Model.__registry__["b"] = 1
 assert client.submit(lambda each: each.__registry__, earlier).result() == {"b": 1}
@@ -371,17 +398,6 @@ class Model:
     rate = 0
     def look(self): return self.rate
 def change(): Model.rate = 5
-"""
-    + UNNOTICED,
-    "some-class-changes-go-unnoticed": """
-import sklearn.base
-ESTIMATOR = sklearn.base.BaseEstimator()
-ESTIMATOR._rate = 0
-class Model:
-    def look(self): return ESTIMATOR._rate
-def change():
-    ESTIMATOR._rate = 5
-    return Model()
 """
     + UNNOTICED,
     "harmless-use-raises-class-changed, of a memoized number": """

@@ -14,14 +14,21 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from slackwater.serialization import canonical
-from slackwater.serialization.tables import SCALARS
 
 _REDUCERS = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"
+# Private fields that libraries set as they are only read or pickled. Any other field counts.
+_NOTES = {
+    ("dateutil", "rrulebase"): {"_len"},
+    ("httpx", "Headers"): {"_encoding"},
+    ("matplotlib", "CallbackRegistry"): {"_cid_gen"},
+    ("scipy", "_cs_matrix"): {"_has_canonical_format", "_has_sorted_indices"},
+    ("sklearn", "_VectorizerMixin"): {"_stop_words_id"},
+}
 
 
 class _Traits(NamedTuple):
     cached: set[str]  # its cached properties
-    shown: set[str]  # the private names behind its other properties
+    notes: set[str]  # see `_NOTES`
     is_installed: bool  # as a library is
     is_state: bool  # its pickle holds no more than that
 
@@ -39,7 +46,6 @@ class Caches:
         self._digest = digest
         self._empty: dict[int, set[str]] = {}  # by each object's id: the properties not yet read
         self._computed: dict[tuple[int, str], bytes | None] = {}  # since then, with their digests
-        self._lazy: set[tuple[type, str]] = set()  # private names that some object had not set
 
     def parts_of(self, value: Any) -> list[Any] | None:
         """All but its caches. None if only its pickle shows what it holds."""
@@ -47,25 +53,19 @@ class Caches:
 
     def parts_in_cache(self, value: Any) -> list[Any] | None:
         """For what a property has computed, which may refer to objects that are looked at apart."""
-        return [id(value)] if id(value) in self._empty else _parts_of(value, _public_fields)
+        return [id(value)] if id(value) in self._empty else _parts_of(value, _plain_fields)
 
     def fields_of(self, value: Any, state: dict[str, Any]) -> list[Any]:
-        kind, traits = type(value), _traits_of(type(value))
-        if self.is_first_look:
-            self._lazy.update((kind, name) for name in traits.shown if state.get(name) is None)
-            if traits.cached:
-                self._empty[id(value)], _waiting[id(self)] = traits.cached - state.keys(), self
-                _watch_properties()
-        names = [name for name in traits.shown & state.keys() if (kind, name) not in self._lazy]
-        names += traits.cached & state.keys()
-        if traits.is_installed:  # which may go on to fill the objects that it caches
-            names = [name for name in names if type(state[name]) in SCALARS]
-        rest = [(n, state[n]) for n in sorted(names) if not self._is_computed(value, n, state[n])]
-        return _public_fields(value, state) + rest
+        cached = _traits_of(type(value)).cached
+        if self.is_first_look and cached:
+            self._empty[id(value)], _waiting[id(self)] = cached - state.keys(), self
+            _watch_properties()
+        names = sorted(cached & state.keys())
+        rest = [(n, state[n]) for n in names if not self._is_computed(value, n, state[n])]
+        return _plain_fields(value, state) + rest
 
     def note_computed(self, owner: Any, name: str, value: Any) -> None:
-        counts = type(value) in SCALARS or not _traits_of(type(owner)).is_installed
-        if counts and name in self._empty[id(owner)]:
+        if name in self._empty[id(owner)]:
             self._computed[id(owner), name] = self._digest(value, self)
 
     def __contains__(self, owner: Any) -> bool:
@@ -100,14 +100,15 @@ def _parts_of(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[An
     return fields_of(value, state or {})
 
 
-def _public_fields(value: Any, state: dict[str, Any]) -> list[Any]:
-    """Leaves out cached properties, and a library's private scalars, such as "is sorted"."""
-    cached, _, is_installed, _ = _traits_of(type(value))
+def _plain_fields(value: Any, state: dict[str, Any]) -> list[Any]:
+    """Leaves out cached properties, and what libraries are known to note as they are read."""
+    cached, notes, is_installed, _ = _traits_of(type(value))
     return [
         (name, each)
         for name, each in state.items()
         if name not in cached
-        and not (is_installed and str(name).startswith("_" if type(each) in SCALARS else "__"))
+        and name not in notes
+        and not (is_installed and str(name).startswith("__"))
         and not (name == "_cache" and is_of_pandas(type(value)))  # all its cached properties
     ]
 
@@ -118,9 +119,9 @@ def _traits_of(kind: Any) -> _Traits:
         cached = {n for n, each in members.items() if type(each) is functools.cached_property}
         path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
         is_installed = "-packages/" in path and kind.__module__ != "__main__"
-        shown = {f"_{n}" for n, each in members.items() if is_installed and type(each) is property}
+        notes = {name for each in canonical.names_of(kind) for name in _NOTES.get(each, ())}
         is_state = members.keys().isdisjoint(_REDUCERS)
-        found = _traits[kind] = _Traits(cached, shown, is_installed, is_state)
+        found = _traits[kind] = _Traits(cached, notes, is_installed, is_state)
     return found
 
 
@@ -132,7 +133,7 @@ def _sparse_matrix(matrix: Any) -> list[Any]:
     """Many methods put its entries in order, in place."""
     if not (tidy := copy.copy(matrix)).has_canonical_format:  # to ask that sets a flag
         (tidy := copy.deepcopy(matrix)).sum_duplicates()
-    return _public_fields(tidy, vars(tidy))
+    return _plain_fields(tidy, vars(tidy))
 
 
 # Their pickles hold caches of other kinds.

@@ -16,7 +16,8 @@ from slackwater.serialization.tables import SCALARS
 
 METHODS = ""  # their name as a part. A global's is "module name", and an attribute's is its own.
 _PYTHONS_OWN = "__module__", "__doc__", "__qualname__", "__firstlineno__", "__slots__"
-_NEVER_DATA = {*_PYTHONS_OWN, "__hash__", "__annotations__", "__slotnames__"}
+# How the names begin of what Python and libraries note about a class, some of it as it is used.
+_NOTES = "__hash__", "__annotat", "__slotnames__", "__dataclass_", "__pydantic_", "__private_attr"
 MEMBERS_OWN = "_name_", "_value_", "_sort_order_"
 _NOT_ADDED = *MEMBERS_OWN, "__objclass__", "_inverted_"
 
@@ -37,7 +38,6 @@ class Parts:
         self._namespaces: dict[str, list[dict[str, Any]]] = {}
         code: list[Any] = []
         met: set[int] = set()
-        named: set[str] = set()
         methods = sorted(methods_of(protocols.own_of(kind, attributes)).items())
         stack = [function for _, each in methods for function in contents.functions_of(each)]
         while stack:
@@ -46,13 +46,9 @@ class Parts:
             elif id(each) not in met:
                 met.add(id(each))
                 code.append(each.__code__)
-                named.update(each.__code__.co_names)
                 stack += gc.get_referents(*each.__closure__ or ())
                 stack += each.__defaults__, each.__kwdefaults__, *vars(each).values()
                 stack += self._add_globals(each)
-        for name in sorted((attributes.keys() & named) - _NEVER_DATA):  # such as `__registry__`
-            if is_declaration(name) and isinstance(attributes[name], dict | list | set | None):
-                self.values[name] = attributes[name]
         self.values[METHODS] = code
 
     def _add_globals(self, function: FunctionType) -> list[Any]:
@@ -95,10 +91,12 @@ def methods_of(attributes: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def is_data(kind: type, name: str, value: Any) -> bool:
+    if is_declaration(name) and isinstance(value, dict | list | set | None):  # as `__registry__`
+        return name not in _PYTHONS_OWN and not name.startswith(_NOTES)
     if isinstance(kind, enum.EnumMeta) and name.startswith("_") and name.endswith("_"):
         return False
     if is_declaration(name):  # unless it is such as `__version__`
-        return name not in _PYTHONS_OWN and value is not None and type(value) in SCALARS
+        return name not in _PYTHONS_OWN and type(value) in SCALARS
     is_built_in = hasattr(type(value), "__get__") and not hasattr(value, "__dict__")
     return not (is_global(name) or is_built_in or contents.functions_of(value))
 
