@@ -1,6 +1,8 @@
 """The ports that a library opens while it trains."""
 
+import contextlib
 import socket
+import sys
 
 import lightgbm
 import psutil
@@ -8,6 +10,7 @@ import pytest
 import xgboost
 from xgboost import dask as dxgb
 
+from slackwater.bridge.boosting import _BalancingClient
 from slackwater.bridge.listeners import listening_at
 from tests.deploy.processes import eventually, free_port
 from tests.libraries.test_boosting import X, Y, spread
@@ -47,19 +50,44 @@ def test_lightgbms_ranks_keep_their_name(default):
     assert default.ask("history", name="_train_part")["jobs"]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/training-ports-take-no-token.md")
-def test_a_rank_says_nothing_to_a_peer_without_the_token(default):
-    own = free_port()
-    options = {"tree_learner": "data", "num_machines": 2, "local_listen_port": own, "verbose": -1}
-    options["machines"] = f"127.0.0.1:{free_port()},127.0.0.1:{own}"
-    rank = default.submit(
-        listening_at, "127.0.0.1", lambda: lightgbm.train(options, lightgbm.Dataset(X, Y))
-    )
-    with socket.socket() as peer:
-        try:
-            eventually(lambda: not peer.connect_ex(("127.0.0.1", own)))
-            peer.settimeout(30)
-            peer.sendall(bytes(4))  # the number of the other rank
-            assert not peer.recv(1)
-        finally:
-            rank.cancel()
+def answer_to(greeting, port):
+    with socket.socket() as peer, contextlib.suppress(ConnectionResetError):
+        eventually(lambda: not peer.connect_ex(("127.0.0.1", port)))
+        peer.settimeout(60)
+        peer.sendall(greeting)
+        return peer.recv(1)
+
+
+def test_a_lightgbm_rank_turns_strangers_away_and_trains_with_its_peer(default):
+    def train(**network):
+        options = {"tree_learner": "data", "num_machines": 2, "verbose": -1, **network}
+        with socket.create_server(("127.0.0.1", 0)) as other:  # whose connections get no ticket
+            socket.create_connection(other.getsockname()).close()
+            with other.accept()[0] as link:
+                assert not link.recv(1)
+        model = lightgbm.train(options, lightgbm.Dataset(X, Y), 2)
+        return model.free_network().num_trees()
+
+    def start(at):
+        machines = ",".join(f"127.0.0.1:{port}" for port in ports)
+        return training.submit(
+            train, machines=machines, local_listen_port=ports[at], workers=[workers[at]]
+        )
+
+    training, workers = _BalancingClient(default, [], None), list(default.nthreads())
+    ports = free_port(), free_port()
+    ranks = [start(1)]
+    try:
+        assert not answer_to(bytes(64), ports[1])  # which begins with the other rank's number
+        ranks.append(start(0))
+        assert [each.result(60) for each in ranks] == [2, 2]
+    finally:
+        default.cancel(ranks)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/training-ports-take-no-token.md"
+)
+def test_xgboosts_tracker_says_nothing_to_a_stranger(default):
+    meeting = default.sync(dxgb._get_rabit_args, default, 1, coll_cfg=xgboost.collective.Config())
+    assert not answer_to((0xFF99).to_bytes(4, sys.byteorder), meeting["dmlc_tracker_port"])

@@ -9,6 +9,7 @@ from contextvars import ContextVar
 from functools import partial, wraps
 from importlib import import_module
 from operator import itemgetter
+from os import urandom
 from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
 from threading import Thread
 from typing import Any
@@ -115,15 +116,21 @@ def _xgboost_rank(tracker: str, rank: Callable[..., Any], /, *args: Any, **named
     return listening_at(_own_address_towards([tracker]), run_rank, rank, *args, **named)
 
 
-def _lightgbm_rank(host: str, train: Callable[..., Any]) -> Callable[..., Any]:
+def _lightgbm_rank(host: str, secret: bytes, train: Callable[..., Any]) -> Callable[..., Any]:
     """Not a partial, whose tasks would be named after `listening_at`."""
-    from slackwater.bridge.listeners import listening_at
+    from slackwater.bridge.listeners import Members, listening_at
 
     @wraps(train)
     def rank(*args: Any, **named: Any) -> Any:
-        return listening_at(host, run_rank, train, *args, **named)
+        with Members(secret, int(named["local_listen_port"]), _ranks_in(named["machines"])).only():
+            return listening_at(host, run_rank, train, *args, **named)
 
     return rank
+
+
+def _ranks_in(machines: str) -> list[tuple[str, int]]:
+    pairs = (each.rpartition(":") for each in machines.split(","))
+    return [(gethostbyname(host), int(port)) for host, _, port in pairs]
 
 
 def _import_xgboost() -> None:
@@ -217,6 +224,7 @@ class _BalancingClient:
 
     def __init__(self, client: Any, homes: list[str], attempts: Attempts) -> None:
         self._client, self._homes, self._attempts = client, homes, attempts
+        self._secret = urandom(32)  # of this attempt's ranks
 
     def who_has(self, parts: list[Any]) -> dict[Hashable, list[str]]:
         holders, shares = self._client.who_has(parts), defaultdict(list)
@@ -232,12 +240,9 @@ class _BalancingClient:
         from slackwater.net.addresses import parse_address
 
         if machines := options.get("machines"):
-            pairs = (each.rpartition(":") for each in machines.split(","))
-            options["machines"] = ",".join(
-                f"{gethostbyname(host)}:{port}" for host, _, port in pairs
-            )
+            options["machines"] = ",".join(f"{host}:{port}" for host, port in _ranks_in(machines))
             own = gethostbyname(parse_address(options["workers"][0])[0])
-            function = _lightgbm_rank(own, function)
+            function = _lightgbm_rank(own, self._secret, function)
         return self._client.submit(function, *args, **options)
 
     def __getattr__(self, name: str) -> Any:

@@ -1,4 +1,5 @@
-/* Lets a thread give an address to a library that would listen on all: see bridge/listeners.py. */
+/* Lets Python give an address to a library that would listen on all, and vet the library's
+ * connections: see bridge/listeners.py. */
 #include "gate.h"
 
 #include <netinet/in.h>
@@ -16,4 +17,26 @@ EXPORT int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     int is_bound = function && function(socket, address.__sockaddr__, size);
     stand_in = function;
     return is_bound ? 0 : NEXT(bind)(socket, address, size);
+}
+
+/* It is shown each new connection, in any thread, and returns whether to keep an accepted one. */
+typedef int (*vetter)(int socket, int is_accepted);
+
+static _Atomic(vetter) vet;
+
+EXPORT void slackwater_vet_through(vetter function) { vet = function; }
+
+void vet_connected(int socket) {
+    vetter function = vet;
+    if (function) function(socket, 0);
+}
+
+EXPORT int accept(int listener, __SOCKADDR_ARG address, socklen_t *size) {
+    for (socklen_t room = size ? *size : 0;;) {
+        int socket = NEXT(accept)(listener, address, size);
+        vetter function = vet;
+        if (socket < 0 || !function || function(socket, 1)) return socket;
+        close(socket);
+        if (size) *size = room;
+    }
 }

@@ -109,10 +109,14 @@ EXPORT void slackwater_name_client(int socket, int client) {
 /* A call of `client.run` that has connected may have changed a database, so it is not made again. */
 EXPORT _Atomic int64_t slackwater_connections;
 
+void vet_connected(int socket); /* listeners.c */
+
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
     connections[(unsigned)socket % MOST_TALKS] = (struct connection){(intptr_t)__builtin_return_address(0), 0};
-    return NEXT(connect)(socket, address, size);
+    int outcome = NEXT(connect)(socket, address, size);
+    if (outcome == 0) vet_connected(socket);
+    return outcome;
 }
 
 /* A datagram needs no connection. */
