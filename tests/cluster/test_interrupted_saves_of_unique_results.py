@@ -2,14 +2,9 @@
 
 import pytest
 
-from slackwater import ResultDiverged, get_client
+from slackwater import get_client
 
 
-@pytest.mark.xfail(
-    strict=False,  # the save may end before the kill
-    raises=ResultDiverged,
-    reason="restart-forgets-to-save-a-unique-result",
-)
 @pytest.mark.parametrize("first", ["scheduler", "w0"])
 def test_it_outlasts_a_kill_during_its_save(fleet, first):
     def make():

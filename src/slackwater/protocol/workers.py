@@ -67,7 +67,7 @@ class Register(Message):
     plugins: list[tuple[str, str]] = []  # the file's name and the user's, for each that it has
     heard: dict[int, int] = {}  # the newest stamp from each scheduler, even before it restarted
     drew: list[Drawn] = []  # its latest results that did, oldest first
-    reports: list[Done] = []  # of those in `recent` that had an effect, or have their data
+    reports: list[Done] = []  # of those in `recent` that have an effect or data, or are unique
     begun: list[int] = []  # its latest tasks that run once, and have ended after they may have
     runs: list[int] = []  # the number of each of `running`
     jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces

@@ -66,6 +66,7 @@ class Cluster:
         self.erred_runs: dict[int, int] = {}  # see Fact.ERRED
         self.begun: dict[int, int] = {}  # see Fact.BEGUN
         self.save_costs: dict[int, int] = {}  # see Fact.EFFECT
+        self.unique: dict[int, Result] = {}  # see Fact.UNIQUE
         self.families: dict[int, Family] = {}  # see Fact.FAMILY
         self.lingering: dict[Result, int] = {}  # until this write is on disk: see Lifecycle.linger
         self.checkpointed: dict[Result, str] = {}  # and why. They linger, for write 0 if no other
@@ -119,7 +120,7 @@ class Cluster:
         self._notes = (  # a key leaves each of these as its task is forgotten
             *(self.meanings, self.steered, self.retries_used, self.crashes, self.remaking),
             *(self.progress, self.finishing_runs, self.erred_runs, self.begun, self.save_costs),
-            *(self.families, self.requested_copies, self.guest_copies),
+            *(self.unique, self.families, self.requested_copies, self.guest_copies),
         )
 
     @property

@@ -46,6 +46,7 @@ class Fact(IntEnum):
     OWN_FILES = 27  # what a second run may change: see Done.own_files
     ERRED = 28  # the number of its latest run whose error has been counted
     FAMILY = 29  # more of what its family has done: see `family.Deed`
+    UNIQUE = 30  # it is to be saved, as a second run would differ: see Done.is_unique
 
 
 class Remaking(IntEnum):
@@ -118,6 +119,8 @@ def apply(cluster: Cluster, result: Result, fact: int, value: int | Failure | by
         task.batch.saved += value
         task.batch.user.retained += value
         note_built_on(task)
+    elif fact == Fact.UNIQUE:
+        cluster.unique[task.key] = result
     elif fact == Fact.BEGUN:
         if value:
             cluster.begun[task.key] = value

@@ -121,7 +121,9 @@ class Enrolment:
             plugins=self._files.remembered(),
             heard=self.noted.stamps,
             drew=[(each.key, each.drew) for each in reports.finished if each.drew],
-            reports=[e for e in reports.finished if e.had_effect or e.data or e.progress],
+            reports=[
+                e for e in reports.finished if e.had_effect or e.data or e.progress or e.is_unique
+            ],
             runs=[task.run.number for task in running.values()],
             begun=list(self._tasks.endings.begun),
             jury=jury,

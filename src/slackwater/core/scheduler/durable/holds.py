@@ -29,7 +29,7 @@ class Holds:
         self._lifecycle = engine.lifecycle
         self._delivery = engine.delivery
         self._quota = engine.quota
-        self._saving = engine.saving
+        self._keeping = engine.keeping
         engine.recovery.end_detached = self._end_finished
         engine.second_runs.offspring.release = self.release
         self._wants = Wants(engine.cluster.history)
@@ -53,7 +53,7 @@ class Holds:
         elif fact == Fact.CONTAINS:
             if inner := self._cluster.result(value):
                 self._lifecycle.contain(result, inner)
-                self._lifecycle.watch(result, self._saving.has_futures)
+                self._lifecycle.watch(result, self._keeping.has_futures)
         elif fact != Fact.DETACHED:
             self.hold(self.session(value), result, fact == Fact.WANTED)
             self._lifecycle.activate(result)

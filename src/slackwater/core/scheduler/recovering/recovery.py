@@ -168,6 +168,9 @@ class Recovery:
             self._forgetting.restarted(tasks)
         yield from self._claims.settle_copies()
         self._keeping.catch_up()
+        for unique in pieces(list(cluster.unique.values())):
+            yield from spend(len(unique))
+            self._keeping.resume_unique(unique)
         failed: list[Result] = []
         for some in pieces(marked):
             yield from spend(len(some))

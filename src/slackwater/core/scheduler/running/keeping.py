@@ -69,11 +69,20 @@ class Keeping:
         self.unwritten.add(result)
         self._cluster.history.after_disk(partial(self.unwritten.discard, result))
 
+    def has_futures(self, result: Result) -> None:
+        """It has just ended. A second run would give other futures."""
+        self._saving.has_futures(result)
+        is_wanted = result.ready and result.watched and result.refs
+        if is_wanted and not (result.is_at_scheduler or result.task.is_repeatable):
+            self._save_unique(result)
+
     def _save_unique(self, result: Result) -> None:
         """Nothing is made from it until then, so that a loss is either harmless or made good."""
         if result in self._unsaved or result.stays or result.task.is_incidental:
             return
         if self._quota.has_slack(result.batch.user, self._unsaved_bytes + result.size):
+            if result.key not in self._cluster.unique:
+                self._facts.record(result, Fact.UNIQUE, 1)
             self._saving.secure(result)
         if self._saving.postpones(result, partial(self._save_ended, result, result.size)):
             self.unwritten.add(result)
@@ -120,6 +129,13 @@ class Keeping:
             self._save_again(task)
             if task.key in self._cluster.save_costs:
                 self._saving.expect(task.result)
+
+    def resume_unique(self, results: list[Result]) -> None:
+        """The same, for those that a second run would not match."""
+        for result in results:
+            if not result.is_at_scheduler:
+                self._save_unique(result)
+                self._saving.expect(result)
 
     def _save_again(self, task: Task) -> None:
         result = task.result

@@ -169,7 +169,7 @@ class Saving:
         return result in self._unique
 
     def postpones(self, result: Result, attempt: Callable[[], object]) -> bool:
-        """Whether a loss would still repeat its effect. If so, `attempt` is called later."""
+        """Whether a loss would still do harm. If so, `attempt` is called later."""
         if is_unsafe := self._is_unique(result):
             self._awaited.setdefault(result, []).append(attempt)
         return is_unsafe
@@ -230,7 +230,7 @@ class Saving:
         counts = whole and result.checksum == checksum and self._can_be_saved(result)
         if counts:  # a restart that lacks the fact deletes the file
             self._lifecycle.linger(result)
-        if counts and result.task.has_effect:  # its user hears of it once that fact is on disk
+        if counts and (result.task.has_effect or result in self._unique):  # its user waits for it
             result.batch.made_in = self._cluster.history.taken + 1
         if counts or result not in self._unique:
             self._let_go(result)

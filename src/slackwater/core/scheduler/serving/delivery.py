@@ -150,7 +150,8 @@ class Delivery:
         results = [
             each
             for each in results
-            if not (each.task.has_effect and is_unsaved(each, partial(report, session, each)))
+            if not (each.awaits_save or each.task.has_effect)
+            or not is_unsaved(each, partial(report, session, each))
         ]
         (news := News()).add(results)
         if not self._good_news.postpones(news, partial(self._tell_stored, session, results)):
