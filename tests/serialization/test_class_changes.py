@@ -209,6 +209,73 @@ for rate in None, 1, 2, None:
     assert client.submit(lambda each: each.look(), earlier).result() == rate
     assert client.submit(lambda _: Level.LOW.look(), earlier).result() == rate
 """,
+    "an enum's property may keep its result": """
+import enum
+class Level(enum.Enum):
+    LOW = 1
+    def __init__(self, _): self._sizes = None
+    @property
+    def label(self):
+        if not hasattr(self, "_label"): self._label = self.name.lower()
+        return self._label
+    @property
+    def sizes(self):
+        if self._sizes is None: self._sizes = [self.value]
+        return self._sizes
+    @property
+    def double(self):
+        try: return self._double
+        except AttributeError: self._double = 2 * self.value
+        return self._double
+    @property
+    def ticket(self):
+        self._sizes = (self._sizes or []) + [1]
+def use(code): return exec(code, {"it": Level.LOW}) or Level.LOW
+for _ in range(3):
+    future = client.submit(use, "it.label, it.sizes, it.double, it.sizes", pure=False)
+    assert client.submit(lambda each: each.sizes, future).result() == [1]
+    assert future.result() is Level.LOW
+for change in "it._label = 'a'", "it.double; it._double = 5", "it.sizes.append(2)", "it.ticket":
+    assert "Level.LOW" in str(client.submit(use, change).exception()), change
+""",
+    "a task that only overwrites a setting fails by name": """
+import dask
+LIMIT = 3
+class Model:
+    rate = 0
+    @classmethod
+    def set_rate(cls, rate): cls.rate = rate
+    def __call__(self, limit):
+        global LIMIT
+        LIMIT = limit
+def change(): Model.rate = 5
+async def later(): Model.set_rate(5)
+for future in [
+    client.submit(change),
+    client.submit(later),
+    client.submit(functools.partial(Model.set_rate, rate=5)),
+    client.compute(dask.delayed(Model.set_rate)(5)),
+    client.submit(lambda each: each.set_rate(5), sent(Model())),
+]:
+    assert "Model.rate in its own copy" in str(future.exception())
+assert "the global LIMIT" in str(client.submit(Model(), 5).exception())
+assert client.submit(Model.set_rate, 0).result() is None
+assert client.submit(lambda: change() or Model.rate).result() == 5
+Model.__task_local__ = True
+assert client.submit(change, pure=False).result() is None
+""",
+    "a task that returns nothing may cache, count, and set up its own tasks": """
+from slackwater import get_client
+class Writer:
+    table, size, count, is_ready, scale = None, 0, 0, False, 1
+def load(): Writer.table, Writer.size = [1], 1
+def count(): Writer.count += 1
+def set_up(): Writer.is_ready = True
+def parent():
+    Writer.scale = 2
+    assert get_client().submit(lambda: Writer.scale).result() == 2
+assert client.gather([client.submit(each) for each in (load, count, set_up, parent)]) == [None] * 4
+""",
     "a protocol's first instance changes nothing": """
 import typing
 class Sized(typing.Protocol): pass
@@ -397,7 +464,9 @@ OPEN = {
 class Model:
     rate = 0
     def look(self): return self.rate
-def change(): Model.rate = 5
+def change():
+    Model.rate = 5
+    return False
 """
     + UNNOTICED,
     "harmless-use-raises-class-changed, of a memoized number": """

@@ -7,13 +7,14 @@ shows that, since an assignment leaves the same behind.
 from __future__ import annotations
 
 import copy
+import enum
 import functools
 import sys
 import weakref
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from slackwater.serialization import canonical
+from slackwater.serialization import canonical, lazy_members
 
 _REDUCERS = "__reduce__", "__reduce_ex__", "__getnewargs__", "__getnewargs_ex__"
 # Private fields that libraries set as they are only read or pickled. Any other field counts.
@@ -28,6 +29,7 @@ _NOTES = {
 
 class _Traits(NamedTuple):
     cached: set[str]  # its cached properties
+    lazy: set[str]  # those of them that are an Enum's: see `lazy_members`
     notes: set[str]  # see `_NOTES`
     is_installed: bool  # as a library is
     is_state: bool  # its pickle holds no more than that
@@ -56,11 +58,13 @@ class Caches:
         return [id(value)] if id(value) in self._empty else _parts_of(value, _plain_fields)
 
     def fields_of(self, value: Any, state: dict[str, Any]) -> list[Any]:
-        cached = _traits_of(type(value)).cached
+        cached, lazy, *_ = _traits_of(type(value))
+        names = sorted(n for n in cached & state.keys() if state[n] is not None or n not in lazy)
         if self.is_first_look and cached:
-            self._empty[id(value)], _waiting[id(self)] = cached - state.keys(), self
+            self._empty[id(value)], _waiting[id(self)] = cached.difference(names), self
             _watch_properties()
-        names = sorted(cached & state.keys())
+            if lazy:
+                lazy_members.watch(_note_computed)
         rest = [(n, state[n]) for n in names if not self._is_computed(value, n, state[n])]
         return _plain_fields(value, state) + rest
 
@@ -76,13 +80,17 @@ class Caches:
         return key in self._computed and self._computed[key] == self._digest(value, self)
 
 
+def _note_computed(owner: Any, name: str, value: Any) -> None:
+    for reference in _waiting.valuerefs():
+        if (caches := reference()) is not None and owner in caches:
+            caches.note_computed(owner, name, value)
+
+
 @functools.cache
 def _watch_properties() -> None:
     def get(cached: Any, instance: Any, owner: Any = None) -> Any:
         value = _compute(cached, instance, owner)
-        for reference in _waiting.valuerefs():
-            if (caches := reference()) is not None and instance in caches:
-                caches.note_computed(instance, cached.attrname, value)
+        _note_computed(instance, cached.attrname, value)
         return value
 
     functools.cached_property.__get__ = get  # type: ignore[assignment, method-assign]
@@ -92,7 +100,7 @@ def _parts_of(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[An
     kind: type = type(value)
     if hiding := _DATA.keys() & canonical.names_of(kind):
         return _DATA[hiding.pop()](value)
-    cached, _, is_installed, is_state = _traits_of(kind)
+    cached, _, _, is_installed, is_state = _traits_of(kind)
     if not (is_state and (cached or is_installed) and hasattr(value, "__dict__")):
         return None
     if type(state := value.__getstate__()) is not dict and state is not None:
@@ -102,7 +110,7 @@ def _parts_of(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[An
 
 def _plain_fields(value: Any, state: dict[str, Any]) -> list[Any]:
     """Leaves out cached properties, and what libraries are known to note as they are read."""
-    cached, notes, is_installed, _ = _traits_of(type(value))
+    cached, _, notes, is_installed, _ = _traits_of(type(value))
     return [
         (name, each)
         for name, each in state.items()
@@ -117,11 +125,12 @@ def _traits_of(kind: Any) -> _Traits:
     if (found := _traits.get(kind)) is None:
         members = {name: each for base in kind.__mro__[-2::-1] for name, each in vars(base).items()}
         cached = {n for n, each in members.items() if type(each) is functools.cached_property}
+        lazy = lazy_members.names_in(members.values()) if issubclass(kind, enum.Enum) else set()
         path = getattr(sys.modules.get(kind.__module__), "__file__", None) or ""
         is_installed = "-packages/" in path and kind.__module__ != "__main__"
         notes = {name for each in canonical.names_of(kind) for name in _NOTES.get(each, ())}
         is_state = members.keys().isdisjoint(_REDUCERS)
-        found = _traits[kind] = _Traits(cached, notes, is_installed, is_state)
+        found = _traits[kind] = _Traits(cached | lazy, lazy, notes, is_installed, is_state)
     return found
 
 
