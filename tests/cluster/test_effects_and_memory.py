@@ -31,6 +31,19 @@ def test_a_task_that_logs_fits_whatever_earlier_tasks_have_left(tmp_path, repeat
         assert rig.client.submit(log_and_grow).result(120) == 140 * MIB
 
 
+def test_one_function_may_do_unlike_things_under_other_keys(tmp_path):
+    def run(step):
+        if step == "fill":
+            builtins.cache = b"x" * (110 * MIB)
+            return 0
+        (tmp_path / "log").write_text("begun")
+        return len(b"x" * (140 * MIB))
+
+    with Rig(1, slots=1) as rig:
+        rig.client.submit(run, "fill", key="fill").result(120)
+        assert rig.client.submit(run, "grow", key="grow").result(120) == 140 * MIB
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/cache-is-filled-for-every-new-name.md"
 )
