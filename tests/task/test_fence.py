@@ -309,17 +309,62 @@ def test_it_does_not_count_twice_in_a_file_that_it_reads_and_then_truncates(work
     assert path.read_text() == "1"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-run-updates-a-file-again.md"
+def count_anew(path):
+    path.write_text(str(int(path.read_text()) + 1 if path.exists() else 1))
+
+
+def count_in_place(path):
+    with path.open("a+") as file:
+        file.seek(0)
+        number = int(file.read() or 0)
+        file.truncate(0)
+        file.write(str(number + 1))
+
+
+def count_by_a_draft(path):
+    number = int(subprocess.run(["cat", path], capture_output=True).stdout or 0)
+    (draft := path.with_name("draft")).write_text(str(number + 1))
+    draft.replace(path)
+
+
+def count_after_removal(path):
+    number = int(path.read_text()) if path.exists() else 0
+    path.unlink(missing_ok=True)
+    path.write_text(str(number + 1))
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        count_anew,
+        count_in_place,
+        count_after_removal,
+        count_by_a_draft,
+        pytest.param(
+            shell('n=$(cat "$0" || echo 0); printf $((n + 1)) > "$0"'),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/second-run-updates-a-file-again.md",
+            ),
+        ),
+    ],
 )
-def test_it_does_not_count_twice_in_a_file_that_its_first_run_created(worker, tmp_path):
-    path = tmp_path / "count"
-
-    def count():
-        path.write_text(str(int(path.read_text()) + 1 if path.exists() else 1))
-
-    is_stopped(worker, count, first_run(worker, count))
+def test_it_does_not_count_twice_in_a_file_that_its_first_run_created(worker, tmp_path, count):
+    deed = partial(count, path := tmp_path / "count")
+    assert is_stopped(worker, deed, first_run(worker, deed))
     assert path.read_text() == "1"
+
+
+def test_it_may_replace_its_file_through_a_library_that_looks_at_the_format(worker, tmp_path):
+    pytest.importorskip("netCDF4")
+
+    def save():
+        import netCDF4
+
+        netCDF4.Dataset(tmp_path / "grid.nc", "w").close()
+
+    assert not is_stopped(worker, save, first_run(worker, save))
 
 
 def edit_in_place(path):
@@ -617,6 +662,19 @@ def test_it_does_not_update_an_object_again(worker):
         deed = partial(add, store.options)
         assert is_stopped(worker, deed, first_run(worker, deed))
         assert store.objects["out/part"] == b"rows+"
+
+
+def test_it_does_not_update_an_object_that_its_first_run_created(worker):
+    def add(options):
+        import s3fs
+
+        found = s3fs.S3FileSystem(**options).cat(["bucket/out/part"], on_error="omit")
+        put_with_s3fs(options, b"".join(found.values()) + b"+")
+
+    with S3() as store:
+        deed = partial(add, store.options)
+        assert is_stopped(worker, deed, first_run(worker, deed))
+        assert store.objects["out/part"] == b"+"
 
 
 def test_arrow_does_not_clear_a_folder_in_s3(worker):

@@ -67,10 +67,7 @@ def inherit(bequest: Bequest) -> None:
         return
     for word in words_in(bequest.heritage.keys):
         ctypes.PyDLL(None).slackwater_own(ctypes.c_int64(word))
-    if lapsed := set(words_in(bequest.heritage.lapsed)):
-        for at, each in enumerate(page.own[: page.own_count]):
-            if each in lapsed:
-                page.own[at] = 0
+    writes.disown(set(words_in(bequest.heritage.lapsed)))
 
 
 def stamp(path: str) -> None:

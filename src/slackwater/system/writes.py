@@ -51,6 +51,13 @@ def owns(path: str) -> bool:
     return bool(owner.value)
 
 
+def disown(stamps: set[int]) -> None:
+    if (found := tasks_page()) is not None and stamps:
+        for at, each in enumerate(found.own[: found.own_count]):
+            if each in stamps:
+                found.own[at] = 0
+
+
 @contextmanager
 def unfenced(is_shared: bool = False) -> Iterator[None]:
     """Lifts the fence of task/effects.py for a write that is safe to repeat.

@@ -72,7 +72,7 @@ class Buckets:
         is_absent = head["ResponseMetadata"]["HTTPStatusCode"] == 404
         is_folder = _path(named).endswith("/") and head.get("ContentLength") == 0
         if not (is_absent or is_folder):
-            self._effects.require_left(f"{_path(named)} {head.get('ETag')}")
+            self._effects.require_left(_path(named), f"{_path(named)} {head.get('ETag')}")
 
     def _note(self, operation: str, request: Any, answer: Any) -> Any:
         if operation in _MAKING:
@@ -152,7 +152,7 @@ class Buckets:
             found = system.get_file_info(FileSelector(path, allow_not_found=True, recursive=True))
         for each in found:
             if each.is_file and each.path not in self._effects.made:
-                self._effects.require_left(_version(each))
+                self._effects.require_left(each.path, _version(each))
 
     def stamp_arrows(self) -> None:
         for path, system in self.unstamped.items():

@@ -6,7 +6,7 @@ Some effects go unseen, so the mark may only add caution.
 A second run of a finished task is fenced. It may read, create, and add to the end of a file. It may
 change or remove what it has made, and what its last run made if that is unchanged. It is killed
 before anything else. A run has made a file only if it created it, emptied it or found it empty.
-One that it had read before that is updated, not made.
+One that it had read before that is updated, not made: see also task/updates.py.
 """
 
 from __future__ import annotations
@@ -28,6 +28,7 @@ from slackwater.task import claims, log_files, servers, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
 from slackwater.task.databases import Databases, Rows
+from slackwater.task.updates import Updates
 
 _gate = ctypes.PyDLL(None)
 _SENDERS = {  # the first argument of each is the request's method
@@ -60,6 +61,7 @@ class Effects:
         self.after_fork()
         self._buckets = Buckets(self)
         self._databases = Databases(self)
+        self._updates = Updates(lambda path: _look_at(path)[0])
         listings.install()
         log_files.install()
         servers.install()
@@ -98,6 +100,7 @@ class Effects:
         self._left_before, self._lent, last = set(row), set(row[end + 1 :]), row[:end].tobytes()
         own = array("q", (stamp for stamp in row[:end] if stamp & 1))
         writes.parts = [stamp + 1 for stamp in row[:end] if not stamp & 1]
+        self._updates.watch(set(own) - self._lent)
         page.keeps_own = len(own) if last.endswith(BUILT_ON) else 0
         page.has_written = last not in (b"", BUILT_ON)
         page.may_overwrite = last.startswith(UNSTAMPED)
@@ -156,8 +159,8 @@ class Effects:
         """In its last run."""
         return _stamp(version) in self._left_before
 
-    def require_left(self, version: str) -> None:
-        if not self.has_left(version):
+    def require_left(self, path: str, version: str) -> None:
+        if not self.has_left(version) or path in sources.objects:
             self.overreach()
 
     def rows_in(self, path: str) -> Rows:
