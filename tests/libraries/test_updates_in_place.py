@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 
 from slackwater import ResultDiverged
 from slackwater.dask_compat.writing.arguments import Finder
@@ -40,7 +41,7 @@ def test_a_coordinate_named_array_is_not_taken_for_a_wrapped_array(default):
 
 
 def lost_once_written(rows, note, *others):
-    """The first task that takes these rows dies when it has run, just before it would report."""
+    """The first task that takes this frame or array dies once it has run, before it reports."""
 
     def doom(part):
         if not note.exists():
@@ -50,7 +51,8 @@ def lost_once_written(rows, note, *others):
             task.at_end.append(lambda: [os.kill(e, signal.SIGKILL) for e in (*others, os.getpid())])
         return part
 
-    return rows.map_partitions(doom, meta=rows._meta)
+    apply = rows.map_blocks if isinstance(rows, da.Array) else rows.map_partitions
+    return apply(doom, meta=rows._meta)
 
 
 def test_an_update_whose_paths_a_function_builds_applies_once(default, tmp_path):
@@ -62,6 +64,34 @@ def test_an_update_whose_paths_a_function_builds_applies_once(default, tmp_path)
     with pytest.raises(RuntimeError, match="would update it twice"):
         lost_once_written(rows + 1, tmp_path / "died again").to_parquet(folder)
     assert pd.read_parquet(folder).a.tolist() == [3]
+
+
+def test_a_zarr_update_that_a_function_reads_applies_once(default, tmp_path):
+    def array(name):
+        return zarr.create_array(tmp_path / name, shape=(4,), chunks=(2,), dtype="i8")
+
+    (old := array("old"))[:] = 1
+    read = dask.delayed(lambda: zarr.open_array(tmp_path / "old")[:])
+    values = da.from_delayed(read(), (4,), "i8") + 1
+    lost_once_written(values, tmp_path / "died").to_zarr(copy := array("copy"))
+    with pytest.raises(RuntimeError, match="would update it twice"):
+        lost_once_written(values, tmp_path / "died again").to_zarr(old)
+    assert old[:].tolist() == copy[:].tolist() == [2] * 4
+
+
+def test_a_zarr_update_of_a_persisted_array_applies_once(fleet):
+    (old := zarr.create_array(fleet.folder / "old", shape=(50_000,), dtype="i8"))[:] = 1
+    fleet.scheduler()
+    fleet.worker("w0", cap="1GiB")
+    client = fleet.client(set_as_default=True)
+    values = (da.from_zarr(old, chunks=-1) + 1).persist()
+    values = lost_once_written(values, fleet.folder / "died", fleet.processes["w0"].pid)
+    written = client.compute(values.to_zarr(old, compute=False))
+    fleet.processes["w0"].wait(120)
+    fleet.worker("w0", cap="1GiB")
+    with pytest.raises(ResultDiverged):
+        written.result(120)
+    assert set(old[:]) == {2}
 
 
 def test_an_update_through_another_address_of_its_store_applies_once(default, tmp_path):

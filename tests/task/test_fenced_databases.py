@@ -91,6 +91,37 @@ def test_it_does_not_add_rows_again_to_its_own_attached_file(worker, others):
     assert sqlite(others.with_name("own.db"), "select * from kept") == [(1,)]
 
 
+@pytest.mark.parametrize("refills", [False, True])
+@pytest.mark.parametrize(("send", "table"), [(sqlite, "a.t"), (sqlite, "t"), (duck, "a.t")])
+def test_a_file_attached_to_memory_gets_its_rows_once(worker, tmp_path, send, table, refills):
+    pytest.importorskip("duckdb")
+    begin = (
+        f"attach '{(path := tmp_path / 'rows.db')}' as a",
+        "create table if not exists a.t (n int)",
+    )
+    add = [f"delete from {table}"] * refills + [f"insert into {table} values (1)"]
+    deed = partial(send, ":memory:", *begin, *add, "create table t (n int)")
+    assert is_stopped(worker, deed, first_run(worker, deed)) is not refills
+    assert send(path, "select * from t") == [(1,)]
+
+
+@pytest.mark.parametrize("name", ["'t 1'", "[t 1]", '"t 1"'])
+def test_it_does_not_rebuild_an_oddly_named_table_from_itself(worker, tmp_path, name):
+    def update():
+        [(old,)] = sqlite(path, f"select n from{name}")
+        sqlite(path, 'drop table "t 1"', f'create table "t 1" as select {old + 1} n')
+
+    sqlite(path := tmp_path / "rows.db", 'create table "t 1" as select 1 n')
+    assert is_stopped(worker, update, first_run(worker, update))
+    assert sqlite(path, 'select * from "t 1"') == [(2,)]
+
+
+def test_it_may_ask_whether_its_table_exists_before_it_refills_that(worker, tmp_path):
+    ask = "select name from sqlite_master where type = 'table' and name = 't'"
+    deed = partial(sqlite, tmp_path / "rows.db", ask, "drop table if exists t", TABLE, ROW)
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+
+
 @pytest.mark.parametrize("is_in_memory", [False, True])
 @pytest.mark.parametrize("method", ["append", "sql", "query", "executemany", "relation"])
 def test_it_may_refill_its_table_in_duckdb(worker, tmp_path, method, is_in_memory):
@@ -150,11 +181,15 @@ def test_it_does_not_rebuild_a_table_from_itself_again(worker, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "source", ["t", pytest.param("shown", marks=open_bug("fence-misses-some-changes"))]
+    "source",
+    [
+        *("t", "'t'", "[t]", "(t)", "main.[t]", "(select 1 a) b, t"),
+        pytest.param("shown", marks=open_bug("fence-misses-some-changes")),
+    ],
 )
 def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path, source):
     sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
-    refill = "drop table if exists done", f"create table done as select * from {source}"
+    refill = "drop table if exists done", f"create table done as select k, v from {source}"
     deed = partial(sqlite, path, *refill, "delete from t")
     is_stopped(worker, deed, first_run(worker, deed))
     assert sqlite(path, "select * from done") == [(1, 1)]

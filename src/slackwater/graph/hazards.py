@@ -24,7 +24,7 @@ from slackwater.dask_compat.writing.arrays import is_zarr, location
 from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
-from slackwater.system import writes
+from slackwater.system import sources, writes
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -91,6 +91,8 @@ def _store_chunk(
         for chunk in shared or ():  # every task takes them in the same order
             held.enter_context(SerializableLock(chunk))
         held.enter_context(writes.rewriting(is_shared=shared != []))
+        if is_zarr(out) and sources.key:
+            held.enter_context(sources.signing_by_rename())
         return load_store_chunk(x, out, index, region, lock, *args, **kw)
 
 

@@ -10,6 +10,7 @@ import ctypes
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from typing import Any
 
 from slackwater.protocol.base import session_of
 from slackwater.system import writes
@@ -65,10 +66,28 @@ def before_commit() -> None:
     _has_committed = True
 
 
-def sign(descriptor: int) -> None:
+def sign(file: int | str | os.PathLike[str]) -> None:
     if key:
         with suppress(OSError):  # its file system keeps no attributes
-            os.setxattr(descriptor, _ATTRIBUTE, b"%d" % key)
+            os.setxattr(file, _ATTRIBUTE, b"%d" % key)
+
+
+@contextmanager
+def signing_by_rename() -> Iterator[None]:
+    """For a library that writes each file under another name first, as Zarr does."""
+
+    def sign_and_replace(source: Any, *args: Any, **kwargs: Any) -> None:
+        sign(source)
+        replace(source, *args, **kwargs)
+
+    replace = os.replace
+    with signing():
+        before_commit()
+        os.replace = sign_and_replace  # type: ignore[assignment]
+        try:
+            yield
+        finally:
+            os.replace = replace
 
 
 @contextmanager

@@ -11,7 +11,7 @@ import operator
 import os
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import closing
 from enum import IntEnum
 from functools import partial, wraps
@@ -28,7 +28,9 @@ if TYPE_CHECKING:
 _LISTING = "select table_name from information_schema.tables"
 _LISTINGS = dict.fromkeys(("mysql", "mariadb", "duckdb"), _LISTING)
 _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 't'"
-_DUCKDBS_FILE = "select path from duckdb_databases() where database_name = current_database()"
+_DUCKDBS_FILES = (
+    "select database_name, path, database_name = current_database() from duckdb_databases()"
+)
 _MAY_READ_OR_EMPTY = re.compile("from|drop|truncate|create")
 _HAS_MOVED_ROWS = "it has moved rows"  # is left as the version of an object is
 
@@ -67,7 +69,7 @@ class Databases:
         for read, changes in reads_and_changes(text):
             self._read |= read - self._emptied
             for table, is_new, empties in changes:
-                name = table.rpartition(".")[2].strip("[]")
+                name = table.rpartition(".")[2]
                 if empties and name in self._read and name not in self._emptied:
                     self._effects.leave(_HAS_MOVED_ROWS, is_whole=True)
                 if empties or is_new:
@@ -111,6 +113,20 @@ class Databases:
             if file and (is_own or rows != Rows.OTHERS):
                 effects.vouch_for(file)
         return new
+
+    def _check_attached(self, text: str, name: str, file: str, own: Collection[str] = ()) -> None:
+        """The gate would let it add rows again to a file of its last run.
+
+        `own` are the tables there that a statement can reach without the database's `name`."""
+        if self._rows_in(file) != Rows.AS_LEFT:
+            return
+        for table, is_new, empties in changes_of(text):
+            if table in own or table.startswith(f"{name.lower()}."):
+                made = file, name, table.rpartition(".")[2]
+                if is_new or empties:
+                    self._effects.made.add(made)
+                if made not in self._effects.made or self._follows_a_move():
+                    self._effects.overreach()
 
     def _watch_sqlalchemy(self, sqlalchemy: Any) -> None:
         def before(connection: Any, _cursor: Any, statement: Any, *_: Any) -> None:
@@ -163,7 +179,15 @@ class Databases:
             with closing(module.Cursor(link)) as cursor:
                 listed = execute(cursor, "pragma database_list").fetchall()
                 files = {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
-                if not (file := files.get("main")):  # the gate guards any that is attached
+
+                def tables_in(name: str) -> set[str]:
+                    found = execute(cursor, f'select lower(name) from "{name}".sqlite_master')
+                    return set(_names(found))
+
+                for name in files.keys() - {"main", "temp"}:
+                    own = tables_in(name) - tables_in("main") - tables_in("temp")
+                    self._check_attached(text, name, files[name], own)
+                if not (file := files.get("main")):
                     return set()
                 for each in _names(execute(cursor, "select name from sqlite_temp_master")):
                     self._effects.made.update((file, s + each.lower()) for s in ("", "temp."))
@@ -183,7 +207,12 @@ class Databases:
             self._follow(text := str(args[0] if args else kwargs.get("query", "")))
             if not self._needs_check(text):
                 return set()
-            [(file,)] = execute(link, _DUCKDBS_FILE).fetchall()  # or the connection stays busy
+            file = ""
+            for name, path, is_current in execute(link, _DUCKDBS_FILES).fetchall():
+                if is_current:
+                    file = path
+                else:
+                    self._check_attached(text, name, path)
             if self._rows_in(file) != Rows.AS_LEFT:  # it has calls that are not read
                 return set()
             tables = partial(execute, link, _LISTINGS["duckdb"])

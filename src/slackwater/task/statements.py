@@ -43,7 +43,10 @@ _EMPTYING = re.compile(r"(drop|truncate) .*|delete from \S+")
 _DROP = re.compile(r"drop (?:table|view) if exists (\S+)(?: cascade)?")
 _NAME = re.compile(r"(?:[\w$]+\.)*([\w$]{1,63})", re.A)  # PostgreSQL cuts a longer one
 
-_SOURCE = re.compile(r"(?<!\bdelete )\b(?:from|join) (\S+(?:(?: as)?(?: \w+)? , \S+)*)")
+# SQLite also takes a name in brackets, and text where it expects a name.
+_SQLITES_NAMES = re.compile(rf"{_OPAQUE}|(?P<other>{_TEXT}|\[[^]()]*\])", re.S)
+_SOURCES = re.compile(r"(?<!\bdelete )\bfrom .*")
+_SOURCE = re.compile(r"(?:\b(?:from|join|in)|[,(]) (?=(\S+))")
 
 Tables = Callable[[], Iterable[str]]
 
@@ -62,10 +65,21 @@ def changes_of(text: str, dialect: str = "", tables: Tables | None = None) -> It
 
 def reads_and_changes(text: str) -> list[tuple[set[str], list[Change]]]:
     """For each statement, the names that it may read from, without schemas, and its changes."""
-    return [
-        (set(re.findall(r"[\w$]+", " ".join(_SOURCE.findall(words)))), [*_changes(words, None)])
-        for words in _statements(text, "")
-    ]
+    text = _SQLITES_NAMES.sub(_in_double_quotes, text)
+    return [(_sources(words), [*_changes(words, None)]) for words in _statements(text, "")]
+
+
+def _in_double_quotes(found: re.Match[str]) -> str:
+    if not (name := found["name"] or found["other"]):
+        return " "
+    space = "" if found.string.endswith(".", 0, found.start()) else " "
+    return '{}"{}"'.format(space, name[1:-1].replace('"', "$"))
+
+
+def _sources(words: str) -> set[str]:
+    """Whatever stands where a table could, after the first FROM."""
+    names = _SOURCE.findall("".join(_SOURCES.findall(words)))
+    return set(re.findall(r"[\w$]+", " ".join(names)))
 
 
 def _statements(text: str, dialect: str) -> Iterator[str]:
