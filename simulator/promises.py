@@ -37,8 +37,13 @@ class WorkerWatch:
         self._announced: dict[int, tuple[int, int]] = {}  # copy number and checksum
         self._tiny: dict[int, int] = {}
         self._tiny_bytes = 0
-        self._has_strangers = False  # its scheduler's folder may lack what earlier ones recorded
-        self._unclaimed: set[tuple[int, int]] = set()  # keys and checksums that such a one freed
+        self._scheduler = 0  # its instance
+        # By key and checksum: the earlier scheduler that recorded a copy, if this one's folder may
+        # lack its work. Such a copy outlasts a Free, and is offered again in the next inventory.
+        self.recorders: dict[tuple[int, int], int] = {}
+        self._unclaimed: dict[
+            tuple[int, int], int
+        ] = {}  # those that have been freed since the last
         self._located: dict[int, int] = {}  # the checksum last asked for
         self._directories: dict[int, Directory] = {}
         self._unwelcome: list[link.Run | link.Acquire] = []
@@ -70,11 +75,17 @@ class WorkerWatch:
         machine = self._worker.machine
         if isinstance(message, link.Free):
             for key, number in message.copies:
-                if self._has_strangers and self._announced.get(key, (0,))[0] == number:
-                    self._unclaimed.add((key, self._announced[key][1]))
+                announced, checksum = self._announced.get(key, (0, 0))
+                if announced == number and (recorder := self.recorders.pop((key, checksum), 0)):
+                    self._unclaimed[key, checksum] = recorder
                 self._withdraw(key, number)
         elif isinstance(message, link.WorkerWelcome):
-            self._has_strangers = bool(message.strangers)
+            copies = [(key, checksum) for key, (_, checksum) in self._announced.items()]
+            earlier = {each: self.recorders.get(each, self._scheduler) for each in copies}
+            self.recorders = {each: by for each, by in earlier.items() if by in message.strangers}
+            self._scheduler = message.instance
+        elif isinstance(message, link.DeleteUnclaimed):
+            self.recorders, self._unclaimed = {}, {}
         elif isinstance(message, Directory):
             self._directories[message.exchange] = message
         elif isinstance(message, Assemble):
@@ -93,6 +104,8 @@ class WorkerWatch:
             match message:
                 case link.Done() | link.Fetched():
                     announced[message.key] = message.copy, message.checksum
+                    if recorder := self._unclaimed.pop((message.key, message.checksum), 0):
+                        self.recorders[message.key, message.checksum] = recorder
                     self.disturbed.add(message.key)
                     if isinstance(message, link.Done):
                         self._worker.world.finished(message.key)
@@ -106,6 +119,7 @@ class WorkerWatch:
                     if wrong := sorted(listed.keys() ^ (announced.keys() | kept)):
                         raise Violation(f"promise 4: {name}'s inventory is wrong about {wrong}")
                     announced.update(listed)
+                    self.recorders, self._unclaimed = self.recorders | self._unclaimed, {}
                     self.disturbed.update(listed)
                 case link.Vouched():
                     self.disturbed.update(key for key, _ in message.copies)

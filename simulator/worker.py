@@ -184,6 +184,7 @@ class Worker(Peer):
         self.report(events.Found(found, NO_LIMIT))
         held = self.machine.store.copies.values()
         self.watch.said([link.Fetched(copy.key, copy.number, copy.checksum) for copy in held])
+        self.watch.recorders = {(copy.key, copy.checksum): copy.recorded_by for copy in held}
 
     def _send_greeting(self, pages: list[link.Inventory | link.Register]) -> None:
         *earlier, hello = pages
