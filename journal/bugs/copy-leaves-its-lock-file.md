@@ -11,5 +11,7 @@ Status: open
   copy made, and a file left with a message is better than one lost. Keep the lock's path in the object.
   Nor would it do to let a copy remove only what the unchanged original would not. A `__del__` that removes
   just the parts that it has counted acts exactly as the lock's does, and the next task still needs them.
+  Nor to put the removal off, which was not built. Until the result is released is too soon, as the script may use a part's path
+  later. Until the original is collected is wrong too: the script may by then have told it to keep its files, which the copy never saw.
 - **Cost:** none
 - **Test:** `tests/cluster/test_lent_arguments.py::test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold`

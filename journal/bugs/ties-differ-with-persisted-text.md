@@ -13,6 +13,10 @@ Status: open
   The synchronous scheduler with `shuffle_method="tasks"` does give one order, and the cluster's is another.
   But that order is no function of the frame. Two equal frames, cut from tables that differ only in later rows, get different
   ones. So no cluster can give it from the frame's own rows, however it stores them.
+  Hashing the column where it is cut would serve only a frame that is persisted as it is. After any step, a task has just its own
+  rows, while on one machine the step's output may still hold the whole column. So the order needs bytes that the task doesn't
+  have, and to send them makes each partition as large as its table. Failing instead would fail every such sort, though its
+  rows are right.
 - **Cost:** none
 - **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`,
   `test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame`,

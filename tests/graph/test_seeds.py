@@ -121,13 +121,15 @@ print(any(each != first for each in orders))
     assert printed_by_plain_dask(with_its_defaults) == "True\n"
 
 
-def test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame():
-    script = """
+@pytest.mark.parametrize("step", ["frame", "frame.map_partitions(lambda part: part.assign(n=1))"])
+def test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame(step):
+    script = f"def step(frame): return {step}"
+    script += """
 dask.config.set({"scheduler": "sync", "dataframe.shuffle.method": "tasks"})
 def head(last):
     text = jobs.TABLE.k.astype("string[pyarrow]").where(jobs.TABLE.v < 20_000, last)
     return jobs.TABLE.assign(text=text)[:20_000]
-one, other = (jobs.outcome(dd.from_pandas(head(last), 4).persist()) for last in "ab")
+one, other = (jobs.outcome(step(dd.from_pandas(head(last), 4)).persist()) for last in "ab")
 print(head("a").equals(head("b")), one[1] == other[1])
 """
     assert printed_by_plain_dask(script) == "True False\n"
