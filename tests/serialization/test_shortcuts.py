@@ -24,6 +24,7 @@ from slackwater.serialization import (
     numbers,
     serialize,
     serialize_result,
+    storing,
     values,
 )
 from slackwater.system.collector import collector_paused
@@ -85,10 +86,10 @@ def long_way(monkeypatch):
         monkeypatch.setattr(native, "unless_usual", lambda hook, _: hook)
         monkeypatch.setattr(values, "_of_numbers", lambda _: None)
         monkeypatch.setattr(numbers, "loaded", lambda *_: None)
-        values.former_meaning.set(former.meaning_of)  # which looks for sets in a pass of its own
+        storing.former_meaning.set(former.meaning_of)  # which looks for sets in a pass of its own
 
     yield switch
-    values.former_meaning.set(None)
+    storing.former_meaning.set(None)
 
 
 def test_values_are_stored_as_the_same_bytes(long_way):

@@ -15,7 +15,13 @@ import pytest
 from numpy.lib.stride_tricks import sliding_window_view
 
 from slackwater.config.limits import KIB
-from slackwater.serialization import deserialize, in_former_way, serialize, serialize_result, values
+from slackwater.serialization import (
+    deserialize,
+    in_former_way,
+    serialize,
+    serialize_result,
+    storing,
+)
 
 
 def round_trip(value):
@@ -213,9 +219,9 @@ def test_a_view_has_the_same_bytes_in_runs_as_in_a_copy(dtype, monkeypatch):
     rng, in_runs = np.random.default_rng(1), 0
     for _ in range(100):
         view = random_view(rng, dtype)
-        monkeypatch.setattr(values, "_LONG_RUN", sys.maxsize)
+        monkeypatch.setattr(storing, "_LONG_RUN", sys.maxsize)
         copied = serialize([view])
-        monkeypatch.setattr(values, "_LONG_RUN", 1)
+        monkeypatch.setattr(storing, "_LONG_RUN", 1)
         assert serialize([view]).tobytes() == copied.tobytes()
         assert (round_trip(view) == view).all()
         in_runs += len(serialize([view]).parts) > len(copied.parts)

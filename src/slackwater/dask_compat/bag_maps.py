@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import Any
 
 from slackwater.dask_compat.diverting import divert
-from slackwater.serialization.values import is_of_a_release
+from slackwater.serialization.storing import is_of_a_release
 
 
 def install(module: Any) -> None:

@@ -41,7 +41,7 @@ from xxhash import xxh3_128_digest
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.serialization import contents, deserialize, native, serialize
-from slackwater.serialization.values import fingerprint
+from slackwater.serialization.fingerprints import fingerprint
 from slackwater.system.imports import imported
 
 MOST_NAMES = 10_000

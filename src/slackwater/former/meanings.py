@@ -12,7 +12,7 @@ from xxhash import xxh3_64
 
 from slackwater.config.limits import MIB
 from slackwater.protocol.base import as_checksum
-from slackwater.serialization import frames, meanings, picklers, sets, values
+from slackwater.serialization import frames, meanings, picklers, sets, storing
 
 MOST_GROWTH = 64  # of a pickle, when it repeats the parts that are one object
 
@@ -66,7 +66,7 @@ class _Hashing(picklers.Output):
 
     def reduce(self, value: Any, usual: Callable[[Any], Any]) -> Any:
         kind: Any = type(value)
-        if values.is_array(kind):
+        if storing.is_array(kind):
             return self._array(value)
         if isinstance(value, type | FunctionType):
             if (reduced := usual(value)) is NotImplemented or len(reduced) < 3:

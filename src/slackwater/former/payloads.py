@@ -17,7 +17,7 @@ from slackwater import program
 from slackwater.former import meanings
 from slackwater.program import CALL, CARRIED, CONSTANT, INPUT
 from slackwater.serialization import canonical, in_former_way
-from slackwater.serialization.values import former_meaning, in_first_way
+from slackwater.serialization.storing import former_meaning, in_first_way
 
 Steps = list[tuple[Any, ...]]
 

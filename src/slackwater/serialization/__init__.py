@@ -8,7 +8,9 @@ from slackwater.serialization.exceptions import (
     pack_exception,
     unpack_exception,
 )
+from slackwater.serialization.fingerprints import fingerprint
 from slackwater.serialization.meanings import FOLLOWS_FROM_INPUTS, meaning_of, serialize_result
+from slackwater.serialization.storing import dtype_code
 from slackwater.serialization.values import (
     Bundle,
     Packed,
@@ -16,8 +18,6 @@ from slackwater.serialization.values import (
     buffer_head,
     buffer_spans,
     deserialize,
-    dtype_code,
-    fingerprint,
     in_former_way,
     is_plain_data,
     pickle_bytes,

@@ -20,7 +20,8 @@ from slackwater.protocol.base import sendable
 from slackwater.serialization import class_data
 from slackwater.serialization.canonical import Call
 from slackwater.serialization.fields import fields_of, restore
-from slackwater.serialization.values import deserialize, fingerprint, serialize
+from slackwater.serialization.fingerprints import fingerprint
+from slackwater.serialization.values import deserialize, serialize
 
 BRIEF_BYTES = 32 * KIB  # for each exception in a chain
 BRIEF_ATTRIBUTE_BYTES = KIB  # a larger attribute of a larger exception is shortened

@@ -12,7 +12,7 @@ from typing import Any
 
 from xxhash import xxh3_64, xxh3_64_digest
 
-from slackwater.serialization import values
+from slackwater.serialization import storing
 from slackwater.serialization.canonical import Reducer
 
 _TILE_ROWS, _TILE_CELLS = 32, 1 << 15
@@ -33,7 +33,7 @@ def _columns(manager: Any) -> list[Any]:
     columns: list[Any] = [None] * len(manager.items)
     for block in manager.blocks:
         places, cells = block.mgr_locs.as_array.tolist(), block.values
-        if values.is_array(type(cells)) and (code := values.dtype_code(cells.dtype)):
+        if storing.is_array(type(cells)) and (code := storing.dtype_code(cells.dtype)):
             found: Iterable[Any] = zip(repeat(code), _digests(cells))
         else:
             found = map(manager.iget_values, places)

@@ -34,6 +34,7 @@ from slackwater.serialization import (
     picklers,
     records,
     sets,
+    storing,
     values,
     views,
 )
@@ -65,7 +66,7 @@ def meaning_of(value: Any, size: int, has_sets: bool = False) -> int:
         return int(value.meaning)
     if kind in values.SCALARS or (kind.__module__ == "numpy" and _is_plain_numpy(value)):
         return 0
-    if (former := values.former_meaning.get()) is not None:
+    if (former := storing.former_meaning.get()) is not None:
         return former(value, size, has_sets)
     token = _steps_left.set(MOST_STEPS * size + MIB)
     try:
@@ -77,8 +78,8 @@ def meaning_of(value: Any, size: int, has_sets: bool = False) -> int:
 
 
 def _is_plain_numpy(value: Any) -> bool:
-    is_data = values.is_array(type(value)) or isinstance(value, sys.modules["numpy"].generic)
-    return is_data and values.dtype_code(value.dtype) is not None
+    is_data = storing.is_array(type(value)) or isinstance(value, sys.modules["numpy"].generic)
+    return is_data and storing.dtype_code(value.dtype) is not None
 
 
 def _learn(kind: type) -> Treatment:
@@ -172,7 +173,7 @@ def _array(array: Any) -> Any:
 
 def layout_of(array: Any) -> tuple[Any, Any, Any]:
     """Its type, its items, and their places in it if it is a view."""
-    dtype = values.dtype_code(array.dtype) or array.dtype
+    dtype = storing.dtype_code(array.dtype) or array.dtype
     if array.ndim > 1 and array.size and not array.flags.c_contiguous and views.has_core(array):
         return dtype, *views.core_of(array)
     return dtype, array, None

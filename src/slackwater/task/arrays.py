@@ -10,7 +10,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from slackwater.serialization.values import ALIGNMENT, buffer_spans, is_array, is_plain_data
+from slackwater.serialization.storing import is_array
+from slackwater.serialization.values import ALIGNMENT, buffer_spans, is_plain_data
 
 HEAD_BYTES = 2 * ALIGNMENT  # before the data of all but those with many dimensions
 MOST_HEADS = 1_024
