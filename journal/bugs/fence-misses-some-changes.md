@@ -5,7 +5,7 @@ Status: open
 - **Found by:** reading the fence while it was rewritten
 - **Showed as:** A second run can still change others' output unseen: through a program that talks
   to a server or is linked statically, a bare driver other than psycopg2, a function that a `SELECT`
-  calls, a store other than S3, or a memory map that an earlier task opened. It can also repeat a move
+  calls, a store other than S3, Polars' own S3 client, or a memory map that an earlier task opened. It can also repeat a move
   of rows that it reads through a view or a DuckDB relation.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
 - **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it.

@@ -5,6 +5,8 @@ An object's stamp comes from its ETag, or for Arrow, which hides that, from its 
 
 from __future__ import annotations
 
+import sys
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import wraps
 from typing import TYPE_CHECKING, Any
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
 
 _MAKING = ("PutObject", "CopyObject", "CompleteMultipartUpload")
 
+Use = Callable[[Any, str], None]  # given one of Arrow's S3 file systems, and a path in it
+
 
 class Buckets:
     def __init__(self, effects: Effects) -> None:
@@ -26,6 +30,7 @@ class Buckets:
         after_import("botocore.client", self._watch_boto, needed_by="botocore.client")
         after_import("aiobotocore.client", self._watch_aioboto, needed_by="aiobotocore.client")
         after_import("pyarrow._s3fs", self._watch_arrow, needed_by="pyarrow._s3fs")
+        after_import("pyarrow.fs", self._watch_copies, needed_by="pyarrow.fs")
         after_import("pyarrow.dataset", self._watch_datasets, needed_by="pyarrow.dataset")
 
     def _watch_boto(self, module: Any) -> None:
@@ -75,6 +80,8 @@ class Buckets:
             self._effects.require_left(_path(named), f"{_path(named)} {head.get('ETag')}")
 
     def _note(self, operation: str, request: Any, answer: Any) -> Any:
+        if "CopySource" in request:
+            self._note_read(_source(request["CopySource"]))
         if operation in _MAKING:
             self._effects.made.add(path := _path(request))
             tag = answer.get("CopyObjectResult", answer).get("ETag", "")
@@ -89,41 +96,42 @@ class Buckets:
             sources.objects[path] = signature
 
     def _watch_arrow(self, module: Any) -> None:
-        def watch(name: str, removed: str = "", written: str = "") -> None:
-            """The paths are its first arguments, and have those names."""
-            method = getattr(module.S3FileSystem, name)
+        def watch(kind: type, name: str, roles: dict[str, tuple[Use, ...]]) -> None:
+            """`roles` has the names of its first arguments, which are paths."""
+            method = getattr(kind, name)
 
             @wraps(method)
             def check_and_call(system: Any, *args: Any, **kwargs: Any) -> Any:
-                names = ("src", "dest") if written == "dest" else ("path",)
-                paths = kwargs | dict(zip(names, args, strict=False))
-                for each in paths.keys() & {removed, written}:
-                    self._check_with_arrow(system, str(paths[each]))
-                if written in paths:
-                    self._note_arrows(system, str(paths[written]))
-                self._effects.note()
+                paths = kwargs | dict(zip(roles, args, strict=False))
+                for each in filter(paths.__contains__, roles):
+                    _use(system, paths[each], *roles[each])
                 return method(system, *args, **kwargs)
 
-            claims.set_method(module.S3FileSystem, name, check_and_call)
+            claims.set_method(kind, name, check_and_call)
 
-        def watch_reading(name: str) -> None:
-            method = getattr(module.S3FileSystem, name)
+        reads, removes, writes = self._arrow_reads, self._arrow_removes, self._arrow_writes
+        for kind in (module.S3FileSystem, sys.modules["pyarrow._fs"].SubTreeFileSystem):
+            for name in ("open_input_file", "open_input_stream"):
+                watch(kind, name, {"path": (reads,)})
+            for name in ("delete_file", "delete_dir", "delete_dir_contents"):
+                watch(kind, name, {"path": (removes,)})
+            watch(kind, "open_output_stream", {"path": (writes,)})
+            watch(kind, "copy_file", {"src": (reads,), "dest": (writes,)})
+            watch(kind, "move", {"src": (reads, removes), "dest": (writes,)})
 
-            @wraps(method)
-            def call_and_note(system: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-                file = method(system, path, *args, **kwargs)
-                self._note_read(str(path))
-                return file
+    def _watch_copies(self, module: Any) -> None:
+        copy_file, copy_folder = module._copy_files, module._copy_files_selector
 
-            claims.set_method(module.S3FileSystem, name, call_and_note)
+        def check_file(source: Any, path: str, target: Any, to: str, *rest: Any) -> None:
+            _use(source, path, self._arrow_reads)
+            _use(target, to, self._arrow_writes)
+            copy_file(source, path, target, to, *rest)
 
-        for name in ("open_input_file", "open_input_stream"):
-            watch_reading(name)
-        for name in ("delete_file", "delete_dir", "delete_dir_contents"):
-            watch(name, removed="path")
-        watch("open_output_stream", written="path")
-        watch("copy_file", written="dest")
-        watch("move", removed="src", written="dest")
+        def check_folder(source: Any, selector: Any, target: Any, to: str, *rest: Any) -> None:
+            _use(target, to, self._arrow_removes)  # as for a dataset
+            copy_folder(source, selector, target, to, *rest)
+
+        module._copy_files, module._copy_files_selector = check_file, check_folder
 
     def _watch_datasets(self, module: Any) -> None:
         """Which objects such a write replaces is decided in C++, so all in its folder count."""
@@ -131,14 +139,36 @@ class Buckets:
 
         @wraps(write)
         def check_and_write(data: Any, folder: Any, names: Any, system: Any, *rest: Any) -> None:
-            if system.type_name == "s3":
-                self._check_with_arrow(system, folder)
-                self._effects.note()
+            _use(system, folder, self._arrow_removes)
             write(data, folder, names, system, *rest)
 
-        module._filesystemdataset_write = check_and_write
+        def watch(kind: type, name: str, fragments: Callable[[Any], Iterable[Any]]) -> None:
+            method = getattr(kind, name)
 
-    def _note_arrows(self, system: Any, path: str) -> None:
+            @wraps(method)
+            def note_and_scan(source: Any, *args: Any, **kwargs: Any) -> Any:
+                for each in fragments(source):
+                    if not _use(each.filesystem, each.path, self._arrow_reads):
+                        break
+                return method(source, *args, **kwargs)
+
+            claims.set_method(kind, name, note_and_scan)
+
+        module._filesystemdataset_write = check_and_write
+        # Its own `filesystem` crashes if it has none, and `get_fragments` refuses a filtered one.
+        watch(module.FileSystemDataset, "scanner", lambda dataset: dataset._get_fragments(None))
+        for name in ("scanner", "to_batches"):
+            watch(module.FileFragment, name, lambda fragment: [fragment])
+
+    def _arrow_reads(self, _: Any, path: str) -> None:
+        self._note_read(path)
+
+    def _arrow_removes(self, system: Any, path: str) -> None:
+        self._check_with_arrow(system, path)
+        self._effects.note()
+
+    def _arrow_writes(self, system: Any, path: str) -> None:
+        self._arrow_removes(system, path)
         self._effects.made.add(path)
         self.unstamped[path] = system
 
@@ -159,6 +189,21 @@ class Buckets:
             with suppress(OSError):  # a second run then takes it for another's
                 version = _version(system.get_file_info(path))
                 self._effects.leave(version, is_whole=path not in sources.objects)
+
+
+def _use(system: Any, path: Any, *uses: Use) -> bool:
+    """Does nothing unless this file system of Arrow's leads to S3, and says whether it does."""
+    while system is not None and system.type_name == "subtree":
+        system, path = system.base_fs, f"{system.base_path}{path}"
+    if is_s3 := system is not None and system.type_name == "s3":
+        for use in uses:
+            use(system, str(path))
+    return is_s3
+
+
+def _source(copied: Any) -> str:
+    """botocore takes a copy's source as a path, or in parts."""
+    return copied.lstrip("/") if isinstance(copied, str) else _path(copied)
 
 
 def _signed(operation: str, request: Any) -> Any:
