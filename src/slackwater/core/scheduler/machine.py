@@ -252,11 +252,11 @@ class SchedulerMachine:
         self.engine.storing.lead(event.instance)
         if event.is_restored:
             self.engine.folder_is_old(self.durable.holds.named())
-        self.coordination.witnesses.lead(event.instance)
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated
         self.engine.leases.lead(self.durable.roster, self.engine.failures.absences.stored.values())
+        self.coordination.lead(event.instance)
         recovery.await_workers(self.durable.roster)
         recovery.hints = event.hints if cluster.tasks else []
         cluster.recovering = bool(cluster.tasks or cluster.sessions)

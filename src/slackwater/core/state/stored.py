@@ -76,6 +76,7 @@ class StoredSession(Struct, array_like=True):
     refusals: list[Refused] = field(default_factory=list)  # that its client has yet to confirm
     cancelled: dict[int, str] = field(default_factory=dict)  # jobs that were still coming, and why
     by_token: bool = False  # see Session
+    place: str = ""  # of its process, if it is in a task
 
 
 class StoredEnvironment(Struct, array_like=True):

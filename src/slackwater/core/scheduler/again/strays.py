@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from slackwater.core.scheduler.fleet.leases import Leases
+from slackwater.core.scheduler.fleet.leases import Leases, Missing
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.scheduler.tuning import (
     LINGERING_SECONDS,
@@ -193,8 +193,11 @@ class Strays:
 
     def may_be_running(self) -> set[str]:
         """The names of the absent workers whose tasks may still be running."""
+        return {each.name for each in self.cut_off()}
+
+    def cut_off(self) -> list[Worker | Missing]:
         leases = self.leases
-        return {*(each.name for each in self.lost() if not leases.is_awaited(each)), *leases.away}
+        return [*(each for each in self.lost() if not leases.is_awaited(each)), *leases.away]
 
     def process_ended(self, process: Process) -> None:
         for worker in self.lost():

@@ -73,9 +73,9 @@ class Leases:
         return bool(self._away)
 
     @property
-    def away(self) -> list[str]:
+    def away(self) -> list[Missing]:
         """Those workers, as far as the roster names them."""
-        return [each.name for each in self._away.values() if each.name in self._roster]
+        return [each for each in self._away.values() if each.name in self._roster]
 
     def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
         """The roster has only names, and may lack a juror that has had no lease."""

@@ -96,6 +96,13 @@ class Membership:
         timeout = self._cluster.settings.worker_timeout
         return self._quiet < min(2 * HEARTBEAT_SECONDS, timeout / 4)
 
+    def places_cut_off(self) -> set[str]:
+        """Of the workers that are out of touch, and may still be running tasks. While none is
+        heard, none is given up."""
+        silent = () if self.hears_workers else self._cluster.workers.values()
+        identities = [each.identity for each in self._strays.cut_off()]
+        return {each.place for each in (*identities, *(w.identity for w in silent)) if each}
+
     def silence(self, worker: Worker) -> float:
         """About how long ago it was heard, whether or not any other has been."""
         return max(self.listening - worker.heard, self._quiet)
@@ -326,7 +333,7 @@ class Membership:
             return
         self._strays.tick()
         fenced = [worker.name for worker in self._strays.lost()]
-        fenced += self._strays.leases.away
+        fenced += [each.name for each in self._strays.leases.away]
         if self._roster_changed or fenced != self._fenced:
             self._roster_changed, self._fenced = False, fenced
             self._strays.leases.list_workers([*cluster.workers, *fenced])

@@ -71,6 +71,11 @@ class Coordination:
         self._heirs: dict[int, int] = {}  # for each session that was lost, its client's present one
         self._reinstated: set[int] = set()  # each only once, since a user may clear it
 
+    def lead(self, instance: int) -> None:
+        """Holders are followed from now, as a worker's successor may join before any cycle."""
+        self.witnesses.lead(instance)
+        self._fencing.fenced(lease.process for _, lease in self._leases())
+
     def ask(self, session: Session, message: steps.Coordinate) -> None:
         deadline = inf if message.seconds is None else self._cluster.now + message.seconds
         waiter = Waiter(session, message.request, message.step, deadline, message.by)

@@ -101,7 +101,8 @@ class Clients:
         if number in durable.departed or stored.user != user:
             return None
         by_token = parent.by_token if parent else bool(ticket)
-        durable.commit(Shelf.SESSION, number, replace(stored, by_token=by_token))
+        place = hello.process.place if parent and hello.process else ""
+        durable.commit(Shelf.SESSION, number, replace(stored, by_token=by_token, place=place))
         session = self._cluster.sessions[number]
         if session.connected:
             self.leave(session)
@@ -222,7 +223,15 @@ class Clients:
             self._failing_for = PATIENCE_SECONDS - 1
             self._report_stall()
         if self.hears_anyone and not self._cluster.recovering:
-            for session in [each for each in self._cluster.sessions.values() if not each.connected]:
+            self._count_absences(elapsed)
+
+    def _count_absences(self, elapsed: float) -> None:
+        """A task's client can't call while its worker is cut off, though its run may go on."""
+        absent = [each for each in self._cluster.sessions.values() if not each.connected]
+        cut_off = self._engine.membership.places_cut_off() if absent else ()
+        for session in absent:
+            stored = self._durable.sessions.get(session.number)
+            if not (stored and stored.place in cut_off):
                 session.absent += elapsed
                 if session.absent > self._cluster.settings.client_grace:
                     self.end(session)
