@@ -82,6 +82,14 @@ def test_a_second_run_may_change_the_files_that_only_its_family_has_written(flee
 
         yield step
 
+    def merged(_, out):
+        def step(own):
+            with TemporaryDirectory(dir=out.parent) as folder:
+                own.submit((part := Path(folder, "part")).write_text, "part").result()
+                out.write_text(part.read_text())
+
+        yield step
+
     def handover(_, out):
         yield lambda own: (out.write_text("input"), own.submit(out.unlink).result())
 
@@ -122,7 +130,9 @@ def test_a_second_run_may_change_the_files_that_only_its_family_has_written(flee
         yield step
 
     cases = [rewrite, grandchild, scratch, handover, siblings, csv, parquet, zarr, new_table]
-    assert failures_of_second_runs(fleet, [*cases, filled_database, own_client, cached]) == {}
+    assert (
+        failures_of_second_runs(fleet, [*cases, filled_database, own_client, cached, merged]) == {}
+    )
 
 
 def test_a_second_run_may_use_the_names_that_only_its_family_has_changed(fleet):

@@ -49,7 +49,6 @@ def test_arrow_still_scans_a_buffer(worker):
     assert worker.run(read) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/second-run-empties-its-output.md")
 def test_it_does_not_back_up_its_own_object_over_the_older_one(worker, store):
     def rotate(options):
         import s3fs
@@ -61,6 +60,22 @@ def test_it_does_not_back_up_its_own_object_over_the_older_one(worker, store):
     deed = partial(rotate, store.options)
     is_stopped(worker, deed, first_run(worker, deed))
     assert store.objects == {"out/part": b"new", "out/part.bak": b"old"}
+
+
+def test_it_does_not_empty_an_object_whose_sources_it_has_removed(worker, store):
+    def merge(options):
+        import s3fs
+
+        system = s3fs.S3FileSystem(**options)
+        found = system.cat(["bucket/in/a"], on_error="omit")
+        put_with_s3fs(options, b"".join(found.values()))
+        for each in found:
+            system.rm_file(each)
+
+    store.objects["in/a"] = b"rows"
+    deed = partial(merge, store.options)
+    assert is_stopped(worker, deed, first_run(worker, deed))
+    assert store.objects == {"out/part": b"rows"}
 
 
 def test_it_does_not_replace_an_object_that_it_has_copied(worker, store):

@@ -20,7 +20,25 @@ IN_DOUBT = (6).to_bytes(8, "little")
 
 LENT = 4  # after the row, it begins the stamps of the task's `repeatable` inputs
 
+_ORIGINS = 10  # after a run's stamps, it begins the length and bytes of its task/origins.py notes
+
+
+def with_origins(stamps: bytes, notes: bytes) -> bytes:
+    if not notes:
+        return stamps
+    return stamps + array("q", [_ORIGINS, len(notes)]).tobytes() + notes + bytes(-len(notes) % 8)
+
+
+def split_origins(row: bytes) -> tuple[bytes, bytes]:
+    """The row without those notes, and the notes."""
+    words = array("q", row[: len(row) & ~7])
+    if _ORIGINS not in words[:-1]:
+        return row, b""
+    at = words.index(_ORIGINS)
+    start, length = 8 * (at + 2), words[at + 1]
+    return row[: 8 * at] + row[start + length + -length % 8 :], row[start : start + length]
+
 
 def lent_by(rows: Iterable[bytes]) -> bytes:
-    whole = [stamp for row in rows for stamp in array("q", row) if stamp & 1]
+    whole = [stamp for row in rows for stamp in array("q", split_origins(row)[0]) if stamp & 1]
     return array("q", [LENT, *whole]).tobytes() if whole else b""

@@ -41,6 +41,17 @@ def files() -> set[str]:
     return set(map(os.fsdecode, listed.split(b"\0")[:-1]))
 
 
+@contextmanager
+def unlisted() -> Iterator[None]:
+    """For files that are moved meanwhile, but are no source of anything."""
+    listed = writes.page.read_bytes if writes.page else 0
+    try:
+        yield
+    finally:
+        if writes.page:
+            writes.page.read_bytes = listed
+
+
 def _writers() -> Iterator[tuple[str, int]]:
     signatures = objects.copy()
     for path in files():

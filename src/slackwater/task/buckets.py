@@ -27,6 +27,7 @@ class Buckets:
     def __init__(self, effects: Effects) -> None:
         self._effects = effects
         self.unstamped: dict[str, Any] = {}  # what Arrow has written, with its file system
+        self.removed = set[str]()
         after_import("botocore.client", self._watch_boto, needed_by="botocore.client")
         after_import("aiobotocore.client", self._watch_aioboto, needed_by="aiobotocore.client")
         after_import("pyarrow._s3fs", self._watch_arrow, needed_by="pyarrow._s3fs")
@@ -67,11 +68,11 @@ class Buckets:
     def _at_risk(self, operation: str, request: Any) -> list[dict[str, Any]]:
         if not self._effects.is_fenced or (operation in _MAKING and self._effects.may_overwrite):
             return []
-        objects = [request] if operation in (*_MAKING, "DeleteObject") else []
-        if operation == "DeleteObjects":
-            objects = request["Delete"]["Objects"]
-        named = [{"Bucket": request.get("Bucket"), "Key": each.get("Key")} for each in objects]
-        return [each for each in named if _path(each) not in self._effects.made]
+        return [
+            each
+            for each in _changed_by(operation, request)
+            if _path(each) not in self._effects.made
+        ]
 
     def _check(self, named: dict[str, Any], head: Any) -> None:
         is_absent = head["ResponseMetadata"]["HTTPStatusCode"] == 404
@@ -86,6 +87,8 @@ class Buckets:
             self._effects.made.add(path := _path(request))
             tag = answer.get("CopyObjectResult", answer).get("ETag", "")
             self._effects.leave(f"{path} {tag}", is_whole=path not in sources.objects)
+        elif operation in ("DeleteObject", "DeleteObjects"):
+            self.removed.update(map(_path, _changed_by(operation, request)))
         elif operation == "GetObject":
             metadata = {name.lower(): text for name, text in answer.get("Metadata", {}).items()}
             self._note_read(_path(request), metadata.get(sources.IN_METADATA, ""))
@@ -164,6 +167,7 @@ class Buckets:
         self._note_read(path)
 
     def _arrow_removes(self, system: Any, path: str) -> None:
+        self.removed.add(path)
         self._check_with_arrow(system, path)
         self._effects.note()
 
@@ -204,6 +208,13 @@ def _use(system: Any, path: Any, *uses: Use) -> bool:
 def _source(copied: Any) -> str:
     """botocore takes a copy's source as a path, or in parts."""
     return copied.lstrip("/") if isinstance(copied, str) else _path(copied)
+
+
+def _changed_by(operation: str, request: Any) -> list[dict[str, Any]]:
+    objects = [request] if operation in (*_MAKING, "DeleteObject") else []
+    if operation == "DeleteObjects":
+        objects = request["Delete"]["Objects"]
+    return [{"Bucket": request.get("Bucket"), "Key": each.get("Key")} for each in objects]
 
 
 def _signed(operation: str, request: Any) -> Any:

@@ -6,7 +6,8 @@ Some effects go unseen, so the mark may only add caution.
 A second run of a finished task is fenced. It may read, create, and add to the end of a file. It may
 change or remove what it has made, and what its last run made if that is unchanged. It is killed
 before anything else. A run has made a file only if it created it, emptied it or found it empty.
-One that it had read before that is updated, not made: see also task/updates.py.
+It has no right to its last run's files once what those were made from has gone or changed.
+A file that it had read before that is updated, not made: see also task/updates.py.
 """
 
 from __future__ import annotations
@@ -20,11 +21,18 @@ from typing import Any
 
 from xxhash import xxh3_64_hexdigest, xxh3_64_intdigest
 
-from slackwater.protocol.own_files import BUILT_ON, IN_DOUBT, LENT, UNSTAMPED
+from slackwater.protocol.own_files import (
+    BUILT_ON,
+    IN_DOUBT,
+    LENT,
+    UNSTAMPED,
+    split_origins,
+    with_origins,
+)
 from slackwater.system import listings, sources, writes
 from slackwater.system.gate_page import GATE_VARIABLE, MOST_LEFT, MOST_OWN
 from slackwater.system.imports import after_import
-from slackwater.task import claims, log_files, servers, worker
+from slackwater.task import claims, log_files, origins, servers, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.buckets import Buckets
 from slackwater.task.databases import Databases, Rows
@@ -43,9 +51,9 @@ _FREE = (  # nobody's output, so a fenced run may do as it likes
     *("\n/dev/shm/sem.", "\n/dev/shm/psm_", "/pymp-", "/joblib_memmapping_folder_"),
     *(".lock\n", ".lck\n", "-lock\n", "/lock\n", "/lock.mdb\n", "-shm\n"),
 )
-# It may write over these, but not remove them. The last is the index of fsspec's caches.
-_CACHES = ("\n/dev/", "\n{home}/", "/cache\n")
+_CACHES = ("\n/dev/", "\n{home}/")  # it may write over these, but not remove them
 _LOGS = ("-wal", ".wal")  # what SQLite and DuckDB add to a database's name
+_NOBODYS = 0, Rows.NEW  # what `_look_at` gives for those above
 
 
 class Effects:
@@ -57,6 +65,7 @@ class Effects:
         self._caches = _listed(*(each.format(home=home) for each in _CACHES))
         self._preload = os.fsencode(f"LD_PRELOAD={os.environ['LD_PRELOAD'].split(' ')[0]}")
         self._left_before, self._lent = set[int](), set[int]()
+        self._is_again = False
         self.made = writes.made
         self.after_fork()
         self._buckets = Buckets(self)
@@ -65,6 +74,7 @@ class Effects:
         listings.install()
         log_files.install()
         servers.install()
+        after_import(name := "fsspec.implementations.cache_metadata", self._watch_indexes, name)
         for module, names in _SENDERS.items():
             after_import(module, partial(self._watch, *names), needed_by=module)
 
@@ -78,21 +88,29 @@ class Effects:
         page.preload = self._preload
         page.address = os.fsencode(f"{GATE_VARIABLE}={os.environ[GATE_VARIABLE]}")
 
-    def begin_task(self, is_fenced: bool, own_files: bytes) -> None:
+    def begin_task(self, is_fenced: bool, own_files: bytes, children_wrote: bool) -> None:
         """`own_files` are the stamps of what its last run left."""
         page = self._allowance.page
         listings.outdate()
         page.keys_path = b""
-        page.own_count, writes.parts = 0, []
+        page.own_count, writes.parts, self._is_again = 0, [], is_fenced
         writes.is_in_doubt = own_files.startswith(IN_DOUBT)
         if is_fenced:
-            self._inherit(array("q", own_files.removeprefix(IN_DOUBT)))
+            row, notes = split_origins(own_files.removeprefix(IN_DOUBT))
+            stamps = array("q", row)
+            # Its children or `repeatable` inputs make its sources afresh, perhaps under new names.
+            if notes and not (children_wrote or LENT in stamps) and origins.have_changed(notes):
+                stamps = array("q", [_stamp(notes.hex()) - 1])  # of a file that is nowhere
+            self._inherit(stamps)
+        if page.left_count:
+            ctypes.memset(page.left_devices, 0, ctypes.sizeof(page.left_devices))
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
             ctypes.memset(page.made, 0, ctypes.sizeof(page.made))
         self.made.clear()
         self._buckets.unstamped.clear()
+        self._buckets.removed.clear()
         self._databases.begin_task(is_fenced)
 
     def _inherit(self, row: array[int]) -> None:
@@ -134,8 +152,14 @@ class Effects:
                 os.unlink(page.keys_path)
         left = page.left[: page.left_count]
         read = sources.files() if left and not sources.may_update_again else ()
-        updated = {_look_at(path)[0] for path in read}
-        return array("q", (stamp - (stamp in updated) for stamp in left)).tobytes()
+        stamps = {path: stamp for path in read if (stamp := _look_at(path)) != _NOBODYS}
+        updated = {stamp for stamp, _ in stamps.values()}.intersection(left)
+        replaced = {path for path, (stamp, _) in stamps.items() if stamp in updated}
+        if left and not sources.may_update_again:
+            replaced |= sources.objects.keys() & {*self.made, *self._buckets.removed}
+        # What a second run replaces was its own already.
+        notes = origins.noted(stamps, set() if self._is_again else replaced, page.left_devices[:])
+        return with_origins(array("q", (it - (it in updated) for it in left)).tobytes(), notes)
 
     @property
     def is_fenced(self) -> bool:
@@ -185,6 +209,22 @@ class Effects:
     def overreach(self) -> None:
         """Kills the run."""
         writes.overreach()
+
+    def _watch_indexes(self, module: Any) -> None:
+        """The indexes of fsspec's latest caches count as caches, wherever they are."""
+        locations, latest = module.CacheMetadata._scan_locations, dict[bytes, None]()
+
+        @wraps(locations)
+        def note_and_list(*args: Any, **kwargs: Any) -> Any:
+            room = len(field := self._allowance.page.cache_paths)
+            for path, *_ in (found := list(locations(*args, **kwargs))):
+                latest[os.fsencode(f"\n{os.path.realpath(path)}\n\0")] = None
+            while len(listed := self._caches[:-1] + b"".join([*latest, b"\0"])) > room:
+                latest.pop(next(iter(latest)), None)
+            field[: len(listed)] = listed
+            return iter(found)
+
+        module.CacheMetadata._scan_locations = note_and_list
 
     def _watch(self, kind: str, name: str, module: Any) -> None:
         send = getattr(getattr(module, kind), name)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from slackwater.system import writes
+from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
 
 
@@ -26,4 +26,4 @@ def _append_instead(module: Any) -> None:
 
 def _allow_rotation(module: Any) -> None:
     for kind in (module.RotatingFileHandler, module.TimedRotatingFileHandler):
-        kind.doRollover = writes.unfenced(is_shared=True)(kind.doRollover)
+        kind.doRollover = sources.unlisted()(writes.unfenced(is_shared=True)(kind.doRollover))

@@ -222,7 +222,7 @@ class Slot:
         finalisers.begin_task()
         self._witness.begin_task(order.logs, watch=not order.sets_up)
         heritage, own_files = detach(order.own_files)
-        self._effects.begin_task(order.fenced, own_files)
+        self._effects.begin_task(order.fenced, own_files, bool(heritage and heritage.stamps))
         family.begin_task(allowance.page, order.key, heritage, worker.folder.path)
         outcome: Result | Raised | None
         if obstacle := self._setup.obstacle():

@@ -14,6 +14,7 @@ from slackwater.core.state.family import Deed, Family
 from slackwater.core.state.records import RUNNING, Task
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.families import MOST_SHARED, Bequest, Heritage, detach, row_of, words_in
+from slackwater.protocol.own_files import split_origins
 from slackwater.protocol.tasks import Done
 
 MOST_GENERATIONS = 32
@@ -75,7 +76,7 @@ class Families:
         heritage.is_built_on = head is not None and head.is_built_on
         if head is not task:
             heritage.mark = f"{basis_of([key, *self.deeds(key, Deed.FINISHED)]):016x}"
-            stamps += words_in(head.own_files if head else b"")
+            stamps += words_in(split_origins(head.own_files)[0] if head else b"")
             if head and family and head.state == RUNNING:
                 heritage.keys = row_of(family.keys)
         heritage.stamps = row_of(each for each in stamps if each & 1 and each not in lapsed)
@@ -97,9 +98,10 @@ class Families:
         """Returns the stamps for the task's own second run."""
         if task.key in self._cluster.families:
             self.record([task.key], Deed.FINISHED, [done.run])
-        left, stamps = detach(done.own_files)
+        left, row = detach(done.own_files)
         if left is None:
-            return stamps
+            return row
+        stamps, _ = split_origins(row)
         self.record(elders := self.lineage(task.key)[1:], Deed.WROTE, words_in(stamps))
         if elders and _is_fenced_child(task):
             self.share(elders[0], left)
@@ -109,7 +111,7 @@ class Families:
         if done.data is not None:
             return b""
         # What a fenced child calls whole may be so only for its family.
-        return row_of(each & ~1 for each in words_in(stamps)) if _is_fenced_child(task) else stamps
+        return row_of(each & ~1 for each in words_in(stamps)) if _is_fenced_child(task) else row
 
     def _bequeath(self, task: Task, head: int, heritage: Heritage) -> None:
         for each in filter(None, map(self._cluster.tasks.get, self.lineage(task.key))):

@@ -11,6 +11,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 int is_watching(void) { return page && page->in_task && !inside; }
 
@@ -71,6 +72,13 @@ static cell *place_of_stamp(int64_t stamp) {
     return NULL;
 }
 
+static void note_device(int64_t device) {
+    for (size_t at = 0; at < sizeof page->left_devices / sizeof(cell); at++) {
+        int64_t found = 0;
+        if (atomic_compare_exchange_strong(page->left_devices + at, &found, device) || found == device) return;
+    }
+}
+
 static void note_change(int file) {
     struct statx status;
     int flags = syscall(SYS_fcntl, file, F_GETFL);
@@ -82,6 +90,7 @@ static void note_change(int file) {
     int64_t stamp = stamp_of(&status) - !is_whole; /* see protocol/own_files.py */
     int64_t at = place_of_stamp(stamp) ? MOST_LEFT : page->left_count++;
     if (at < MOST_LEFT) page->left[at] = stamp;
+    note_device(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_whole) mark_file(file, &status, 0);
     if (place_of(status.stx_ino)) return;
     page->effects++;
@@ -113,6 +122,18 @@ int note_read(int file) {
     }
     return errno = saved, file;
 }
+
+/* HDF5 opens a file with a bare O_RDWR even if it only means to empty it, so its read is awaited. */
+void note_updatable(int file, int flags) {
+    if ((flags & (O_ACCMODE | O_TRUNC)) == O_RDWR && flags != O_RDWR && !is_second_run()) note_read(file);
+}
+
+EXPORT ssize_t pread(int file, void *data, size_t size, off_t at) {
+    ssize_t got = NEXT(pread)(file, data, size, at);
+    if (got == 8 && !memcmp(data, HDF5_SIGNATURE, 8) && !is_second_run()) note_read(file);
+    return got;
+}
+EXPORT extern __typeof__(pread) pread64 __attribute__((alias("pread")));
 
 static void note_going(int file, int is_renamed) {
     struct statx status;

@@ -142,7 +142,7 @@ void fence(int file, enum change how, int64_t at) {
  * From version 3 of the header, a flag that a killed run left would keep the file from opening. */
 static int only_flags_hdf5(int file, const char *data, size_t size) {
     char old[100];
-    if (size < 48 || size > sizeof old || memcmp(data, "\211HDF\r\n\32\n", 8) || data[8] > 2) return 0;
+    if (size < 48 || size > sizeof old || memcmp(data, HDF5_SIGNATURE, 8) || data[8] > 2) return 0;
     if (pread(file, old, size, 0) != (ssize_t)size) return 0;
     if (data[8] == 2) old[11] = data[11], memcpy(old + 44, data + 44, 4); /* and a checksum */
     else old[20] = data[20];

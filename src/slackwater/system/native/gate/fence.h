@@ -1,6 +1,8 @@
 /* What the parts that watch tasks' effects share. */
 #include "gate.h"
 
+#define HDF5_SIGNATURE "\211HDF\r\n\32\n"
+
 enum change { NO_CHANGE, ADDITION, WRITE, RESIZING, REPLACEMENT, REMOVAL, MOVE };
 struct statx;
 int is_watching(void);
@@ -17,6 +19,7 @@ int fence_path(int folder, const char *path, int flags, enum change how);
 int note_opened(int file, int is_new);
 EXPORT void slackwater_overreach(void);
 int note_read(int file);
+void note_updatable(int file, int flags);
 void watch_closing(int file);
 void watch_removal(int folder, const char *path, int is_renamed);
 int is_allowed(int file, enum change how, int64_t at);

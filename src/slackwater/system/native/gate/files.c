@@ -80,6 +80,7 @@ static int is_spared(int folder, const char *path) {
     int empties = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC; \
     int is_new = fence_path(folder, path, 0, empties ? REPLACEMENT : NO_CHANGE); \
     int file = note_opened(call, is_new || empties); \
+    note_updatable(file, flags); \
     if (file >= 0 && flags & (O_EXCL | O_APPEND)) meets_claim(folder, path, ADDITION); \
     return file
 
@@ -101,6 +102,7 @@ static FILE *check_and_open(const char *path, const char *mode, FILE *old) {
     int is_new = fence_path(AT_FDCWD, path, 0, *mode == 'w' && !strchr(mode, 'x') ? REPLACEMENT : NO_CHANGE);
     FILE *stream = open_stream(path, mode, old);
     if (stream) note_opened(fileno(stream), is_new || *mode == 'w');
+    if (stream && *mode != 'w' && strchr(mode, '+') && !is_second_run()) note_read(fileno(stream));
     return stream;
 }
 EXPORT FILE *fopen(const char *path, const char *mode) {

@@ -130,6 +130,7 @@ struct page {
     cell own[MOST_OWN];             /* those that its last run left, and keys: see fence.c */
     char read_paths[MOST_READ_BYTES]; /* see system/sources.py */
     cell read_bytes;
+    cell left_devices[8];           /* the first that hold any of `left` */
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
     cell keeps_own, has_written;    /* how many of those stamps allow no removal, and it left any */

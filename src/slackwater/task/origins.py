@@ -1,0 +1,58 @@
+"""Notes the older files that a run has read, as its own files were made from them.
+
+If one has since gone or changed, a second run could not write the same again, and what the first
+wrote may be all that is left of it.
+"""
+
+from __future__ import annotations
+
+import errno
+import os
+import zlib
+from collections.abc import Collection, Iterable
+
+from msgspec import msgpack
+
+MOST_NOTED = 1024
+_MARK = "user.slackwater"  # on what a second run has written: see fence.c
+_Note = tuple[bytes, int, int]  # a path, with its size and time. The size is -1 if it was used up
+
+
+def noted(paths: Iterable[str], replaced: set[str], devices: Collection[int]) -> bytes:
+    """Only those on the `devices` that it wrote to, as others may differ on another machine."""
+    notes: list[_Note] = []
+    for path in replaced.union(paths):
+        status = None if path in replaced else _status(path)
+        if status is None:
+            notes.append((os.fsencode(path), -1, 0))
+        elif status.st_dev in devices:
+            notes.append((os.fsencode(path), status.st_size, status.st_mtime_ns))
+    notes.sort(key=lambda note: (note[1] >= 0, -note[2], note[0]))  # the likeliest to change first
+    return zlib.compress(msgpack.encode(notes[:MOST_NOTED])) if notes else b""
+
+
+def have_changed(notes: bytes) -> bool:
+    return any(map(_has_changed, msgpack.decode(zlib.decompress(notes), type=list[_Note])))
+
+
+def _has_changed(note: _Note) -> bool:
+    path, size, time = note
+    if (status := _status(path)) is None or status.st_size != size:
+        return True
+    return status.st_mtime_ns != time and not _may_be_remade(path)
+
+
+def _may_be_remade(path: bytes) -> bool:
+    """By the second run of the task that made it."""
+    try:
+        os.getxattr(path, _MARK)
+    except OSError as error:
+        return error.errno == errno.ENOTSUP
+    return True
+
+
+def _status(path: str | bytes) -> os.stat_result | None:
+    try:
+        return os.stat(path)
+    except OSError:
+        return None

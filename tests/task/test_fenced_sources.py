@@ -1,0 +1,135 @@
+"""A second run may rewrite its files only while what they were made from is as it was."""
+
+import logging.handlers
+import os
+import shutil
+import sys
+from functools import partial
+
+import cloudpickle
+import pytest
+
+from slackwater.protocol.own_files import BUILT_ON, lent_by
+from tests.task.test_fence import attributes, first_run, is_stopped, worker
+from tests.task.test_fenced_databases import open_bug, sqlite
+
+__all__ = ["attributes", "worker"]
+
+
+@pytest.fixture(autouse=True)
+def _sent_by_value():
+    modules = sys.modules[__name__], sys.modules[sqlite.__module__]
+    for each in modules:
+        cloudpickle.register_pickle_by_value(each)
+    yield
+    for each in modules:
+        cloudpickle.unregister_pickle_by_value(each)
+
+
+@pytest.fixture
+def inbox(tmp_path):
+    (inbox := tmp_path / "inbox").mkdir()
+    for name in "ab":
+        (inbox / name).write_text(name)
+    return inbox
+
+
+def merge(inbox, path, removes=False):
+    parts = sorted(inbox.iterdir())
+    with path.open("w") as file:
+        file.writelines(each.read_text() for each in parts)
+    for each in parts if removes else ():
+        each.unlink()
+
+
+@pytest.mark.parametrize("later", ["nothing", "removed", "changed", "removed by itself"])
+@pytest.mark.usefixtures("attributes")
+def test_it_does_not_rewrite_a_file_whose_sources_have_changed(worker, inbox, later):
+    deed = partial(merge, inbox, path := inbox.with_name("all"), later == "removed by itself")
+    os.utime(inbox / "a", (1, 1))
+    own = first_run(worker, deed)
+    if later == "removed":
+        (inbox / "a").unlink()
+    elif later == "changed":
+        (inbox / "a").write_text("c")
+    assert is_stopped(worker, deed, own + BUILT_ON) == (later != "nothing")
+    assert path.read_text() == "ab"
+
+
+def test_it_does_not_write_over_its_backup_of_a_file_that_it_then_replaced(worker, inbox):
+    def update():
+        shutil.copy(inbox / "a", inbox / "backup"), (inbox / "a").write_text("new")
+
+    assert is_stopped(worker, update, first_run(worker, update))
+    assert (inbox / "backup").read_text() == "a"
+
+
+@pytest.mark.parametrize("is_repeatable", [False, True])
+@pytest.mark.usefixtures("attributes")
+def test_it_may_rewrite_a_file_whose_source_has_been_made_again(worker, inbox, is_repeatable):
+    made = first_run(worker, make := partial((inbox / "c").write_text, "c"))
+    own = first_run(worker, deed := partial(merge, inbox, inbox.with_name("all")))
+    if is_repeatable:
+        own += lent_by([first_run(worker, make)])
+    else:
+        assert not is_stopped(worker, make, made)
+    assert not is_stopped(worker, deed, own)
+
+
+def test_a_log_that_it_rotates_is_no_source(worker, tmp_path):
+    (path := tmp_path / "log").write_text("first\n")
+
+    def write():
+        handler = logging.handlers.RotatingFileHandler(path, backupCount=1)
+        handler.doRollover(), handler.close()
+        (tmp_path / "out").write_text("rows")
+
+    assert not is_stopped(worker, write, first_run(worker, write))
+
+
+def test_it_does_not_replace_a_file_that_it_read_while_open_for_writing(worker, tmp_path):
+    def update():
+        [(number,)] = sqlite(path, "select * from t")
+        path.unlink()
+        sqlite(path, f"create table t as select {number + 1}")
+
+    sqlite(path := tmp_path / "rows.db", "create table t as select 0")
+    assert is_stopped(worker, update, first_run(worker, update))
+    assert sqlite(path, "select * from t") == [(1,)]
+
+
+@pytest.mark.parametrize("reads", [False, True])
+def test_it_may_replace_an_older_hdf5_file_unless_it_read_that(worker, tmp_path, reads):
+    pytest.importorskip("h5py")
+
+    def save(reads):
+        import h5py
+
+        if reads:
+            h5py.File(tmp_path / "rows.h5", "r+").close()
+        h5py.File(tmp_path / "rows.h5", "w").close()
+
+    first_run(worker, partial(save, False))
+    deed = partial(save, reads)
+    assert is_stopped(worker, deed, first_run(worker, deed)) == reads
+
+
+def test_only_an_index_of_fsspecs_is_free_for_being_named_cache(worker, inbox):
+    def read(name):
+        import fsspec
+
+        options = {"target_protocol": "file", "cache_storage": str(inbox.with_name("copies"))}
+        fsspec.filesystem("filecache", **options).cat(str(inbox / name))
+
+    first_run(worker, partial(read, "a"))
+    assert not is_stopped(worker, partial(read, "b"))
+    (inbox / "cache").write_text("later")
+    assert is_stopped(worker, partial((inbox / "cache").write_text, "first"))
+
+
+@open_bug("fence-misses-some-changes")
+def test_it_does_not_bring_back_a_file_that_another_has_removed(worker, tmp_path):
+    own = first_run(worker, deed := partial((chunk := tmp_path / "chunk").write_text, "5"))
+    chunk.unlink()  # as Zarr does, to set it to the fill value
+    is_stopped(worker, deed, own + BUILT_ON)
+    assert not chunk.exists()
