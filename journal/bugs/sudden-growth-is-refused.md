@@ -8,7 +8,9 @@ Status: open
   188 that come through `malloc` fit.
 - **Cause:** After growth that no allocation announced, the gate asks for twice as much again, up to an
   eighth of the cap. That margin counts when the worker judges whether the task fits alone.
-- **Fix:** None yet. The margin fades in 100 ms, so the worker could wait for it. But the task may not have
-  finished growing, and its next burst would then pass the cap. An error is the lesser harm.
+- **Fix:** None. The margin fades in 100 ms, so the worker was made to wait 0.5 s before it refused.
+  The task then fitted. But one that goes on in bursts of 28 to 48 MiB looks the same until its next.
+  Such tasks took the node to between 252 and 255.8 MiB in 16 of 16 runs, and only the guard's kill
+  kept the cap. With the margin they are refused at 237 or less. So the wait was not kept.
 - **Way round:** Raise the cap by an eighth.
 - **Test:** `tests/cluster/test_bursts.py::test_a_task_that_fits_is_not_refused_for_how_fast_it_grew`
