@@ -10,10 +10,15 @@ Status: open
   `once`. Its lost input is made again from the file that it has replaced.
 - **Fixed in part:** Dask's writers sign each file and S3 object with their task's key, and the gate
   lists what a run reads. A writer that has read its own output fails before it commits. A second run
-  that has read a later task's output may not come out differently.
-- **Left:** File systems without extended attributes, such as NFS before 4.2, Arrow's S3 client and
-  other stores carry no signature. Nor is a reader checked if its first result is no longer on record.
+  that has read a later task's output may not come out differently. Without extended attributes, as on
+  NFS before 4.2, the signature is in the nanoseconds of the file's time. That was tested by refusing
+  the calls, not on NFS.
+- **Left:** Arrow's S3 client, other stores, and file systems with neither attributes nor nanoseconds
+  carry no signature. Nor is a reader checked if its first result is no longer on record.
+- **Considered:** Treating every such target as unsafe. A task can't tell its first attempt from a
+  later one, so that would fail updates with no fault, or make every export there `once`.
 - **Cost:** Two system calls for each file that a task opens to read. Files get the attribute
-  `user.slackwater.writer`, and objects the metadata `slackwater`.
+  `user.slackwater.writer`, and objects the metadata `slackwater`. Without attributes a file's time is
+  up to a second late, and one file in a thousand keeps its reader's second run from differing.
 - **Test:** those with `applies_once` in their names in `tests/libraries/test_updates_in_place.py`,
   of which the last is an expected failure

@@ -1,5 +1,6 @@
 """The edges of the search for writers that replace what their graph reads."""
 
+import errno
 import os
 import shutil
 import signal
@@ -122,8 +123,27 @@ def test_an_update_of_a_persisted_frame_applies_once(fleet, changes_what_it_read
     assert note.exists() and set(pd.read_parquet(folder).a) == {1 + changes_what_it_read}
 
 
-@open_bug("unseen-update-applies-twice")
 def test_an_update_applies_once_on_a_file_system_that_keeps_no_attributes(default, tmp_path):
+    dd.from_pandas(old := pd.DataFrame({"a": [1]}), 1).to_parquet(folder := tmp_path / "rows")
+
+    def read(number):
+        from unittest.mock import patch
+
+        from slackwater.task.worker import task
+
+        for name in ("getxattr", "setxattr"):
+            (refusal := patch.object(os, name, side_effect=OSError(errno.ENOTSUP, ""))).start()
+            task.at_end.append(refusal.stop)
+        return pd.read_parquet(f"{folder}/part.{number}.parquet") + 1
+
+    (rows := dd.from_map(read, [0], meta=old)).to_parquet(folder)
+    with pytest.raises(RuntimeError, match="would update it twice"):
+        lost_once_written(rows, tmp_path / "died").to_parquet(folder)
+    assert pd.read_parquet(folder).a.tolist() == [3]
+
+
+@open_bug("unseen-update-applies-twice")
+def test_an_update_applies_once_in_a_store_that_keeps_no_signature(default, tmp_path):
     dd.from_pandas(old := pd.DataFrame({"a": [1]}), 1).to_parquet(folder := tmp_path / "rows")
 
     def read(number):

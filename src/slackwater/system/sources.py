@@ -2,11 +2,13 @@
 
 Dask's writers sign what they write with their task's key, which is unique and rises with each task
 of one client. So a run can tell that it has read its own output, or that of a later task.
+A file that takes no extended attribute has the key's last digits as the nanoseconds of its time.
 """
 
 from __future__ import annotations
 
 import ctypes
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -17,6 +19,8 @@ from slackwater.system import writes
 
 _ATTRIBUTE = "user.slackwater.writer"
 IN_METADATA = "slackwater"  # the name of an object's signature
+_SECOND = 10**9
+_MOST_LATER = 1 << 20  # keys. So one unsigned time in a thousand passes for a later task's
 
 key = 0  # of the running task
 may_update_again = False
@@ -56,8 +60,18 @@ def _writers() -> Iterator[tuple[str, int]]:
     signatures = objects.copy()
     for path in files():
         with suppress(OSError):
-            signatures[path] = os.fsdecode(os.getxattr(path, _ATTRIBUTE))
+            signatures[path] = _signature(path)
     return ((path, int(each)) for path, each in signatures.items() if each.isdecimal())
+
+
+def _signature(path: str) -> str:
+    try:
+        return os.fsdecode(os.getxattr(path, _ATTRIBUTE))
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+    later = (os.stat(path).st_mtime_ns - key) % _SECOND
+    return str(key + later) if later < _MOST_LATER else ""
 
 
 def has_later_output() -> bool:
@@ -78,9 +92,17 @@ def before_commit() -> None:
 
 
 def sign(file: int | str | os.PathLike[str]) -> None:
-    if key:
-        with suppress(OSError):  # its file system keeps no attributes
-            os.setxattr(file, _ATTRIBUTE, b"%d" % key)
+    """Comes after its last write."""
+    if not key:
+        return
+    try:
+        os.setxattr(file, _ATTRIBUTE, b"%d" % key)
+    except OSError as error:
+        if error.errno == errno.ENOTSUP:
+            with suppress(OSError):
+                status = os.stat(file)
+                later = (key - status.st_mtime_ns) % _SECOND  # so it is no older than its sources
+                os.utime(file, ns=(status.st_atime_ns, status.st_mtime_ns + later))
 
 
 @contextmanager

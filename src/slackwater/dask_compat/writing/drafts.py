@@ -261,13 +261,13 @@ class _Hidden(Draft):
     def _create(self) -> Any:
         self._older = [name for name in os.listdir(self._home) if name.startswith(_DRAFT)]
         file = open(self._own, "xb")  # noqa: SIM115
-        sources.sign(file.fileno())
         with suppress(OSError):  # there is no older file, or no modes in its file system
             shutil.copymode(self._path, self._own)
         return file
 
     def _commit(self) -> None:
         self.file.flush()
+        sources.sign(self.file.fileno())
         os.fsync(self.file.fileno())
         self.file.close()
         if self._is_new and os.path.lexists(self._path):
