@@ -4,6 +4,7 @@ import pytest
 from core.desk import Desk
 
 from slackwater.core.scheduler.events import Closed, WorkerSpoke
+from slackwater.core.scheduler.tuning import RETURN_SECONDS
 from slackwater.core.state.records import RUNNING
 from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.clients import Options, Retry
@@ -98,3 +99,16 @@ def test_ranks_that_a_retry_left_failed_stay_so_after_a_restart():
     desk, _ = desk_with_workers(desk.restarted())
     desk.wait(20)
     assert causes(desk, ranks) == [Cause.RAISED, Cause.CRASHED] and not runs(desk)
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_one_that_has_not_started_waits_for_a_worker_that_is_away(returns):
+    desk, ann = desk_with_workers()
+    desk.handle(Closed("b"))
+    keys = gang(ann)
+    desk.wait(RETURN_SECONDS - 2)
+    assert causes(desk, keys) == [None, None]
+    if returns:
+        desk.worker("b", process=3)
+    desk.wait(3)
+    assert runs(desk) == keys if returns else causes(desk, keys) == [Cause.CRASHED] * 2

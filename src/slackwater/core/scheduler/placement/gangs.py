@@ -158,7 +158,9 @@ class Gangs:
                 if worker is None or not worker.worth_waiting_for:
                     where = ", ".join(tied_to(task)) or "its worker"
                     return f"the rank {task.name} was lost with {where}"
-            elif tied_to(task) and not self._cluster.find_workers(tied_to(task)):
+            elif not tied_to(task) or self._cluster.find_workers(tied_to(task)):
+                gang.away.pop(task, None)
+            elif now >= gang.away.setdefault(task, now) + RETURN_SECONDS:
                 return f"the rank {task.name} needs {', '.join(tied_to(task))}, which is not here"
         if len(gang.ranks) < gang.size and not gang.started and self._is_overdue(gang):
             return f"only {len(gang.ranks)} of its {gang.size} ranks were submitted"
