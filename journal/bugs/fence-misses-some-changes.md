@@ -6,13 +6,13 @@ Status: open
 - **Showed as:** A second run can still change others' output unseen: through a program that talks
   to a server or is linked statically, a bare driver other than psycopg2, a function that a `SELECT`
   calls, a store other than S3, Polars' own S3 client, or a memory map that an earlier task opened. It can also repeat a move
-  of rows that it reads through a view or a DuckDB relation, and create a file again that a later task
+  of rows that it reads through a temporary view, or a view or relation of DuckDB's, and create a file again that a later task
   removed, as Zarr does to zero a chunk. It can [empty its output](second-run-empties-its-output.md) if
   its children or `repeatable` inputs wrote files, or if others removed sources that were objects, or
   on another file system.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
-- **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it.
+- **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it. A
+  read of an SQLite view counts as a read of its tables.
 - **Tried:** psycopg2 and Arrow's S3 client were added one by one, and others can be. Stopping every
   program that sends would fail those that only download.
-- **Test:** the expected failures in `tests/task/test_fence.py`, `test_fenced_databases.py` and
-  `test_fenced_sources.py`
+- **Test:** the expected failures in `tests/task/test_fence.py` and `test_fenced_sources.py`

@@ -10,5 +10,7 @@ Status: open
   It also lists them in its worker's folder.
 - **Left:** A third run on another worker, on a file system without such attributes, such as NFS
   before 4.2. The scheduler would have to hear of each file before it is first changed.
+- **Considered:** A note beside the file. One that a killed run leaves can't tell its own changes from
+  a later task's, unless the gate rewrites it at each close, so it could hide a loss.
 - **Test:** `tests/task/test_fence.py::test_it_may_write_again_what_a_stopped_run_left`, and the
   expected failure after it

@@ -184,11 +184,12 @@ def test_it_does_not_rebuild_a_table_from_itself_again(worker, tmp_path):
     "source",
     [
         *("t", "'t'", "[t]", "(t)", "main.[t]", "(select 1 a) b, t"),
-        pytest.param("shown", marks=open_bug("fence-misses-some-changes")),
+        *("shown", "outer_view"),
     ],
 )
 def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path, source):
     sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
+    sqlite(path, "create view outer_view as select * from shown")
     refill = "drop table if exists done", f"create table done as select k, v from {source}"
     deed = partial(sqlite, path, *refill, "delete from t")
     is_stopped(worker, deed, first_run(worker, deed))

@@ -16,6 +16,7 @@ from contextlib import closing
 from enum import IntEnum
 from functools import partial, wraps
 from inspect import CO_OPTIMIZED
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from slackwater.system.imports import after_import
@@ -31,6 +32,7 @@ _LISTINGS["postgresql"] = "select relname from pg_class where relpersistence <> 
 _DUCKDBS_FILES = (
     "select database_name, path, database_name = current_database() from duckdb_databases()"
 )
+_SQLITES_VIEWS = "select name, sql from sqlite_master where type = 'view'"
 _MAY_READ_OR_EMPTY = re.compile("from|drop|truncate|create")
 _HAS_MOVED_ROWS = "it has moved rows"  # is left as the version of an object is
 
@@ -61,8 +63,10 @@ class Databases:
         if self._latest:
             self._read, self._emptied, self._latest = set(), set(), ""
 
-    def _follow(self, text: str) -> None:
-        """Notes if the run empties a table whose older rows it has read."""
+    def _follow(self, text: str, views: Callable[[], dict[str, str] | None] = dict) -> None:
+        """Notes if the run empties a table whose older rows it has read.
+
+        `views` gives the statement of each, or None if they can't be read."""
         if text == self._latest or not _MAY_READ_OR_EMPTY.search(text.lower()):
             return
         self._latest = text
@@ -70,10 +74,20 @@ class Databases:
             self._read |= read - self._emptied
             for table, is_new, empties in changes:
                 name = table.rpartition(".")[2]
-                if empties and name in self._read and name not in self._emptied:
+                if empties and name not in self._emptied and self._has_read(name, views):
                     self._effects.leave(_HAS_MOVED_ROWS, is_whole=True)
                 if empties or is_new:
                     self._emptied.add(name)
+
+    def _has_read(self, table: str, views: Callable[[], dict[str, str] | None]) -> bool:
+        if not (read := set(self._read)) or table in read:
+            return bool(read)
+        if (unseen := views()) is None:
+            return True
+        while names := read & unseen.keys():
+            for each in names:
+                read.update(*(found for found, _ in reads_and_changes(unseen.pop(each))))
+        return table in read
 
     def _follows_a_move(self) -> bool:
         return self._effects.is_fenced and self._effects.has_left(_HAS_MOVED_ROWS)
@@ -171,11 +185,25 @@ class Databases:
     def _watch_sqlite(self, module: Any) -> None:
         execute = module.Cursor.execute
 
+        def views(link: Any) -> dict[str, str] | None:
+            """By another connection: after a read, a transaction no longer waits to write."""
+            try:
+                with closing(module.Cursor(link)) as cursor:
+                    file = os.fsdecode(execute(cursor, "pragma database_list").fetchall()[0][2])
+                if not file:
+                    return {}
+                uri = f"{Path(file).as_uri()}?mode=ro"
+                with closing(module.connect(uri, timeout=0, uri=True)) as other:
+                    found = execute(other.cursor(), _SQLITES_VIEWS).fetchall()
+            except module.Error:
+                return None
+            return {re.sub(r"\W", "$", name).lower(): text for name, text in found}
+
         def check(sender: Any, args: Any, _: Any) -> set[object]:
-            self._follow(text := str(args[0]) if args else "")
+            link = sender.connection if isinstance(sender, module.Cursor) else sender
+            self._follow(text := str(args[0]) if args else "", partial(views, link))
             if not self._needs_check(text):
                 return set()
-            link = sender.connection if isinstance(sender, module.Cursor) else sender
             with closing(module.Cursor(link)) as cursor:
                 listed = execute(cursor, "pragma database_list").fetchall()
                 files = {os.fsdecode(name): os.fsdecode(file) for _, name, file in listed if file}
