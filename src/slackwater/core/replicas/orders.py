@@ -30,6 +30,8 @@ Order = Generator[None, None, object]
 
 
 class Membership(Protocol):
+    listening: float  # a clock that stands still while no worker is heard
+
     def is_needed(self, worker: Worker) -> bool: ...
 
     def note_drained(self, worker: Worker) -> None: ...
@@ -224,8 +226,8 @@ class Orders:
         return None
 
     def _gather(self, left: list[Result], asked: int, names: list[str] | None) -> Iterator[None]:
-        cluster = self._cluster
-        deadline, began = cluster.now + ORDER_SECONDS, cluster.now
+        cluster, members = self._cluster, self._membership
+        deadline, began = members.listening + ORDER_SECONDS, cluster.now
         while left:
             pool = cluster.find_workers(names) if names else list(cluster.workers.values())
             too_large = self._check_fit(left[:ORDERED_AT_ONCE], pool, names)
@@ -256,8 +258,8 @@ class Orders:
                 for result in unfinished
             )
             if len(unfinished) < len(left[:ORDERED_AT_ONCE]) or moving or too_large or not pool:
-                deadline = cluster.now + ORDER_SECONDS
-            elif cluster.now > deadline:
+                deadline = members.listening + ORDER_SECONDS
+            elif members.listening > deadline:
                 lack = f"too few workers have room for a copy of {left[0].name}"
                 raise OrderFailed(with_unclaimed(lack, self._cluster.workers.values()))
             if left := unfinished + left[ORDERED_AT_ONCE:]:
@@ -314,7 +316,8 @@ class Orders:
 
     def _drain(self, worker: Worker, targets: _Targets) -> None:
         cluster, reason = self._cluster, f"{worker.name} is retiring"
-        if cluster.now - self._progress.get(worker, (0, cluster.now))[1] > PAUSE_SECONDS:
+        now = self._membership.listening
+        if now - self._progress.get(worker, (0, now))[1] > PAUSE_SECONDS:
             self._refused.add(worker)
         for result in self._next_to_drain(worker):
             if result.key in cluster.requested_copies:
@@ -356,7 +359,7 @@ class Orders:
         return [*islice(held, ORDERED_AT_ONCE), *islice(held, start, start + ORDERED_AT_ONCE)]
 
     def _is_stuck(self, worker: Worker) -> bool:
-        now = self._cluster.now
+        now = self._membership.listening
         left, since = self._progress.get(worker, (None, now))
         # A task that has seceded may wait for others, which must have somewhere else to run.
         alike = (w for w in self._cluster.workers.values() if w.environment is worker.environment)
