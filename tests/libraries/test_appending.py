@@ -94,6 +94,16 @@ def test_repeated_steps_add_no_rows_to_a_table(twice, uri, parallel):
     assert rows_in(uri) == ADDED and tables(uri) == ["t"]
 
 
+def test_a_step_that_is_given_other_rows_than_it_committed_fails(uri):
+    ledger, options = sql.Ledger(uri, {}, None), {"name": "t", "index": False}
+    sql.begin(ledger, "x")
+    for same in (ROWS, pd.concat([ROWS[:1], ROWS[1:]])):
+        assert sql.to_sql(same, ledger, "x", 0, options, None) == len(ROWS)
+    with pytest.raises(RuntimeError, match="partition 0's rows from a run that was lost"):
+        sql.to_sql(ROWS + 1, ledger, "x", 0, options, None)
+    assert rows_in(uri) == ADDED
+
+
 def test_a_failed_write_leaves_no_ledger(default, uri):
     frame().to_sql("t", uri, parallel=True)
     with pytest.raises(ValueError, match="already exists"):

@@ -18,7 +18,7 @@ from slackwater.dask_compat import (
 )
 from slackwater.dask_compat.exchanges import arrays, bags, frames, writers
 from slackwater.dask_compat.writing import arrays as stores
-from slackwater.dask_compat.writing import csv, hdf, hiding, sql
+from slackwater.dask_compat.writing import csv, hdf, hiding, parquet, sql
 from slackwater.system import listings
 from slackwater.system.imports import after_import
 
@@ -47,6 +47,7 @@ def install() -> None:
     after_import("dask.dataframe.dask_expr.io.bag", seeds.install_for_frames_to_bags)
     after_import("dask.array._array_expr._backends", seeds.install_for_frames_to_arrays)
     after_import("dask.dataframe.dask_expr.io.parquet", writers.install_for_parquet)
+    after_import("dask.dataframe.dask_expr.io.parquet", parquet.install)
     after_import("dask.dataframe.dask_expr.io.parquet", relative_paths.install_for_writing_parquet)
     after_import("dask.dataframe.dask_expr._collection", relative_paths.install_for_reading_parquet)
     after_import("dask.dataframe.dask_expr", marks.install_for_frames)

@@ -91,6 +91,17 @@ def before_commit() -> None:
     _has_committed = True
 
 
+def has_committed() -> bool:
+    return _has_committed
+
+
+def is_own(path: str) -> bool:
+    """Whether a run of this task has signed the file."""
+    with suppress(OSError):
+        return os.getxattr(path, _ATTRIBUTE, follow_symlinks=False) == b"%d" % key
+    return False
+
+
 def sign(file: int | str | os.PathLike[str]) -> None:
     """Comes after its last write."""
     if not key:

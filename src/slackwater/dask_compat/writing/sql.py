@@ -8,6 +8,7 @@ import secrets
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
+from sys import getsizeof
 from typing import Any
 
 from slackwater.dask_compat.diverting import divert
@@ -16,11 +17,13 @@ from slackwater.dask_compat.marks import Mark, current_mark
 from slackwater.dask_compat.relative_paths import sql_url
 from slackwater.dask_compat.writing import jobs
 from slackwater.dask_compat.writing.jobs import call
+from slackwater.serialization.meanings import meaning_of
 from slackwater.system import writes
 
 # Others have tables or statements that a transaction does not cover, or are untested.
 _TRANSACTIONAL = ("postgresql", "sqlite")
 _TABLE = -1  # in the ledger: the step that makes or replaces the table
+_DIGESTS = 1 << 30  # this plus a step has the digest of that step's rows
 
 
 class Ledger:
@@ -133,7 +136,7 @@ def to_sql(frame: Any, ledger: Ledger, token: str, step: int, options: Any, _aft
     """The ledger's row comes last. Sooner, a frozen run's locks would hold up the next run."""
     table = ledger.table(token)
     with ledger.connected() as connection:
-        entry = _Entry(connection, table, step)
+        entry = _Entry(connection, table, step, 0 if step == _TABLE else _digest(frame))
         if (earlier := entry.read()) is None:
             try:
                 may_commit = step != _TABLE and callable(options.get("method"))
@@ -144,20 +147,32 @@ def to_sql(frame: Any, ledger: Ledger, token: str, step: int, options: Any, _aft
                     earlier = None if entry.is_ours else entry.read()
                 if earlier is None:  # or else another run has committed meanwhile
                     raise
+        is_same = entry.has_same_rows()
     if not earlier.is_whole:
         raise RuntimeError(
             f"the table {options['name']!r} may have some of partition {step}'s rows: the "
             "'method' of an earlier run committed before it was stopped. Check the table, "
             "and leave commits to Slackwater"
         )
+    if not is_same:
+        raise RuntimeError(
+            f"the table {options['name']!r} has partition {step}'s rows from a run that was lost, "
+            "and that partition came out differently when it was recomputed. Write the table "
+            "again. To avoid this, seed the frame's tasks, or `replicate` it"
+        )
     return earlier.added
+
+
+def _digest(frame: Any) -> int:
+    """It fits the ledger's column. 0 if there is none."""
+    return meaning_of(frame, getsizeof(frame)) % (1 << 63)
 
 
 class _Entry:
     """One step's row. Of two runs that insert it, only one can commit."""
 
-    def __init__(self, connection: Any, table: Any, step: int) -> None:
-        self._connection, self._table, self._step = connection, table, step
+    def __init__(self, connection: Any, table: Any, step: int, digest: int = 0) -> None:
+        self._connection, self._table, self._step, self._digest = connection, table, step, digest
         self.is_ours = False
         self._witness = _TABLE - 1 - secrets.randbelow(1 << 30)  # a step that is only this run's
 
@@ -170,6 +185,13 @@ class _Entry:
         row = self._connection.execute(query).first()
         self._connection.rollback()
         return row
+
+    def has_same_rows(self) -> bool:
+        """As the run that committed, if that left a digest."""
+        query = self._table.select().where(self._table.c.step == _DIGESTS + self._step)
+        row = self._connection.execute(query).first() if self._digest else None
+        self._connection.rollback()
+        return row is None or bool(row.added == self._digest)
 
     def commit_with(self, write: Callable[[], Any], watched: str) -> Any:
         """`watched` names the target, if `write` may commit behind our back."""
@@ -217,6 +239,9 @@ class _Entry:
             cursor.execute(f"DELETE FROM {name} WHERE step = {self._witness}")
             if self.is_ours:
                 cursor.execute(f"DELETE FROM {name} WHERE step = {self._step}")
+            elif self._digest:
+                row = f"{_DIGESTS + self._step}, TRUE, {self._digest}"
+                cursor.execute(f"INSERT INTO {name} VALUES ({row})")
             cursor.execute(f"INSERT INTO {name} VALUES ({self._step}, {is_whole}, {added})")
 
 

@@ -1,0 +1,76 @@
+"""Takes back the Parquet files of a lost run, where the next may give its files other names.
+
+Those names come from the rows with `partition_on`, and may be random with a `name_function`. Each
+task leaves a note that it has begun, which stays until the whole write has ended.
+"""
+
+from __future__ import annotations
+
+import os
+import shutil
+from contextlib import suppress
+from typing import Any
+
+from dask.task_spec import Task
+
+from slackwater.dask_compat.diverting import divert
+from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.writing.drafts import beneath, home_of, is_disk
+from slackwater.system import sources
+
+
+def install(module: Any) -> None:
+    divert(module.ToParquetData._task, _task)
+    divert(module.ToParquetBarrier._layer, _layer)
+
+
+def _folder(expr: Any) -> str:
+    """Empty unless the write needs notes, and is to a disk."""
+    if not ((expr.partition_on or expr.name_function) and is_on()):
+        return ""
+    fs, path = beneath(expr.fs, expr.path)
+    return os.path.abspath(fs._strip_protocol(path)) if is_disk(fs) else ""
+
+
+def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
+    task = original(expr, name, index)
+    if not (folder := _folder(expr)):
+        return task
+    frame, *others = task.args
+    return Task(name, task.func, Task(None, begin, frame, folder), *others)
+
+
+def _layer(original: Any, expr: Any) -> Any:
+    layer, folder = original(expr), _folder(expr)
+    return (
+        {key: (end, task, os.fsencode(folder)) for key, task in layer.items()} if folder else layer
+    )
+
+
+def _notes(folder: str) -> str:
+    return home_of(os.path.join(folder, "begun"))
+
+
+def begin(frame: Any, folder: str) -> Any:
+    if sources.key and not sources.has_committed() and _may_have_begun(folder):
+        with sources.signing():
+            sources.before_commit()
+        for parent, _, names in os.walk(folder):
+            for path in filter(sources.is_own, (os.path.join(parent, name) for name in names)):
+                with suppress(FileNotFoundError):
+                    os.unlink(path)
+    return frame
+
+
+def _may_have_begun(folder: str) -> bool:
+    try:
+        os.makedirs(os.path.join(_notes(folder), str(sources.key)))
+    except OSError:  # the note is there, or can't be left
+        return True
+    return False
+
+
+def end(result: Any, folder: bytes) -> Any:
+    """The folder is in bytes, since text could be taken for a key."""
+    shutil.rmtree(_notes(os.fsdecode(folder)), ignore_errors=True)
+    return result

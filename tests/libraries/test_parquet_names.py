@@ -1,0 +1,43 @@
+"""A Parquet writer that starts again adds each row once, though its files get other names."""
+
+import os
+import uuid
+
+import dask.dataframe as dd
+import pandas as pd
+import pytest
+
+from tests.libraries.s3 import S3
+from tests.libraries.test_updates_in_place import lost_once_written, open_bug
+
+ROWS = pd.DataFrame({"n": range(4), "batch": "older"})
+
+
+def in_new_batches(note):
+    rows = lost_once_written(dd.from_pandas(ROWS, 2), note)
+    return rows.map_partitions(lambda part: part.assign(batch=f"b{uuid.uuid4().hex}"))
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        {"partition_on": "batch"},
+        {"partition_on": "batch", "filesystem": "arrow"},
+        {"partition_on": "batch", "write_metadata_file": True},
+        {"name_function": lambda number: f"{number}-{uuid.uuid4().hex}.parquet"},
+    ],
+    ids=["folders", "arrow", "metadata", "names"],
+)
+def test_a_lost_runs_files_are_taken_back(default, tmp_path, how):
+    dd.from_pandas(ROWS, 2).to_parquet(folder := tmp_path / "rows", **how)
+    in_new_batches(note := tmp_path / "died").to_parquet(folder, **how)
+    assert note.exists() and sorted(pd.read_parquet(folder).n) == sorted([*ROWS.n] * 2)
+    assert not [name for name in os.listdir(folder) if name.startswith(".")]
+
+
+@open_bug("partitioned-parquet-repeats-rows")
+def test_a_lost_runs_objects_are_taken_back(default, tmp_path):
+    with S3() as s3:
+        rows = in_new_batches(tmp_path / "died")
+        rows.to_parquet("s3://bucket/rows", partition_on="batch", storage_options=s3.options)
+        assert len(s3.objects) == rows.npartitions
