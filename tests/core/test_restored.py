@@ -53,6 +53,26 @@ def test_published_work_goes_on_and_stays_fenced_if_it_is_given_back():
     assert sent(desk) == [(first, True)] * 2
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_an_outdated_datasets_work_waits_until_it_is_asked_for(is_shared):
+    desk = Desk()
+    ann = desk.client(1)
+    key = ann.submit(options=clients.Options(workers=["b"]))
+    for name in ("latest", "kept")[: 1 + is_shared]:
+        ann.change(clients.Publish, name, [key], b"")
+    backup = deepcopy(served(desk, 1).journal)
+    ann.change(clients.Unpublish, "latest")
+    remembered = Stamps()
+    for each in desk.heard("a", Stamps):
+        remembered.merge(each)
+    (desk := desk.restarted(backup)).worker("b", stamps=remembered)
+    served(desk)
+    assert len(runs := desk.heard("b", workers.Run)) == is_shared
+    assert not desk.client(2).ask("dataset", name="latest", allow_older=True).error
+    desk.wait(1)
+    assert [(run.key, run.fenced) for run in runs or desk.heard("b", workers.Run)] == [(key, True)]
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_fired_job_waits_until_it_is_resumed(restarts):
     desk = Desk()

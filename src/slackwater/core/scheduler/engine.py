@@ -227,10 +227,12 @@ class Engine:
 
     def folder_is_old(self, named: list[Result]) -> None:
         """The state folder is an earlier copy. Its datasets and variables hold the `named`."""
-        inner = [each for result in named for each in self._contents.get(result, ())]
         self.states.once.folder_is_old()
-        self.second_runs.restored.folder_is_old(named + inner)
+        self.second_runs.restored.folder_is_old(self.with_contents(named))
         self.storing.note_restore()
+
+    def with_contents(self, results: list[Result]) -> list[Result]:
+        return results + [each for result in results for each in self._contents.get(result, ())]
 
     def worker_joins(self, hello: workers.Register) -> tuple[Worker, Chore]:
         """It has joined once that chore is over. No other may begin to until then."""

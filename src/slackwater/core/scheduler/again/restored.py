@@ -63,6 +63,19 @@ class Restored:
         self._go_on([result.task for result in named])
         self.note()
 
+    def withdraw(self, outdated: list[Result], named: list[Result]) -> None:
+        """Names hold the `outdated`, but nobody is to read those, so they let no work go on."""
+        wanted = _lineage([result.task for result in named])
+        for task in _lineage([result.task for result in outdated]):
+            is_resumed = self._cluster.begun.get(task.key) == Begun.RESUMED
+            if is_resumed and not (task.active or task in wanted):
+                self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
+        self._present = set()  # so what they hold goes on again
+
+    def asked_for(self, results: list[Result]) -> None:
+        """A user wants these, though they are outdated."""
+        self._go_on([result.task for result in results])
+
     def unfencing(self, results: list[Result], asker: Session, chores: Chores) -> Chore:
         """For a `retry` of these: if the fence has stopped any task that they lack, it is lifted
         from all. A retry of some other error is no consent to destroy output."""

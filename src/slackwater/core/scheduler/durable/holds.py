@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable.wants import Wants
@@ -123,8 +123,8 @@ class Holds:
             self._lifecycle.linger(result)
             self._lifecycle.let_go(result)
 
-    def named(self) -> list[Result]:
-        return [result for results in self._by_row.values() for result in results]
+    def named(self, but_for: Collection[tuple[int, int]] = ()) -> list[Result]:
+        return [each for row, held in self._by_row.items() if row not in but_for for each in held]
 
     def stop_fired_work(self, user: User) -> None:
         """What was submitted with that user's own token."""

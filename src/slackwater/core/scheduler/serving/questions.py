@@ -283,6 +283,9 @@ class Questions:
                 f"the dataset {name!r} is out of date, because {OLD_FOLDER}: publish it "
                 "again with override=True, or pass allow_older=True to get the older value"
             )
+        if dataset.outdated:
+            results = self._engine.with_contents(self._cluster.results(dataset.keys))
+            self._engine.second_runs.restored.asked_for(results)
         self._names.authorship.read(question.by, dataset)
         return dataset.keys, dataset.description
 
