@@ -426,3 +426,15 @@ def test_a_run_that_the_journal_never_knew_of_does_not_begin_beside_a_later_one(
     court.wait(10)
     assert node.is_running == (holder != "is cut off")
     assert sum(each.is_running and bool(each.keys) for each in court.nodes.values()) == 1
+
+
+@pytest.mark.parametrize("restarts_first", [False, True])
+def test_a_restart_with_a_shorter_timeout_honours_the_former_leases(restarts_first):
+    court = Court(5, busy=1, worker_timeout=30)
+    if restarts_first:
+        court.restart(worker_timeout=5)
+        court.wait(8)
+    court.part(node := court.busy[0])
+    court.restart(worker_timeout=5)
+    court.wait(32)
+    assert node.was_killed and court.has_moved(node)

@@ -233,7 +233,7 @@ class StoredJury(Struct, array_like=True):
     addresses: list[str]
     longest: float  # as in Jury
     identities: dict[str, Process] = {}  # by address; a StoredWorker passes on with its name
-    lease: float = 0.0  # the longest that a worker may have, if that is longer than usual
+    lease: float = 0.0  # the longest that a worker may have
 
 
 class StoredFolder(Struct, array_like=True):

@@ -99,6 +99,7 @@ class Juries:
     def note_lease(self, seconds: float) -> bool:
         """Journals the longest lease, which a later scheduler must wait out. True once on disk."""
         history = self._cluster.history
+        seconds = max(seconds, self._cluster.settings.worker_timeout)  # its own may be shorter
         if seconds != self._lease:
             self._lease, self._lease_write = seconds, history.taken + 1
             for jury in self._juries.values():

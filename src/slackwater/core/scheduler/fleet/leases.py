@@ -80,9 +80,12 @@ class Leases:
     def lead(self, roster: list[str], known: Iterable[StoredWorker]) -> None:
         """The roster has only names, and may lack a juror that has had no lease."""
         self._roster = dict.fromkeys(roster, 0)
-        if not (juries := self.juries.inherited):
+        juries = self.juries.inherited
+        self._inherited_lease = max([self._inherited_lease, *(each.lease for each in juries)])
+        self._long_until = self._cluster.now + self._inherited_lease
+        self.juries.note_lease(self._inherited_lease)  # a worker that is back keeps what it had
+        if not juries:
             return
-        self._inherited_lease = max(self._inherited_lease, *(each.lease for each in juries))
         fences, unknown = tuple(Fence(each.number, inf) for each in juries), set(roster)
         jurors = {at: each.identities.get(at) for each in juries for at in each.addresses}
         away = {at: Missing(at, at, identity, fences) for at, identity in jurors.items()}
@@ -148,7 +151,8 @@ class Leases:
         usual = LEASE_SHARE * cluster.settings.worker_timeout
         seconds = max(usual, min(renew.seconds, LONGEST_LEASE_SECONDS))
         if seconds > usual:
-            self._long_until = cluster.now + (longest := LONGEST_LEASE_SECONDS / LEASE_SHARE)
+            longest = max(LONGEST_LEASE_SECONDS / LEASE_SHARE, self._inherited_lease)
+            self._long_until = cluster.now + longest
             if not self.juries.note_lease(longest):
                 seconds = usual  # until a later renewal
         worker.lease_ends = max(worker.lease_ends, cluster.now + seconds / LEASE_SHARE)
