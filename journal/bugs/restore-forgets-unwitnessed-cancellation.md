@@ -1,11 +1,10 @@
-# A restore runs a cancelled job if no worker remembers that
+# A restore runs a cancelled job if no worker or spill folder remembers that
 
 Status: open
 
 - **Found by:** an independent test of the operator's tools
-- **Showed as:** A published job, or one that a connected client holds, is cancelled after a backup.
-  If all workers have restarted, it goes on, fenced, after a restore.
-- **Cause:** Only workers' memory has the cancellation. A worker that lacks it may also join first.
-- **Next step:** Keep cancellations in the spill folder, which leaves only the loss of every disk but the backup's.
-- **Tried:** Having such jobs wait for `resume` until a witness is back works, and was undone. With no witness, a job that was cancelled looks just like one that was not, so all published work then waited, which is promised to go on.
+- **Showed as:** A published job, or one that a connected client holds, is cancelled after a backup. After a restore it goes on, fenced, until a worker joins that has kept running or has [its former spill folder](restore-forgets-a-restarted-workers-cancellation.md). If none does, it runs to its end.
+- **Cause:** Nothing that the scheduler can reach has the cancellation.
+- **No fix is possible:** The backup and the new workers are then exactly what they would be had nobody cancelled the job, and in that case published work is promised to go on. A scheduler must do the same in both. Nor can it wait for a witness, as one that is late looks like one that is gone.
+- **Tried:** Having such jobs wait for `resume` until a witness is back works, and was undone, since all published work then waited.
 - **Test:** the expected failure in `tests/core/test_restored.py`

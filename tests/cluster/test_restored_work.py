@@ -1,5 +1,7 @@
 """Work and uploads in a backup that is restored as the manual says."""
 
+from concurrent.futures import CancelledError
+
 import pytest
 
 from slackwater import fire_and_forget, get_worker
@@ -49,3 +51,18 @@ def test_an_upload_that_changed_since_gives_an_error(fleet, is_in_backup):
         client.submit(read, pure=False).result(60)
     upload(client, "newer")
     assert client.submit(read, pure=False).result(60) == "newer"
+
+
+def test_a_cancellation_since_the_backup_outlasts_its_workers_restart(fleet):
+    with fleet.start(workers=1) as client:
+        client.publish_dataset(table=client.submit(abs, -1, workers=["later"]))
+        back_up(fleet, "backup")
+        (job,) = client.ask("status")["jobs"]
+        assert fleet.command("cancel", job["id"]).returncode == 0
+    assert fleet.stop("w0") == 0
+    restore(fleet, "backup")
+    fleet.restart("w0")
+    (client := fleet.client()).wait_for_workers(1, timeout=60)
+    fleet.worker("later")
+    with pytest.raises(CancelledError, match="after the backup"):
+        client.get_dataset("table").result(60)

@@ -241,6 +241,19 @@ def test_a_fired_job_waits_though_its_client_is_back():
     assert sent(desk) == [(held, True)]
 
 
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_a_spill_folders_cancellation_counts_only_against_a_backup(is_restored):
+    desk = Desk()
+    (ann := desk.client(1)).change(clients.Publish, "table", [key := ann.submit()], b"")
+    (job,) = desk.cluster.jobs
+    backup = deepcopy(desk.journal)
+    desk.client(3, "operator").pose("cancel_job", job=job)
+    desk.wait(5)
+    noted = memory(served(desk.restarted(), 1)).cancelled  # by a worker that joined later
+    desk = served(Desk(backup, desk.now + 9, is_restored=is_restored), cancelled=noted)
+    assert sent(desk) == ([] if is_restored else [(key, False)])
+
+
 UNWITNESSED = pytest.mark.xfail(strict=True, reason="restore-forgets-unwitnessed-cancellation")
 
 

@@ -11,7 +11,13 @@ REMEMBERED_NAMES = 256  # 5 KiB in each worker's greeting
 REMEMBERED_ITEMS = 128
 SHARED_STAMPS = 128  # of the names; an item that leaves its table shares one of these, for good
 REMEMBERED_STARTS = 64
+REMEMBERED_CANCELLATIONS = 64
 OTHER_FOLDERS = 4
+
+
+def latest_cancellations(ours: dict[int, int], theirs: dict[int, int]) -> dict[int, int]:
+    both = sorted([*ours.items(), *theirs.items()], key=lambda each: each[1])
+    return dict(list(dict(both).items())[-REMEMBERED_CANCELLATIONS:])
 
 
 class Stamps(Message):
@@ -27,6 +33,7 @@ class Stamps(Message):
     # The version that each name has now, so that forgetting a change casts no doubt on the rest.
     # A folder knows its own, so only workers keep these.
     current: dict[int, int] = {}
+    cancelled: dict[int, int] = {}  # as `latest`, of jobs. Workers note these in spill folders too
 
     @property
     def newest(self) -> int:
@@ -34,7 +41,7 @@ class Stamps(Message):
 
     def copy(self) -> Stamps:
         tables = dict(self.latest), self.forgotten, dict(self.items)
-        return Stamps(*tables, list(self.starts), current=dict(self.current))
+        return Stamps(*tables, list(self.starts), [], dict(self.current), self.cancelled)
 
     def started(self, instance: int) -> None:
         self.starts.append((instance, self.newest))
@@ -44,10 +51,13 @@ class Stamps(Message):
         if other.starts:
             kept = [each for each in (self.copy(), *self.others) if not each._goes_on_in(other)]
             self.latest, self.forgotten, self.items, self.current = {}, 0, {}, {}
+            self.cancelled = {}
             self.starts, self.others = list(other.starts), kept[:OTHER_FOLDERS]
         for name in other.latest:
             self.current.pop(name, None)
         self.current.update(other.current)
+        if other.cancelled:
+            self.cancelled = latest_cancellations(self.cancelled, other.cancelled)
         latest, items = self.latest, self.items
         for ours, theirs in ((latest, other.latest), (items, other.items)):
             for name, stamp in theirs.items():

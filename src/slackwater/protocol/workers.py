@@ -73,6 +73,7 @@ class Register(Message):
     jury: int | None = None  # that it heeds, or 0 before the first; None takes no part in truces
     erred: list[tuple[int, int]] = []  # the key and run of each Erred that it is about to repeat
     scripts_ended: list[ScriptEnded] = []  # that may not be on record
+    cancelled: dict[int, int] = {}  # as in Stamps, even from before it restarted
 
 
 class Health(Message):

@@ -98,7 +98,7 @@ class Catalogue:
 
     @property
     def _has_news(self) -> bool:
-        return bool(self) and self.recorders is not self._noted
+        return bool(self or self.recorders.cancelled) and self.recorders is not self._noted
 
     def load_within(self, cap: int, most: int, most_held: int) -> list[Copy]:
         """All that one cap has held fits it again. Otherwise, as `load`. Where none was noted, it

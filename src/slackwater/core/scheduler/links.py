@@ -190,6 +190,7 @@ class Links:
             self._engine.storing.folder_is_old()
         if is_old:
             self._withdraw_outdated()
+        self._names.cancel_again(hello.cancelled)
         identity, strangers = self.identity, self._names.strangers(hello.met)
         worker, joining = self._engine.worker_joins(hello)
         self._joining = newcomer.worker = worker

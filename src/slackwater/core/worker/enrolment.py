@@ -129,6 +129,7 @@ class Enrolment:
             jury=jury,
             erred=[(each.key, each.run) for each in erred],
             scripts_ended=reports.scripts_ended,
+            cancelled=self.noted.cancelled,
         )
 
     def welcomed(self, welcome: link.WorkerWelcome) -> None:
@@ -152,6 +153,8 @@ class Enrolment:
     def heard(self, stamps: Stamps) -> None:
         self.stamps.merge(stamps)
         self.noted = self.noted.heard(self._store.scheduler, stamps.newest)
+        if stamps.cancelled:
+            self.noted = self.noted.with_cancelled(stamps.cancelled)
 
     def bequeath(self) -> None:
         """Those that are listed go to the back, as they may be unable to move."""

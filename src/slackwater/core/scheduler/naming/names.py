@@ -202,6 +202,17 @@ class Names:
     def job_cancelled(self, job: Job) -> None:
         self._stamp(Shelf.SESSION, job.id)
 
+    def cancel_again(self, noted: dict[int, int]) -> None:
+        """In a restored folder, the jobs whose cancellations it lacks and a spill folder has."""
+        folder = self._durable.folder
+        latest, forgotten = folder.stamps.latest, folder.stamps.forgotten
+        news = {name for name, stamp in noted.items() if stamp > latest.get(name, forgotten)}
+        jobs = self._cluster.jobs.values() if news and folder.doubted else ()
+        cancelled = [job for job in jobs if _digest(Shelf.SESSION, job.id) in news]
+        self._durable.holds.cancel_again(set(cancelled))
+        for job in cancelled:
+            self.job_cancelled(job)
+
     def items_changed(self, name: str) -> None:
         self._stamp(Shelf.ITEM, name, FIRST_WITNESSES)
 
@@ -364,6 +375,8 @@ class Names:
         news = Stamps()
         self._current.pop(_digest(shelf, name), None)
         (news.items if shelf is Shelf.ITEM else news.latest)[_digest(shelf, name)] = stamp
+        if shelf is Shelf.SESSION:
+            news.cancelled = dict(news.latest)
         self._note(news, self._durable.folder.instances, witnesses)
         self.last_write = self._cluster.history.taken + 1
         return stamp
