@@ -1,11 +1,11 @@
-# `to_parquet` on S3 repeats rows if a lost writer's files get other names
+# A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders
 
 Status: open
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** A frame was partitioned by its time of loading, or by an unseeded column. After one killed worker, `to_parquet` returned and left 22,625 rows for 20,000. A random `name_function` does the same.
 - **Cause:** Each file is committed by itself, and the next run replaces only those to which it gives the same names.
-- **Fix:** On a disk, each such task leaves a note that it has begun, which the write's last task removes. A run that finds its note first removes the files that carry its [signature](unseen-update-applies-twice.md).
+- **Fix:** A `name_function` is called as the graph is built. With `partition_on` on a disk, each task leaves a note that it has begun, which the write's last task removes. A run that finds its note first removes the files that carry its [signature](unseen-update-applies-twice.md).
 - **Left:** Object stores, and disks with no extended attributes. On S3, `filesystem="arrow"` would read the notes as data, and a role that may not delete would keep them for ever. Two such writes to one folder at once can remove each other's notes.
 - **Cost:** One folder for each task while the write lasts, and a walk of the dataset for each task that starts again. A failed write leaves its notes until the next.
 - **Test:** `tests/libraries/test_parquet_names.py`, of which the last is an expected failure

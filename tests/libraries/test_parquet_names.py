@@ -35,9 +35,16 @@ def test_a_lost_runs_files_are_taken_back(default, tmp_path, how):
     assert not [name for name in os.listdir(folder) if name.startswith(".")]
 
 
-@open_bug("partitioned-parquet-repeats-rows")
-def test_a_lost_runs_objects_are_taken_back(default, tmp_path):
+@pytest.mark.parametrize(
+    "how",
+    [
+        {"name_function": lambda number: f"{number}-{uuid.uuid4().hex}.parquet"},
+        pytest.param({"partition_on": "batch"}, marks=open_bug("partitioned-parquet-repeats-rows")),
+    ],
+    ids=["names", "folders"],
+)
+def test_a_lost_run_leaves_no_other_objects(default, tmp_path, how):
     with S3() as s3:
         rows = in_new_batches(tmp_path / "died")
-        rows.to_parquet("s3://bucket/rows", partition_on="batch", storage_options=s3.options)
+        rows.to_parquet("s3://bucket/rows", storage_options=s3.options, **how)
         assert len(s3.objects) == rows.npartitions

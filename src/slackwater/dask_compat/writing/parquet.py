@@ -1,7 +1,8 @@
-"""Takes back the Parquet files of a lost run, where the next may give its files other names.
+"""Keeps a Parquet writer that starts again from adding its rows under other names.
 
-Those names come from the rows with `partition_on`, and may be random with a `name_function`. Each
-task leaves a note that it has begun, which stays until the whole write has ended.
+A `name_function` may be random, so it is called as the graph is built. With `partition_on` the
+folders come from the rows, so a lost run's files are taken back. For that each task leaves a note
+that it has begun, which stays until the whole write has ended.
 """
 
 from __future__ import annotations
@@ -26,7 +27,7 @@ def install(module: Any) -> None:
 
 def _folder(expr: Any) -> str:
     """Empty unless the write needs notes, and is to a disk."""
-    if not ((expr.partition_on or expr.name_function) and is_on()):
+    if not (expr.partition_on and is_on()):
         return ""
     fs, path = beneath(expr.fs, expr.path)
     return os.path.abspath(fs._strip_protocol(path)) if is_disk(fs) else ""
@@ -34,6 +35,9 @@ def _folder(expr: Any) -> str:
 
 def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
     task = original(expr, name, index)
+    if expr.name_function and is_on():
+        number = index + expr.offset
+        task.func.name_function = {number: expr.name_function(number)}.get
     if not (folder := _folder(expr)):
         return task
     frame, *others = task.args
