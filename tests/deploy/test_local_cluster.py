@@ -149,6 +149,20 @@ def test_a_refused_twin_leaves_the_token_file_alone(tmp_path, monkeypatch):
         assert token_path(port).read_text() == first.token
 
 
+def test_no_other_socket_gets_the_port_of_a_scheduler_that_is_down():
+    with LocalCluster(n_workers=0) as cluster, socket.socket() as other:
+        (process := cluster.scheduler_process).kill()
+        process.wait()
+        with pytest.raises(OSError, match="in use"):
+            other.bind(parse_address(cluster.scheduler_address))
+
+
+def test_the_dashboard_leaves_its_last_port_to_the_scheduler(tmp_path):
+    (tmp_path / "dashboard-port").write_text(str(port := free_port()))
+    with LocalCluster(n_workers=0, state_dir=str(tmp_path), scheduler_port=port) as cluster:
+        assert f":{port}" not in cluster.dashboard_link
+
+
 def test_a_failing_preload_is_raised_by_the_start(tmp_path):
     script, begun = tmp_path / "late.py", tmp_path / "begun"
     script.write_text(f"open({str(begun)!r}, 'w').close()")

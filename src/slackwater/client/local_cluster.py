@@ -269,25 +269,25 @@ class LocalCluster:
         """The workers start beside the scheduler, as each takes about as long."""
         host, given = reachable_name(settings.host), self._environment.get(TOKEN_VARIABLE, "")
         self.token = given.strip() or kept_token(settings.state_dir)
-        with reserved_port(settings.host, settings.port) as port:
-            settings = replace(settings, port=port)
-            self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
-            noted_options[self.scheduler_address] = self._options
-            arguments = [SCHEDULER, *as_flags(settings)]
-            child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
-            # A scheduler with much to recover could outlast a `death_timeout`.
-            early = self._grow(0 if self.worker_settings.death_timeout else count)
-            self._wait_until(
-                lambda: bool(Outcome.read(child.outcome_file).port),
-                "the scheduler",
-                START_SECONDS + count,
-            )
+        # If it is started again, it must find free the port where clients look for it.
+        port = self._supervisor.keep(reserved_port(settings.host, settings.port))
+        settings = replace(settings, port=port)
+        self.scheduler_address = f"tcp://{contact_of(settings.contact_address, host, port)}"
+        noted_options[self.scheduler_address] = self._options
+        arguments = [SCHEDULER, *as_flags(settings)]
+        child = self._supervisor.start(SCHEDULER, arguments, self._environment, restart=False)
+        # A scheduler with much to recover could outlast a `death_timeout`.
+        early = self._grow(0 if self.worker_settings.death_timeout else count)
+        self._wait_until(
+            lambda: bool(Outcome.read(child.outcome_file).port),
+            "the scheduler",
+            START_SECONDS + count,
+        )
         # Until now, the file could be that of another cluster with the same state folder.
         self._supervisor.remove_afterwards(token_path(port), if_holds=self.token)
-        # If it is started again, it must come back where clients look for it.
-        settings = replace(settings, dashboard_port=Outcome.read(child.outcome_file).dashboard_port)
-        child.arguments, child.restart = [SCHEDULER, *as_flags(settings)], self._restart
-        self.dashboard_link = dashboard_link(host, settings.dashboard_port, self.token)
+        child.restart = self._restart
+        pages = Outcome.read(child.outcome_file).dashboard_port
+        self.dashboard_link = dashboard_link(host, pages, self.token)
         self._wait_to_join(early | self._grow(count - len(early)))
 
     def _start_worker(self, index: int) -> str:

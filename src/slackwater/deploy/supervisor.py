@@ -129,6 +129,10 @@ class Supervisor:
                 else:
                     del self._children[child.name]
 
+    def keep(self, resource: contextlib.AbstractContextManager[int]) -> int:
+        """Enters it, until the children have ended."""
+        return self._cleanup.enter_context(resource)
+
     def remove_afterwards(self, path: Path, if_holds: str) -> None:
         self._tell_janitor(json.dumps([str(path), if_holds]))
         self._cleanup.callback(janitor.remove, str(path), if_holds)

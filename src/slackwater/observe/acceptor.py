@@ -69,9 +69,9 @@ class Acceptor:
         return None
 
 
-def plan_port(host: str, state_dir: str) -> int:
+def plan_port(host: str, state_dir: str, schedulers_port: int) -> int:
     """The port that a standby's Acceptor will take, so that open pages can be told beforehand."""
-    saved = SavedEndpoint(state_dir)
+    saved = SavedEndpoint(state_dir, schedulers_port)
     with _take(host, 0, saved) as taken:
         return int(taken.getsockname()[1])
 

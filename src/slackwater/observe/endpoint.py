@@ -17,14 +17,16 @@ from slackwater.net.tls import Certificate
 class SavedEndpoint:
     """What can't be read is replaced, which costs a viewer only a reload."""
 
-    def __init__(self, state_dir: str) -> None:
+    def __init__(self, state_dir: str, schedulers_port: int = 0) -> None:
+        self._schedulers_port = schedulers_port
         self._port = Path(state_dir, "dashboard-port")
         self._certificate = Path(state_dir, "dashboard.pem")
 
     def last_port(self) -> int:
-        """0 if there is none."""
+        """0 if there is none, or the scheduler is about to listen on it."""
         with contextlib.suppress(OSError, ValueError):
-            return int(self._port.read_bytes()) % 65536
+            if (port := int(self._port.read_bytes()) % 65536) != self._schedulers_port:
+                return port
         return 0
 
     def save_port(self, port: int) -> None:

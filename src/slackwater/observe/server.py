@@ -235,9 +235,8 @@ async def serve_dashboard(
     )
     await runner.setup()
     assert runner.server
-    acceptor = Acceptor(
-        settings.host, settings.dashboard_port, SavedEndpoint(settings.state_dir), runner.server
-    )
+    saved = SavedEndpoint(settings.state_dir, settings.port)
+    acceptor = Acceptor(settings.host, settings.dashboard_port, saved, runner.server)
     return Dashboard(acceptor, runner, pages)
 
 

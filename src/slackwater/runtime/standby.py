@@ -103,7 +103,9 @@ class Standby:
         self._candidacy = Candidacy(
             settings, self._peer, standing_of(journal), token, self._workers
         )
-        port = settings.dashboard_port or plan_port(settings.host, settings.state_dir)
+        port = settings.dashboard_port or plan_port(
+            settings.host, settings.state_dir, settings.port
+        )
         self._dashboard = f"{address.removeprefix('tcp://').rpartition(':')[0]}:{port}"
         self._token = token
         self._journal = journal
