@@ -15,12 +15,12 @@ from dask._task_spec import convert_legacy_graph
 from dask.base import get_annotations
 from dask.core import flatten, toposort
 
-from slackwater import Variable
+from slackwater import Event
+from slackwater.client.session import Session
 from slackwater.dask_compat.writing import sql
 from slackwater.dask_compat.writing.drafts import home_of
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.graph import compile_graph
-from tests.deploy.processes import is_running
 from tests.libraries.databases import execute, postgres, tables
 from tests.libraries.s3 import S3
 
@@ -234,23 +234,32 @@ def test_a_failed_write_leaves_the_file_as_it_was(default, tmp_path, mode):
     assert path.read_text() == "older\n" and os.listdir(tmp_path) == ["rows.csv"]
 
 
-def test_a_failed_write_raises_only_once_its_other_steps_have_ended(default, tmp_path):
-    (folder := tmp_path / "out").mkdir()
+def test_a_failed_write_is_cleared_only_once_its_other_steps_have_ended(
+    default, tmp_path, monkeypatch
+):
+    """tests/core/test_stopped_writers.py shows when the scheduler answers."""
+    asked, ask = [], Session.ask
 
-    class Endless:
+    def note(session, verb, *rest):
+        answer = ask(session, verb, *rest)
+        asked.append((verb, bool(os.listdir(tmp_path))))
+        return answer
+
+    class Signal:
         def __str__(self):
-            Variable("writer").set(os.getpid())
-            signal.pause()
+            return str(Event("staging").set())
 
     def rows(part):
         if part.a.min():
-            raise ValueError(Variable("writer").get())
-        return part.assign(b=Endless())
+            Event("staging").wait()
+            raise ValueError
+        return part.assign(b=Signal())
 
     failing = dd.from_pandas(ROWS, 2).map_partitions(rows, meta=ROWS.astype({"b": object}))
-    with pytest.raises(ValueError) as raised:
-        failing.to_csv(folder / "rows.csv", single_file=True)
-    assert not is_running(raised.value.args[0]) and not os.listdir(folder)
+    monkeypatch.setattr(Session, "ask", note)
+    with pytest.raises(ValueError):
+        failing.to_csv(tmp_path / "rows.csv", single_file=True)
+    assert ("writers_ended", True) in asked and not os.listdir(tmp_path)
 
 
 def staged(path, token, text):
