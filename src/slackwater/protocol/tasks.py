@@ -174,11 +174,20 @@ class Seceded(Message):
     key: int
 
 
+class Restarting(Message):
+    """A task that had a client is to begin again on its worker. This is sent back once the tasks
+    that it had submitted have ended, unless it is recalled."""
+
+    key: int
+    run: int
+
+
 class Describe(Message):
     """Asks for the whole of a Run that came in outline, now that there is room for it."""
 
     key: int
 
 
-ToTasks = Run | Recall | Lease | File | ForgetFile | Recorded
-FromTasks = Done | Erred | Returned | Seceded | Describe | Renew | Output | Recorded | ScriptEnded
+ToTasks = Run | Recall | Lease | File | ForgetFile | Recorded | Restarting
+_Ends = Done | Erred | Returned | ScriptEnded
+FromTasks = _Ends | Seceded | Describe | Renew | Output | Recorded | Restarting

@@ -59,7 +59,7 @@ from slackwater.protocol.exchanges import SectionSizes
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.store import Deposited
-from slackwater.protocol.tasks import Recorded, Renew
+from slackwater.protocol.tasks import Recorded, Renew, Restarting
 from slackwater.protocol.truces import Farewell, Fenced, Heeded
 
 REST_SECONDS_A_WORKER = 5e-4  # between policy cycles, which look at each, while no job runs
@@ -187,6 +187,7 @@ class Engine:
             workers.Returned: outcomes.returned,
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
+            Restarting: self.second_runs.offspring.restarting,
             Recorded: self.recording.asked,
             ScriptEnded: lambda _, ended: self.recording.script_ended(ended),
             Renew: self.leases.renew,

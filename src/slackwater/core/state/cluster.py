@@ -82,6 +82,7 @@ class Cluster:
         self.inherited: set[int] = set()  # keys, while any may have a Wait.LEASE
         self.last_run = 0  # its number. They count on from the scheduler's instance
         self.offspring: dict[int, dict[Task, None]] = {}  # by the key of what submitted them
+        self._forgotten_children: list[Task] = []  # that are still among those
         self.slots = 0
         self.in_memory = 0  # bytes of results, on all workers
         self.spilled_bytes = 0  # of those that are only on disk
@@ -139,11 +140,19 @@ class Cluster:
         return list(filter(None, map(self.result, keys)))
 
     def _leave_parent(self, task: Task) -> None:
-        """It is being forgotten."""
-        if task.options is not None and (siblings := self.offspring.get(task.options.parent)):
+        """It is being forgotten. It stays while its run, or a child that it left, may go on."""
+        has_left_children = task.key in self.offspring and not (task.made or self.recovering)
+        if task.key in self.waits or has_left_children:
+            self._forgotten_children.append(task)
+        elif task.options is not None and (siblings := self.offspring.get(task.options.parent)):
             siblings.pop(task, None)
             if not siblings:
                 del self.offspring[task.options.parent]
+
+    def prune_offspring(self) -> None:
+        forgotten, self._forgotten_children = self._forgotten_children, []
+        for task in forgotten:
+            self._leave_parent(task)
 
     @native
     def tell(self, worker: Worker, message: ToWorker | PackedRun, /) -> None: ...

@@ -46,6 +46,7 @@ class Endings:
         printing: Printing,
     ) -> None:
         self.begun: deque[int] = deque(maxlen=RECENT_RESULTS)  # see Register.begun
+        self.restarting: dict[int, Task] = {}  # in no queue or process: see Restarting
         self._ledger = store.ledger
         self._store = store
         self._slots = slots
@@ -120,9 +121,21 @@ class Endings:
         if has_run and not task.abandoned:
             task.restarts += reason.is_for_memory
             self._warn(task, f"will start again, because {reason.words}")
+        self._queue_again(task)
+
+    def resume(self, answer: link.Restarting) -> None:
+        if (task := self.restarting.get(answer.key)) and task.run.number == answer.run:
+            del self.restarting[answer.key]
+            task.has_client = False
+            self._queue_again(task)
+
+    def _queue_again(self, task: Task) -> None:
         lost_input = any(e.stays and e.key not in self._store.copies for e in task.stored)
         if task.abandoned or lost_input or not self._store.connected:
             self.end(task)
+        elif task.has_client and not task.run.sets_up:
+            self.restarting[task.run.key] = task
+            self._outbox.append(link.Restarting(task.run.key, task.run.number))
         else:
             self._queueing.put_first(task)
 
@@ -240,6 +253,7 @@ class Endings:
     def _withdraw(self, task: Task) -> None:
         """Takes it off the queue, or ends its process."""
         assert task.card is None
+        self.restarting.pop(task.run.key, None)
         if task in self._slots.queue:
             self._slots.queue.remove(task)
         for slot in self.processes_of(task):

@@ -37,7 +37,7 @@ from slackwater.protocol import workers as link
 from slackwater.protocol.coordination import HeldLocks
 from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
 from slackwater.protocol.stamps import Stamps
-from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Recorded, Run
+from slackwater.protocol.tasks import File, ForgetFile, Lease, Recall, Recorded, Restarting, Run
 from slackwater.protocol.truces import Fence, Fenced, Jury, Plea, Truce
 
 QUIET_SECONDS = 3.0  # without a task, after which peers have most likely finished fetching
@@ -101,6 +101,7 @@ class WorkerMachine:
             Recall: tasks.recall,
             Lease: self._leased,
             Recorded: tasks.reports.recorded,
+            Restarting: tasks.endings.resume,
             Jury: leasing.appointed,
             Fence: lambda fence: store.outbox.append(leasing.fence(fence)),
             Truce: leasing.truces.heard,

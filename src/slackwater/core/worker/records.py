@@ -54,6 +54,7 @@ class Task(Struct, gc=False, eq=False):
     restarts: int = 0  # times that the user's code was begun again for want of memory
     from_disk: bool = False  # its inputs don't fit both stored and unpickled
     has_seceded: bool = False  # as far as the scheduler knows
+    has_client: bool = False  # in its present run, which may thus have submitted tasks
     abandoned: bool = False  # the scheduler has stopped it
     stopped_at: float = 0.0
     is_deserted: bool = False  # see Recall.deserted

@@ -119,6 +119,8 @@ class Tasks:
                 self._slots.secede(slot, message)
                 if message.waits and slot.suit in self._slots.suits:  # it has no slot to go on in
                     self.board.clear()
+            case process.NeedAccess() if slot.task:
+                slot.task.has_client = True
             case process.SettingsChanged():
                 self._slots.reserve_for_client(slot)
                 self.board.clear()  # or it would go on to other clients' tasks
@@ -210,7 +212,8 @@ class Tasks:
                 task.is_deserted, task.stopped_at = False, self._store.now
             if not self.board.withdraw(task):
                 continue
-            if task in self._slots.queue or self._is_superseded(recall, task):
+            is_waiting = task in self._slots.queue or key in self.endings.restarting
+            if is_waiting or self._is_superseded(recall, task):
                 self.endings.end(task)
             elif recall.stop:
                 for slot in self.endings.processes_of(task):
@@ -319,5 +322,7 @@ class Tasks:
         """Set-up stays, as it is for this worker alone."""
         queue = self._slots.queue
         self.board.clear()
+        for task in list(self.endings.restarting.values()):
+            self.endings.end(task)
         while len(queue) > keep and not (queue[-1].run.sets_up and self._store.connected):
             self.endings.end(queue.pop())

@@ -7,7 +7,8 @@ from collections.abc import Callable, Iterator
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import RUNNING, Result, Session, Task, Wait
+from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Session, Task, Wait, Worker
+from slackwater.protocol.tasks import Restarting
 
 NOBODY = -1  # in place of a worker's process
 
@@ -23,6 +24,7 @@ class Offspring:
         self._states = states
         self._lifecycle = lifecycle
         self._stopping: dict[int, list[Task]] = {}  # by the key of the task that waits for that
+        self._restarting: dict[int, tuple[Worker, Restarting]] = {}  # likewise
 
     def leave(self, parent: Task) -> None:
         """Its run has got to its end, and its process may have a use for what it submitted."""
@@ -30,9 +32,21 @@ class Offspring:
 
     def stop(self, parent: Task) -> None:
         """It is about to run. If it had children, it waits until they have ended."""
-        if not (family := self._call_off_children(parent)):
-            return
-        parent.sent_to = NOBODY  # so that the earlier run never goes on without them
+        if family := self._call_off_children(parent):
+            parent.sent_to = NOBODY  # so that the earlier run never goes on without them
+            self._await(parent, family)
+
+    def restarting(self, worker: Worker, question: Restarting) -> None:
+        """The same for a task that its worker starts again by itself."""
+        if (parent := worker.task(question.key)) is None:
+            self._cluster.recall(worker, [question.key])
+        elif (family := self._call_off_children(parent)) or parent.key in self._stopping:
+            self._restarting[parent.key] = worker, question
+            self._await(parent, family)
+        else:
+            self._cluster.tell(worker, question)
+
+    def _await(self, parent: Task, family: list[Task]) -> None:
         if parent.key not in self._stopping:
             self._states.waits.add(parent.key, Wait.CHILDREN)
         self._stopping.setdefault(parent.key, []).extend(family)
@@ -43,14 +57,20 @@ class Offspring:
             return []
         ordered = sorted(children, key=lambda each: -each.key)  # each before its inputs
         for task in ordered:
+            if task.state == FORGOTTEN:
+                continue
             session = task.group.session
             for result in task.results:
                 if result.key in session.held:
                     self.release(session, result)
             self._lifecycle.call_off(task.result)
+        for task in ordered:
+            if task.key in self._cluster.waits and not (task.needed or task.made):
+                self._states.strays.stop(task)
         return ordered
 
     def tick(self) -> None:
+        self._cluster.prune_offspring()
         for key, family in list(self._stopping.items()):
             for task in family:  # which grows. One that is spared keeps its own children
                 if not task.needed:
@@ -62,6 +82,8 @@ class Offspring:
             if not family:
                 del self._stopping[key]
                 self._states.waits.remove(key, Wait.CHILDREN)
+                if (asked := self._restarting.pop(key, None)) and asked[0].alive:
+                    self._cluster.tell(*asked)
 
     def waits(self) -> Iterator[tuple[int, Wait]]:
         return ((key, Wait.CHILDREN) for key in self._stopping)

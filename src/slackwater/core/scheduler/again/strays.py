@@ -157,6 +157,12 @@ class Strays:
                 if stray.task is not None and stray.task.group.job is job:
                     self._cluster.recall(worker, [key], stop=True)
 
+    def stop(self, task: Task) -> None:
+        """As for a cancellation, even if its run was being left to finish."""
+        for worker in self._workers:
+            if task.key in worker.strays:
+                self._cluster.recall(worker, [task.key], stop=True)
+
     def returned(self, worker: Worker) -> dict[int, Attempt]:
         """Takes the strays of its earlier incarnations off the record, and returns them."""
         cluster, earlier = self._cluster, {}
