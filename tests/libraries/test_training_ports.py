@@ -28,6 +28,18 @@ def test_ranks_of_a_loopback_cluster_listen_only_on_loopback(default):
     assert set(trained["booster"].attr("hosts").split()) == {"127.0.0.1"}
 
 
+def test_an_xgboost_rank_can_end_at_an_address_other_than_loopbacks(default):
+    def rank():
+        tracker = xgboost.RabitTracker(1, "127.0.0.1")
+        tracker.start()
+        with xgboost.collective.CommunicatorContext(**tracker.worker_args()):
+            sockets = psutil.Process().net_connections()
+        tracker.wait_for()
+        return {each.laddr.ip for each in sockets if each.status == "LISTEN"} - {"127.0.0.1"}
+
+    assert default.submit(listening_at, "127.0.0.2", rank).result(60) == {"127.0.0.2"}
+
+
 def test_a_lightgbm_rank_waits_for_its_peers_only_on_loopback(default):
     own, absent = free_port(), free_port()
     options = {"tree_learner": "data", "num_machines": 2, "local_listen_port": own, "verbose": -1}
@@ -79,6 +91,7 @@ def test_a_lightgbm_rank_turns_strangers_away_and_trains_with_its_peer(default):
     ranks = [start(1)]
     try:
         assert not answer_to(bytes(64), ports[1])  # which begins with the other rank's number
+        assert not answer_to(bytes(4), ports[1])  # and then silence
         ranks.append(start(0))
         assert [each.result(60) for each in ranks] == [2, 2]
     finally:

@@ -10,16 +10,18 @@ import ctypes
 import hmac
 import os
 import socket
+import sys
 from collections.abc import Callable, Collection, Iterator
-from functools import partial
 from typing import Any
 
 TICKET_SECONDS = 10.0  # for which a peer may be silent before its ticket
 
 _VETTER = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_int)
 _BINDER = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p, ctypes.c_uint)
+_ROUTER = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_uint)
 # Places in sockaddr_in and sockaddr_in6.
 _PORT, _HOST = slice(2, 4), {socket.AF_INET: slice(4, 8), socket.AF_INET6: slice(8, 24)}
+_LOOPBACK = {socket.AF_INET: "127.0.0.1", socket.AF_INET6: "::1"}
 
 
 def listening_at(
@@ -27,12 +29,40 @@ def listening_at(
 ) -> Any:
     """Calls it. If `host` is not this machine's, as behind NAT, the library has its way."""
     bind_through = ctypes.PyDLL(None).slackwater_bind_through
-    binder = _BINDER(partial(_bind, host)) if host else None
-    bind_through(binder)
+    ports = host and _Ports(host)
+    hooks = (_BINDER(ports.bind), _ROUTER(ports.route)) if ports else (None, None)
+    bind_through(*hooks)
     try:
         return function(*args, **named)
     finally:
-        bind_through(None)
+        bind_through(None, None)
+
+
+class _Ports:
+    """Those that a thread has opened on every address, and that are at `host` instead."""
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+        self._moved: dict[tuple[int, int], str] = {}  # their address, by family and port
+
+    def bind(self, descriptor: int, address: int, size: int) -> bool:
+        asked = ctypes.string_at(address, size)
+        with contextlib.suppress(OSError), _twin_of(descriptor) as twin:
+            if twin.family in _HOST and not any(asked[_HOST[twin.family]]):
+                twin.bind((self._host, int.from_bytes(asked[_PORT])))
+                host, port = twin.getsockname()[:2]
+                self._moved[twin.family, port] = host.partition("%")[0]
+                return True
+        return False
+
+    def route(self, address: int, size: int) -> None:
+        """The thread still reaches them on loopback, where XGBoost calls its own to end a rank."""
+        asked = memoryview((ctypes.c_char * size).from_address(address)).cast("B")
+        number = int.from_bytes(asked[:2], sys.byteorder)
+        if host := self._moved.get((number, int.from_bytes(asked[_PORT]))):
+            family = socket.AddressFamily(number)
+            if asked[_HOST[family]] == socket.inet_pton(family, _LOOPBACK[family]):
+                asked[_HOST[family]] = socket.inet_pton(family, host)
 
 
 class Members:
@@ -93,12 +123,3 @@ def _twin_of(descriptor: int) -> Iterator[socket.socket]:
             yield twin
         finally:
             os.set_blocking(descriptor, blocks)  # which a timeout changes, even a default one
-
-
-def _bind(host: str, descriptor: int, address: int, size: int) -> bool:
-    asked = ctypes.string_at(address, size)
-    with contextlib.suppress(OSError), _twin_of(descriptor) as twin:
-        if twin.family in _HOST and not any(asked[_HOST[twin.family]]):
-            twin.bind((host, int.from_bytes(asked[_PORT])))
-            return True
-    return False

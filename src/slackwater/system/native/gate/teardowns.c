@@ -109,12 +109,15 @@ EXPORT void slackwater_name_client(int socket, int client) {
 /* A call of `client.run` that has connected may have changed a database, so it is not made again. */
 EXPORT _Atomic int64_t slackwater_connections;
 
-void vet_connected(int socket); /* listeners.c */
+/* listeners.c */
+const struct sockaddr *routed(const struct sockaddr *address, socklen_t size, struct sockaddr_storage *copy);
+void vet_connected(int socket);
 
 EXPORT int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     slackwater_connections++;
     connections[(unsigned)socket % MOST_TALKS] = (struct connection){(intptr_t)__builtin_return_address(0), 0};
-    int outcome = NEXT(connect)(socket, address, size);
+    struct sockaddr_storage copy;
+    int outcome = NEXT(connect)(socket, routed(address.__sockaddr__, size, &copy), size);
     if (outcome == 0) vet_connected(socket);
     return outcome;
 }
