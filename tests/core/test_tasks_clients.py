@@ -5,7 +5,7 @@ import pytest
 from slackwater.core.scheduler.events import ClientSpoke, Closed, Tick, WorkerSpoke
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.base import TASK_TICKET, Ping
-from slackwater.protocol.clients import ClientHello
+from slackwater.protocol.clients import ClientHello, Goodbye
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.tasks import Renew
 from tests.core.desk import Desk
@@ -63,3 +63,23 @@ def test_a_tasks_grace_runs_only_while_workers_are_heard():
             desk.now += 0.1
             user.say(Ping()), desk.handle(Tick(heard))
     assert 2 not in desk.cluster.sessions
+
+
+def test_a_restarted_scheduler_with_no_tasks_keeps_the_lock_of_a_run_that_may_go_on():
+    def wait(seconds):
+        for _ in range(seconds):
+            user.say(Ping())
+            desk.wait(1)
+
+    desk, user = running(**(settings := {"client_grace": 10.0, "longest_outage": 30.0}))
+    holder = desk.client(2)
+    assert do(holder, 1, steps.Acquire(["lock"], 1, 1, TASK)).done
+    desk.handle(Closed(holder.link)), desk.handle(Closed("spot"))
+    user.say(Goodbye())
+    desk.wait(1)
+    user = (desk := Desk(desk.journal, desk.now + 1, **settings)).client(3)
+    acquire(user, 1)
+    wait(25)
+    assert not desk.cluster.tasks and outcome(user, 1) is None
+    wait(35)
+    assert outcome(user, 1).done

@@ -57,6 +57,7 @@ class Leases:
         self._away: dict[str, Missing] = {}  # an earlier scheduler's workers, by address
         self._lost: dict[Missing, Worker] = {}  # and this one's, past the leases that it granted
         self.is_cut_off = False  # from all workers, now or a moment ago; see Membership.tick
+        self.with_locks: set[str] = set()  # the workers whose tasks hold any; see Fencing
         self._awaited: set[Worker] = set()  # whose truces ran out meanwhile
         self._roster: dict[str, int] = {}  # each name, with the write from which it has been there
         self._unlisted: dict[Worker, Renew] = {}  # that wait for that write
@@ -261,7 +262,7 @@ class Leases:
         self.answer_unlisted()
         self._lost = {e: w for e, w in self._lost.items() if w.strays and not self.is_awaited(w)}
         self._awaited = {each for each in self._awaited if each.strays and self.is_cut_off}
-        if self._away and not (cluster.recovering or cluster.tasks or self._may_be_resent()):
+        if self._away and not (cluster.recovering or self._is_at_stake() or self._may_be_resent()):
             self._away = {}
         if self._away and not cluster.recovering:
             # The workers that are back must hear of a new jury before the old ones are ended.
@@ -273,6 +274,11 @@ class Leases:
         if cluster.now >= self._reviewed + REST_SECONDS_A_WORKER * len(self._terms):
             self._review()
         self._warn_if_stuck()
+
+    def _is_at_stake(self) -> bool:
+        """Whether anything could clash with an absent worker's runs. A lock outlasts its task."""
+        away = (each.name for each in self._away.values())
+        return bool(self._cluster.tasks) or not self.with_locks.isdisjoint(away)
 
     def _may_be_resent(self) -> bool:
         """Whether a client may yet bring tasks that only an earlier scheduler had heard of."""
@@ -329,7 +335,7 @@ class Leases:
 
     def _warn_if_stuck(self) -> None:
         cluster = self._cluster
-        if not (cluster.tasks and (stuck := self._out_of_reach())):
+        if not (self._is_at_stake() and (stuck := self._out_of_reach())):
             self._stuck_since, self._has_warned = inf, False
             return
         self._stuck_since = min(self._stuck_since, cluster.now)

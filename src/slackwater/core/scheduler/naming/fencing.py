@@ -30,6 +30,7 @@ class Fencing:
         """Takes all present holders, once a cycle."""
         cluster, strays = self._cluster, self._strays
         tasks = {each for each in holders if each and each.worker}
+        strays.leases.with_locks = {each.worker for each in tasks}
         lost = strays.may_be_running() if tasks else ()
         may_run = {each for each in tasks if each.worker in lost or self._is_here(each)}
         self.followed = (self.followed & tasks) | may_run
