@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+import warnings
 
 import dask
 import pytest
@@ -384,3 +385,27 @@ def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
     fleet.thaw("w0")
     job.result(60)
     assert path.read_text() == WHOLE
+
+
+def test_the_original_does_not_hide_a_file_that_a_failed_second_run_cut_short(fleet):
+    client, out = fleet.start(1, ONE_COPY), fleet.folder / "out"
+
+    def export():
+        is_again = out.exists()
+        with out.open("w") as file:
+            if is_again:
+                raise ValueError("the source is down")
+            file.write("rows")
+        return bytes(LARGE)
+
+    wait(future := client.submit(export), timeout=60)
+    fleet.worker("w1", machine=1)
+    with warnings.catch_warnings(record=True) as seen:
+        warnings.simplefilter("always")
+        fleet.freeze("w0")
+        given_up(client, "w0")
+        eventually(lambda: any("files incomplete" in str(each.message) for each in seen))
+    fleet.thaw("w0")
+    client.wait_for_workers(2, timeout=60)
+    with pytest.raises(DataLost, match="the source is down"):
+        client.submit(len, future).result(60)

@@ -4,6 +4,7 @@ import logging.handlers
 import os
 import shutil
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import cloudpickle
@@ -133,3 +134,42 @@ def test_it_does_not_bring_back_a_file_that_another_has_removed(worker, tmp_path
     chunk.unlink()  # as Zarr does, to set it to the fill value
     is_stopped(worker, deed, own + BUILT_ON)
     assert not chunk.exists()
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_it_cuts_no_file_short_for_a_status_that_another_has_changed(worker, tmp_path, mode):
+    """A log that it only adds to is no obstacle."""
+
+    def export():
+        with (tmp_path / "out").open("w") as out:
+            with (tmp_path / "status").open(mode) as status:
+                status.write("begun")
+            out.write("rows")
+
+    own = first_run(worker, export)
+    (tmp_path / "status").write_text("all done")
+    assert is_stopped(worker, export, own) == (mode == "w")
+    assert (tmp_path / "out").read_text() == "rows"
+
+
+@open_bug("failed-second-run-truncates-output")
+def test_one_that_raises_leaves_its_file_whole(worker, tmp_path):
+    own = first_run(worker, partial((path := tmp_path / "out").write_text, "rows"))
+    with pytest.raises(AssertionError, match="ZeroDivisionError"):
+        is_stopped(worker, lambda: path.write_text("") / 0, own)
+    assert path.read_text() == "rows"
+
+
+@open_bug("reader-meets-second-runs-half-file")
+def test_others_find_a_file_whole_while_it_is_rewritten(worker, tmp_path):
+    own = first_run(worker, partial((path := tmp_path / "out").write_text, "rows"))
+    os.mkfifo(begun := tmp_path / "begun"), os.mkfifo(read := tmp_path / "read")
+
+    def export():
+        with path.open("w") as out:
+            begun.write_text(""), read.read_text(), out.write("rows")
+
+    with ThreadPoolExecutor() as pool:
+        seen = pool.submit(lambda: (begun.read_text(), path.read_text(), read.write_text(""))[1])
+        is_stopped(worker, export, own)
+    assert seen.result() == "rows"

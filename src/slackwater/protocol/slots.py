@@ -225,6 +225,7 @@ class Raised(Message):
     tainted: bool = False  # as in Result
     spent: list[int] = []  # inputs that stay, and must be made again before the task can begin
     is_refusal: bool = False  # none of the task has run, as the disk has no room for its files
+    has_rewritten: bool = False  # as in Erred
 
 
 class Rested(Message):

@@ -150,6 +150,7 @@ class Erred(Message):
     failure: Failure
     run: int = 0
     had_effect: bool = False  # so a lack of memory is no reason to start it elsewhere
+    has_rewritten: bool = False  # a second run had begun to change the files that the first left
 
 
 class Returned(Message):

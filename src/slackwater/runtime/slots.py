@@ -377,6 +377,7 @@ class SlotDriver:
         gate = self._processes[index].gate
         died = events.SlotDied(index, code, gate.was_refused, gate.outgrew, gate.was_overheld)
         died.overreached, died.had_effect = gate.overreached, gate.had_effect
+        died.has_rewritten = gate.has_rewritten
         self._machine.collect(time.monotonic())
         self._report(died)
         self._step()

@@ -55,6 +55,8 @@ class Page(ctypes.Structure):
         ("own", ctypes.c_int64 * MOST_OWN),
         ("read_paths", ctypes.c_ubyte * MOST_READ_BYTES),
         *_cells("read_bytes"),
+        ("left_paths", ctypes.c_ubyte * (1 << 16)),
+        *_cells("left_bytes has_rewritten"),
         ("left_devices", ctypes.c_int64 * 8),
         *_cells("left_count own_count spares_files overreached keeps_own has_written"),
         *_cells("may_overwrite write_error task lapsing lapsing_end"),

@@ -97,12 +97,12 @@ class Effects:
         writes.is_in_doubt = own_files.startswith(IN_DOUBT)
         if is_fenced:
             row, notes = split_origins(own_files.removeprefix(IN_DOUBT))
-            stamps = array("q", row)
-            # Its children or `repeatable` inputs make its sources afresh, perhaps under new names.
-            if notes and not (children_wrote or LENT in stamps) and origins.have_changed(notes):
-                stamps = array("q", [_stamp(notes.hex()) - 1])  # of a file that is nowhere
-            self._inherit(stamps)
+            self._inherit(array("q", row))
+            if notes and not children_wrote and self._is_outdated(notes):
+                self._inherit(array("q", [_stamp(notes.hex()) - 1]))  # of a file that is nowhere
+        page.has_rewritten = False
         if page.left_count:
+            page.left_bytes = 0
             ctypes.memset(page.left_devices, 0, ctypes.sizeof(page.left_devices))
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
@@ -112,6 +112,12 @@ class Effects:
         self._buckets.unstamped.clear()
         self._buckets.removed.clear()
         self._databases.begin_task(is_fenced)
+
+    def _is_outdated(self, notes: bytes) -> bool:
+        """Its `repeatable` inputs, like its children, make its sources afresh under any names."""
+        if not self._lent and origins.have_changed(notes):
+            return True
+        return any(_look_at(path)[1] == Rows.OTHERS for path in origins.filled(notes))
 
     def _inherit(self, row: array[int]) -> None:
         page, end = self._allowance.page, row.index(LENT) if LENT in row else len(row)
@@ -158,8 +164,16 @@ class Effects:
         if left and not sources.may_update_again:
             replaced |= sources.objects.keys() & {*self.made, *self._buckets.removed}
         # What a second run replaces was its own already.
-        notes = origins.noted(stamps, set() if self._is_again else replaced, page.left_devices[:])
+        replaced = set() if self._is_again else replaced
+        notes = origins.noted(stamps, replaced, page.left_devices[:], self._written(left))
         return with_origins(array("q", (it - (it in updated) for it in left)).tobytes(), notes)
+
+    def _written(self, left: list[int]) -> list[bytes]:
+        """A lone file needs no note: the run is stopped before it changes that."""
+        page, whole = self._allowance.page, set(left)
+        size = min(page.left_bytes, len(page.left_paths)) if len(whole) > 1 else 0
+        paths = dict.fromkeys(ctypes.string_at(page.left_paths, size).split(b"\0")[:-1])
+        return [path for path in paths if _look_at(os.fsdecode(path))[0] in whole]
 
     @property
     def is_fenced(self) -> bool:

@@ -1,7 +1,8 @@
 """Notes the older files that a run has read, as its own files were made from them.
 
 If one has since gone or changed, a second run could not write the same again, and what the first
-wrote may be all that is left of it.
+wrote may be all that is left of it. The files that it wrote are noted too: one that another has
+changed would stop a second run, perhaps half way through the rest.
 """
 
 from __future__ import annotations
@@ -18,7 +19,9 @@ _MARK = "user.slackwater"  # on what a second run has written: see fence.c
 _Note = tuple[bytes, int, int]  # a path, with its size and time. The size is -1 if it was used up
 
 
-def noted(paths: Iterable[str], replaced: set[str], devices: Collection[int]) -> bytes:
+def noted(
+    paths: Iterable[str], replaced: set[str], devices: Collection[int], written: list[bytes]
+) -> bytes:
     """Only those on the `devices` that it wrote to, as others may differ on another machine."""
     notes: list[_Note] = []
     for path in replaced.union(paths):
@@ -28,11 +31,23 @@ def noted(paths: Iterable[str], replaced: set[str], devices: Collection[int]) ->
         elif status.st_dev in devices:
             notes.append((os.fsencode(path), status.st_size, status.st_mtime_ns))
     notes.sort(key=lambda note: (note[1] >= 0, -note[2], note[0]))  # the likeliest to change first
-    return zlib.compress(msgpack.encode(notes[:MOST_NOTED])) if notes else b""
+    both = notes[:MOST_NOTED], written[:MOST_NOTED]
+    return zlib.compress(msgpack.encode(both)) if any(both) else b""
+
+
+def _decoded(notes: bytes) -> tuple[list[_Note], list[bytes]]:
+    return msgpack.decode(zlib.decompress(notes), type=tuple[list[_Note], list[bytes]])
 
 
 def have_changed(notes: bytes) -> bool:
-    return any(map(_has_changed, msgpack.decode(zlib.decompress(notes), type=list[_Note])))
+    return any(map(_has_changed, _decoded(notes)[0]))
+
+
+def filled(notes: bytes) -> list[str]:
+    """Those that it wrote, and that hold something now."""
+    return [
+        os.fsdecode(path) for path in _decoded(notes)[1] if (it := _status(path)) and it.st_size
+    ]
 
 
 def _has_changed(note: _Note) -> bool:

@@ -276,6 +276,7 @@ class Slot:
                 outcome.own_files = self._effects.own_files()
             outcome.seconds, outcome.keeps = seconds, order.key in staying.kept
         else:
+            outcome.has_rewritten = bool(allowance.page.has_rewritten)
             staying.note_failure(task, outcome.failure)
         allowance.rest(task_has_ended=True)
         link.finish(outcome, allowance.page)

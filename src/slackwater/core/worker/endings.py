@@ -67,15 +67,14 @@ class Endings:
                 self._store.damaged(stub)
             task.has_begun = False
             return self.end(task)
-        self._fail(slot, task, raised.failure)
+        self._fail(task, raised.failure, raised.has_rewritten)
 
-    def _fail(self, slot: Process, task: Task, failure: Failure) -> None:
+    def _fail(self, task: Task, failure: Failure, has_rewritten: bool = False) -> None:
         if failure.cause is Cause.MEMORY:
             too_large = self.too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
-            self.end(task, too_large)
-        else:
-            self.end(task, failure)
+            failure = too_large
+        self.end(task, failure, has_rewritten)
 
     def died(self, event: SlotDied) -> None:
         slot, code = self._slots.at(event.slot), event.code
@@ -91,7 +90,7 @@ class Endings:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
         elif event.overreached:
-            self.end(task, Failure(Cause.LOST, OVERREACHED))
+            self.end(task, Failure(Cause.LOST, OVERREACHED), event.has_rewritten)
         elif event.overheld:
             self.restart(task, Reason.OVERHELD)
         elif event.outgrew:
@@ -178,7 +177,7 @@ class Endings:
             self.stop(slot, Reason.STORED_INPUTS)
         elif slot.raising:
             slots.end(slot)
-            self._fail(slot, task, slot.raising)
+            self._fail(task, slot.raising)
         else:
             self.refuse(task, size and size + pinned)
 
@@ -224,7 +223,7 @@ class Endings:
             needs = f"{-(-size // MIB):,} MiB or more" if size else "more memory than there is"
             self.end(task, self.too_large(f"needs {needs}"))
 
-    def end(self, task: Task, failure: Failure | None = None) -> None:
+    def end(self, task: Task, failure: Failure | None = None, has_rewritten: bool = False) -> None:
         """With no failure it goes back to the scheduler."""
         self._withdraw(task)
         self.forget(task)
@@ -234,15 +233,15 @@ class Endings:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            self._report_error(task, failure)
+            self._report_error(task, failure, has_rewritten)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
 
-    def _report_error(self, task: Task, failure: Failure) -> None:
+    def _report_error(self, task: Task, failure: Failure, has_rewritten: bool) -> None:
         is_final = task.must_go_on and failure.cause in (Cause.MEMORY, Cause.NO_ROOM)
         failure = effect_not_repeated(failure) if is_final else failure
-        report = link.Erred(task.run.key, failure, task.run.number, is_final)
+        report = link.Erred(task.run.key, failure, task.run.number, is_final, has_rewritten)
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
             if task.has_begun:
                 self._warn(task, "may start again elsewhere, because its worker had no room")

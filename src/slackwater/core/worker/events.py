@@ -165,6 +165,7 @@ class SlotDied(Struct, gc=False):
     overheld: bool = False  # it was killed as its lease had lapsed
     overreached: bool = False  # see Run.fenced
     had_effect: bool = False  # as in Holding
+    has_rewritten: bool = False  # as in Erred
 
 
 class StuckOnDisk(Struct, gc=False):

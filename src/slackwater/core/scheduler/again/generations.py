@@ -26,7 +26,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
-from slackwater.protocol.base import Output, basis_of
+from slackwater.protocol.base import Cause, Failure, Output, basis_of
 
 _CHECKSUM = int(Fact.CHECKSUM)
 
@@ -126,15 +126,22 @@ class Generations:
                 self._cluster.reply(session, Output(task.key, "warning", text))
         self._failures.fail(task, diverged())
 
-    def _dispute(self, tasks: list[Task], stop: bool = False) -> None:
+    def note_cut_short(self, task: Task, failure: Failure) -> None:
+        """Its second run has failed after changing its files, which the original must not hide."""
+        text = f"may have left its files incomplete, as its second run failed: {failure.text}"
+        warning = Output(task.key, "warning", f"UserWarning: {task.name} {text}")
+        self._cluster.reply(task.group.session, warning)
+        self._dispute([task], loss=Failure(Cause.LOST, text))
+
+    def _dispute(self, tasks: list[Task], stop: bool = False, loss: Failure | None = None) -> None:
         """Another version has got out, so none of these may be used. The held ones are kept."""
         for task in tasks:
             self._states.recall(task, stop=stop)
             if _is_held(task):
                 for result in task.results:
-                    self.withheld.add(result)
+                    self.withheld.add(result, loss)
             else:
-                self._failures.condemn(task, diverged())
+                self._failures.condemn(task, loss or diverged())
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:

@@ -19,7 +19,7 @@ _TEXT = (
 
 
 def is_withheld(result: Result) -> bool:
-    return result.cancelled is not None and result.cancelled.cause is Cause.DIVERGED
+    return result.cancelled is not None and result.cancelled.cause in (Cause.DIVERGED, Cause.LOST)
 
 
 class Withheld:
@@ -32,11 +32,12 @@ class Withheld:
         self._states = states
         self._failures = failures
 
-    def add(self, result: Result) -> None:
+    def add(self, result: Result, loss: Failure | None = None) -> None:
+        """A `loss` stands for the usual error, if it is the task's files that are spoilt."""
         if result.holds and result.cancelled is None:
             self.results[result] = None
             result.refs += 1 - result.holds
-            self._failures.cancel(result, Failure(Cause.DIVERGED, _TEXT))
+            self._failures.cancel(result, loss or Failure(Cause.DIVERGED, _TEXT))
 
     def restore(self, tasks: list[Task]) -> None:
         """After a restart, once their references have been counted afresh."""

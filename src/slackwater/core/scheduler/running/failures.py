@@ -62,7 +62,7 @@ def may_retry(asker: Session | None, task: Task) -> bool:
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:
-    disputed = failure.cause is Cause.DIVERGED and (
+    disputed = failure.cause in (Cause.DIVERGED, Cause.LOST) and (
         task.result.checksum < 0 or task.result.cancelled
     )
     orphaned = failure.cause is Cause.LOST and failure.text == _ORPHANED

@@ -170,9 +170,16 @@ class Outcomes:
             self._facts.record(task.result, Fact.ERRED, erred.run)
             if erred.failure.cause is Cause.RAISED:
                 self._offspring.leave(task)
-            self._blame(task, worker, erred.failure, erred.had_effect)
+            self._blame(task, worker, erred.failure, erred.had_effect, erred.has_rewritten)
 
-    def _blame(self, task: Task, worker: Worker, failure: Failure, is_final: bool = False) -> None:
+    def _blame(
+        self,
+        task: Task,
+        worker: Worker,
+        failure: Failure,
+        is_final: bool = False,
+        has_rewritten: bool = False,
+    ) -> None:
         if failure.cause in (Cause.RAISED, Cause.CRASHED):
             self.failed_on(task, worker, failure)
         if not is_final and self._may_retry(task, worker, failure):
@@ -181,6 +188,8 @@ class Outcomes:
             if failure.cause is Cause.RAISED:
                 self._retries.raised(task, worker)
             self._lifecycle.fail(task, with_skew_named(task, failure))
+            if has_rewritten and task.made:
+                self._generations.note_cut_short(task, failure)
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
         counts, states, current = self._cluster.crashes, self._states, set[Task | None]()

@@ -79,6 +79,13 @@ static void note_device(int64_t device) {
     }
 }
 
+static void note_path(int file) {
+    char path[PATH_MAX];
+    path_of(file, path);
+    int64_t size = strlen(path) + 1, room = sizeof page->left_paths, at = atomic_fetch_add(&page->left_bytes, size);
+    if (at < room) memcpy(page->left_paths + at, path, MIN(size, room - at));
+}
+
 static void note_change(int file) {
     struct statx status;
     int flags = syscall(SYS_fcntl, file, F_GETFL);
@@ -91,6 +98,7 @@ static void note_change(int file) {
     int64_t at = place_of_stamp(stamp) ? MOST_LEFT : page->left_count++;
     if (at < MOST_LEFT) page->left[at] = stamp;
     note_device(makedev(status.stx_dev_major, status.stx_dev_minor));
+    if (is_whole && at < MOST_LEFT && (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY) note_path(file);
     if (is_whole) mark_file(file, &status, 0);
     if (place_of(status.stx_ino)) return;
     page->effects++;

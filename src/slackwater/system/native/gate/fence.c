@@ -118,6 +118,13 @@ static int may_change(int file, struct statx *status, enum change how) {
     return how == ADDITION || is_taken(status) || (how <= RESIZING && has(key_of(status, VOUCHED_FOR)));
 }
 
+static void note_rewriting(int file, struct statx *status) {
+    char path[PATH_MAX];
+    path_of(file, path);
+    if (!is_listed(page->free_paths, path) && !is_listed(page->cache_paths, path) && is_own(path, status, WRITE))
+        page->has_rewritten = 1;
+}
+
 /* `at` is where a WRITE begins, or -1 for the file's position. */
 int is_allowed(int file, enum change how, int64_t at) {
     if (!is_second_run()) return 1;
@@ -128,7 +135,8 @@ int is_allowed(int file, enum change how, int64_t at) {
         if (how == WRITE && (syscall(SYS_fcntl, file, F_GETFL) & O_APPEND ||
                              (at < 0 ? lseek(file, 0, SEEK_CUR) : at) >= (int64_t)status.stx_size))
             how = ADDITION;
-        may = may_change(file, &status, how);
+        int is_older = how != ADDITION && S_ISREG(status.stx_mode) && !has(key_of(&status, MADE));
+        if ((may = may_change(file, &status, how)) && is_older && !page->has_rewritten) note_rewriting(file, &status);
     }
     return errno = saved, may;
 }

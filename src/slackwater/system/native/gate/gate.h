@@ -130,6 +130,9 @@ struct page {
     cell own[MOST_OWN];             /* those that its last run left, and keys: see fence.c */
     char read_paths[MOST_READ_BYTES]; /* see system/sources.py */
     cell read_bytes;
+    char left_paths[1 << 16];       /* of those in `left` that were open only for writing afresh */
+    cell left_bytes;
+    cell has_rewritten;             /* a fenced run has changed or removed what an earlier one left */
     cell left_devices[8];           /* the first that hold any of `left` */
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
