@@ -139,3 +139,34 @@ def test_it_fails_with_the_reason_while_the_state_folder_takes_no_write(is_drain
     desk.handle(DiskState(1 << 40, ""))
     desk.wait(1)
     assert desk.cluster.workers["a"].retiring == bool(desk.heard("a", workers.Stop)) == is_drained
+
+
+def _stopped_with_a_waiting_parent():
+    desk = Desk()
+    desk.worker("a")
+    parent = desk.client(1).submit()
+    stop = workers.Health(draining=True, dismissed=True)
+    desk.handle(WorkerSpoke("a", [workers.Seceded(parent), stop]))
+    return desk, parent
+
+
+@pytest.mark.parametrize("is_last", [True, False])
+def test_the_last_worker_to_be_stopped_runs_only_its_own_tasks_children(is_last):
+    desk, parent = _stopped_with_a_waiting_parent()
+    if not is_last:
+        desk.worker("b", process=2)
+    desk.client(3).submit()
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent))
+    desk.wait(1)
+    assert [each.key for each in desk.heard("a", workers.Run)] == [parent] + [child] * is_last
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stop-starves-waiting-tasks.md")
+def test_it_also_runs_a_child_that_reserves_a_resource():
+    desk = Desk()
+    desk.worker("a", resources={"GPU": 1})
+    parent = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [workers.Seceded(parent), workers.Health(draining=True)]))
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent, resources={"GPU": 1}))
+    desk.wait(1)
+    assert desk.heard("a", workers.Run)[-1].key == child

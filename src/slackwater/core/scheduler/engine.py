@@ -29,6 +29,7 @@ from slackwater.core.scheduler.fleet.reachability import Reachability
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.capacity import Capacity
 from slackwater.core.scheduler.placement.gangs import Gangs
+from slackwater.core.scheduler.placement.last_work import LastWork
 from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.recovering.recovery import Recovery
@@ -158,6 +159,7 @@ class Engine:
         self.orders = Orders(
             cluster, arbiter, bequests, members, failures.absences.larger_worker, storing
         )
+        self.last_work = LastWork(cluster, placement)
         self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, saving)
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(
@@ -321,6 +323,8 @@ class Engine:
                 self.recovery.end_if_ready()
         else:
             self.outcomes.start_reserved(self.gangs.tick())
+            if cluster.retiring and self._may_send:
+                self.outcomes.start(self.last_work.assignments())
             self.accounts.tick()
             self.saving.tick()
             if self.storing.is_on:

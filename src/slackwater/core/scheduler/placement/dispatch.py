@@ -112,6 +112,11 @@ class Placement:
         self._parked = [task for task in self._parked if task.state == QUEUED and not task.worker]
         return self._parked[: 3 * SAMPLE]
 
+    def heads(self) -> list[Task]:
+        """The first of those that wait for no worker in particular, or for one that is closed."""
+        firsts = (lane.first() for own in self._lanes.values() for lane in own.values())
+        return [*filter(None, firsts), *self.parked()]
+
     def unplaced(self) -> list[Task]:
         """The queued tasks that wait for no worker in particular, as all do while there is none."""
         lanes = (lane for own in self._lanes.values() for lane in own.values())

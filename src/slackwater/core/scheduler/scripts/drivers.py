@@ -41,6 +41,10 @@ class Drivers:
         self._output = output
         self._swept = self._cluster.now
         self.ending: dict[int, StoredScript] = {}  # as they were, until their ends are on record
+        engine.last_work.script_clients = self._clients_of
+
+    def _clients_of(self, key: int) -> dict[int, bool]:
+        return script.clients if (script := self._rows.all.get(key)) else {}
 
     def change(self, key: int, **fields: Any) -> None:
         self._durable.commit(Shelf.SCRIPT, key, replace(self._rows.all[key], **fields))
