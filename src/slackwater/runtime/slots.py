@@ -355,7 +355,6 @@ class SlotDriver:
             addresses, asker = ",".join(self._schedulers.addresses), slot.task.run
             self._signpost.show(self._schedulers.addresses)
             process.tell(Access(addresses, token, asker.depth, asker.key))
-            return
         run = slot.task.run if slot.task else None
         if run is not None:
             self._sightings.heard(message, run.key, run.group, slot.started)
