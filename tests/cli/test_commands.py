@@ -146,6 +146,17 @@ def test_up_and_nodes_restart_retire_drain_and_clean_up(start, say, tmp_path, mo
     assert "Traceback" not in (tmp_path / "log").read_text()
 
 
+@pytest.mark.parametrize("command", [["worker"], ["nodes", "--nodes", 1]], ids=["worker", "nodes"])
+def test_results_that_go_with_a_temporary_spill_folder_give_status_3(start, tmp_path, command):
+    with LocalCluster(n_workers=0) as cluster, Client(cluster, set_as_default=False) as client:
+        worker = start(*command, cluster.scheduler_address, "--memory-limit", "256MiB")
+        (noise := client.submit(os.urandom, 2_000_000)).result()
+        worker.send_signal(signal.SIGUSR1)
+        assert worker.wait(60) == 3
+        assert "temporary spill folder" in (tmp_path / "log").read_text()
+        del noise
+
+
 def test_nodes_that_start_again_in_one_folder_recompute_nothing(start, tmp_path):
     with LocalCluster(n_workers=0) as cluster, Client(cluster, set_as_default=False) as client:
         flags = (

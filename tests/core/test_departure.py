@@ -43,6 +43,15 @@ def test_it_waits_no_longer_than_drain_timeout():
     assert [each.left for each in node.take(effects.Exit)] == [1]
 
 
+def test_a_dismissed_worker_says_what_may_be_only_in_its_folder():
+    for told, expected in (link.Stop(), 0), (link.Stop(True), 1), (events.Signal.DISCONNECTED, 1):
+        node = Node(drain_timeout=10)
+        node.spill(node.acquire(MIB))
+        node.tell(events.Signal.DISMISSED, told)
+        node.wait(10)
+        assert node.take(effects.Exit)[0] == effects.Exit(in_folder=expected)
+
+
 def test_it_says_once_that_nobody_takes_its_results():
     node = Node()
     node.acquire(MIB)

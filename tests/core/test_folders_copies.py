@@ -44,6 +44,13 @@ def test_the_last_worker_stops_with_a_small_result_that_the_journal_lacks():
     assert result.kept and result.holders and desk.heard("a", workers.Stop)
 
 
+def test_a_worker_that_holds_only_what_the_journal_has_is_not_at_risk():
+    desk, _ = _with_a_literal()
+    _stop(desk)
+    desk.wait(30)
+    assert desk.heard("a", workers.Stop) == [workers.Stop(is_at_risk=False)]
+
+
 def _damaged_while_its_holder_is_away():
     desk, result = _with_a_literal(holder_timeout=30.0)
     desk.handle(events.Closed("a"))

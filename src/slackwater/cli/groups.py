@@ -102,8 +102,11 @@ def nodes(options: argparse.Namespace) -> None:
         )
         settings = node_group.with_memory_share(settings, len(folders) or count)
         for index in folders or range(count):
-            folder = folders.get(index)
-            node_group.start_node(supervisor, address, settings, index, environment, folder=folder)
+            node_group.start_node(
+                *(supervisor, address, settings, index, environment),
+                folder=folders.get(index),
+                may_resume=False,
+            )
         while supervisor.names() and not terminated:
             time.sleep(POLL_SECONDS)
             supervisor.check()

@@ -81,6 +81,7 @@ def build_parser() -> Parser:
 
     worker = server("worker", "servers", "run one worker")
     worker.add_argument("address", nargs="?", help=ADDRESS_HELP)
+    worker.add_argument("--temporary-folder", action="store_true", help=argparse.SUPPRESS)
     _add_settings(worker, WorkerSettings)
 
     nodes = server("nodes", "groups", "run many workers here, and restart those that die")

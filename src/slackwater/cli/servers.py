@@ -88,13 +88,14 @@ def worker(options: argparse.Namespace) -> None:
         if options.outcome_file:
             Outcome(lost_teardowns=lost).write(options.outcome_file)
 
+    folder_lasts = bool(settings.spill_dir) and not options.temporary_folder
     with contextlib.ExitStack() as stack:
         if not settings.spill_dir:
             from slackwater.deploy.scratch import scratch_folder
 
             settings = replace(settings, spill_dir=str(stack.enter_context(scratch_folder())))
         try:
-            if run_worker(address, settings, token, note_losses):
+            if run_worker(address, settings, token, note_losses, folder_lasts):
                 raise SystemExit(RESULTS_LEFT)
         except NoScheduler as error:
             if not options.outcome_file:

@@ -63,8 +63,12 @@ def start_node(
     environment: Mapping[str, str],
     restart: bool = True,
     folder: Path | None = None,
+    may_resume: bool = True,
 ) -> str:
-    """Starts worker number `index`, and returns its name. Its folder is temporary by default."""
+    """Starts worker number `index`, and returns its name. Its folder is temporary by default.
+
+    What it leaves in such a folder is lost, unless the caller `may_resume` it: see `to_resume`.
+    """
     own = replace(
         settings,
         name=_name(settings, index),
@@ -72,6 +76,8 @@ def start_node(
         spill_dir=str(folder or _temporary_folder(supervisor, index)),
     )
     arguments = ["worker", *filter(None, [address]), *as_flags(own)]
+    if not (folder or may_resume):
+        arguments.append("--temporary-folder")
     supervisor.start(own.name, arguments, environment, restart)
     return own.name
 

@@ -238,7 +238,9 @@ class Keep(Message):
 
 
 class Stop(Message):
-    """The worker is drained, and exits."""
+    """The worker is drained, or would gain nothing by waiting, and exits."""
+
+    is_at_risk: bool = False  # it holds something that will be lost unless its spill folder stays
 
 
 FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes

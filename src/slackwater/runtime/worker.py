@@ -75,7 +75,9 @@ _TO_WORKER = Decoder(list[link.ToWorker])
 OnLosses = Callable[[list[PluginState]], None]
 
 
-def run_worker(address: str, settings: WorkerSettings, token: str, on_losses: OnLosses) -> int:
+def run_worker(
+    address: str, settings: WorkerSettings, token: str, on_losses: OnLosses, folder_lasts: bool
+) -> int:
     """Returns how many results it could not hand over. `on_losses` hears of its last teardowns."""
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
@@ -86,6 +88,10 @@ def run_worker(address: str, settings: WorkerSettings, token: str, on_losses: On
 
     async def main() -> int:
         await (worker := Worker(address, settings, token, on_losses)).run()
+        if worker.in_folder and not folder_lasts:
+            text = "%d results go with the temporary spill folder: give --spill-dir to keep them"
+            log.error(text, worker.in_folder)
+            return worker.in_folder
         return worker.left
 
     try:
@@ -162,7 +168,7 @@ class Worker:
         self._lingering: asyncio.TimerHandle | None = None
         self._has_served = self._is_stopping = self._has_written_out = False
         self._ending: Exception | None = None
-        self.left = 0  # see Exit
+        self.left = self.in_folder = 0  # see Exit
         ledger = machine.ledger
         self._report(spill.find_leftovers(most_listed(ledger), most_held(ledger, settings)))
 
@@ -238,7 +244,7 @@ class Worker:
             log.error("stopping with %d results unsaved: %s", order.unsaved, why)
         elif order.left:
             log.error("stopping with %d results that no other worker took", order.left)
-        self.left, self._has_written_out = order.left, True
+        self.left, self.in_folder, self._has_written_out = order.left, order.in_folder, True
         self._stop()
 
     def _stop(self) -> None:

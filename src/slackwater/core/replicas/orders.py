@@ -334,7 +334,7 @@ class Orders:
             self._stopped.add(worker)
             if drained:
                 self._membership.note_drained(worker)
-            cluster.tell(worker, Stop())
+            cluster.tell(worker, Stop(not drained and self._is_at_risk(worker)))
         elif worker not in self._stopped and self._is_stuck(worker):
             # Whoever asked may have gone, so giving up can't be left to them.
             self._membership.reinstate(worker)
@@ -349,8 +349,11 @@ class Orders:
 
     def _awaits_heir(self, worker: Worker) -> bool:
         """A replacement may yet join, and take what would be lost with this worker's machine."""
+        return not worker.health.dismissed and self._is_at_risk(worker)
+
+    def _is_at_risk(self, worker: Worker) -> bool:
         at_risk = (not (each.literal or each.kept or each.stays) for each in worker.held.values())
-        return not worker.health.dismissed and bool(worker.health.unclaimed or any(at_risk))
+        return bool(worker.health.unclaimed or any(at_risk))
 
     def _next_to_drain(self, worker: Worker) -> list[Result]:
         """Its oldest results, and the others in turn, since the oldest may be unable to move."""

@@ -30,6 +30,7 @@ class Departure:
         self._timeout = timeout
         self._released = False  # the scheduler will take no more
         self._is_overdue = self._has_warned = False
+        self._is_at_risk = False  # see Stop
         self._unsaved: list[Copy] = []
         self._listed_any = False
         self._was_refused = False  # a write, since that list was made
@@ -38,7 +39,8 @@ class Departure:
         self._written, self._writing_since, self._was_writing = 0, 0.0, False
         self._copies, self._stalled_since = -1, 0.0
 
-    def begin(self, released: bool) -> None:
+    def begin(self, released: bool, is_at_risk: bool = False) -> None:
+        self._is_at_risk |= is_at_risk
         self._released |= released
         self.deadline = min(self.deadline, self._store.now + self._timeout)
         self._listed_at = -inf
@@ -105,7 +107,9 @@ class Departure:
         wanted = list(filter(self._is_wanted, self._store.copies.values()))
         unsaved = sum(map(self._is_unsaved, wanted))
         left = len(wanted) if self._is_overdue else sum(copy.stays for copy in wanted)
-        return Exit(unsaved, self._store.disk.error, max(unsaved, 0 if is_dismissed else left))
+        left = max(unsaved, 0 if is_dismissed else left)
+        in_folder = len(wanted) if self._is_overdue or self._is_at_risk else 0
+        return Exit(unsaved, self._store.disk.error, left, in_folder)
 
     def _is_wanted(self, copy: Copy) -> bool:
         return bool(copy.number) or copy in self._store.unclaimed

@@ -185,6 +185,7 @@ class Exit(Struct, gc=False):
     unsaved: int = 0  # results that are lost with it
     error: str = ""  # of its disk
     left: int = 0  # results that it was meant to hand over and did not, the unsaved ones included
+    in_folder: int = 0  # results that it leaves in its spill folder, if any may be nowhere else
 
 
 class Stranded(Struct, gc=False):

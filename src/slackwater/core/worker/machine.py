@@ -114,7 +114,7 @@ class WorkerMachine:
             link.Vouch: vouching.ask,
             link.Awaited: store.outbox.append,
             link.WorkerWelcome: self._enrolment.welcomed,
-            link.Stop: lambda _: self._departure.begin(released=True),
+            link.Stop: lambda it: self._departure.begin(released=True, is_at_risk=it.is_at_risk),
             Stamps: self._enrolment.heard,
             HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
