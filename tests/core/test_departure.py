@@ -5,7 +5,9 @@ from msgspec.structs import replace
 from slackwater.config.limits import MIB
 from slackwater.core.worker import effects, events
 from slackwater.protocol import workers as link
+from slackwater.protocol.base import Output
 from tests.core.node import CHECKSUM, Node
+from tests.core.test_admission import Busy
 
 
 def test_told_to_stop_while_the_scheduler_is_away_it_waits_and_then_hands_over():
@@ -50,6 +52,15 @@ def test_a_dismissed_worker_says_what_may_be_only_in_its_folder():
         node.tell(events.Signal.DISMISSED, told)
         node.wait(10)
         assert node.take(effects.Exit)[0] == effects.Exit(in_folder=expected)
+
+
+def test_it_says_which_tasks_it_kills_at_drain_timeout():
+    node = Busy(slots=1)
+    node.run(1), node.run(2)
+    node.tell(events.Signal.DISMISSED)
+    node.wait(60)
+    assert [each.killed for each in node.take(effects.Exit)] == [1]
+    assert [each.key for each in node.take(Output)] == [1]
 
 
 def test_it_says_once_that_nobody_takes_its_results():

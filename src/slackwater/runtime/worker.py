@@ -78,7 +78,7 @@ OnLosses = Callable[[list[PluginState]], None]
 def run_worker(
     address: str, settings: WorkerSettings, token: str, on_losses: OnLosses, folder_lasts: bool
 ) -> int:
-    """Returns how many results it could not hand over. `on_losses` hears of its last teardowns."""
+    """Returns how many results and tasks it left. `on_losses` hears of its last teardowns."""
     least = MIN_MEMORY_LIMIT + (min(settings.slots, MOST_FRESH) - 1) * FRESH_PROCESS
     if settings.memory_limit < least:
         raise StartError(
@@ -244,7 +244,10 @@ class Worker:
             log.error("stopping with %d results unsaved: %s", order.unsaved, why)
         elif order.left:
             log.error("stopping with %d results that no other worker took", order.left)
-        self.left, self.in_folder, self._has_written_out = order.left, order.in_folder, True
+        if order.killed:
+            log.error("stopping with %d tasks still running, which are killed", order.killed)
+        self.left = order.left + order.killed
+        self.in_folder, self._has_written_out = order.in_folder, True
         self._stop()
 
     def _stop(self) -> None:

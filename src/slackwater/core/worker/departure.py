@@ -102,14 +102,14 @@ class Departure:
                     store.push_out(copy)
             del self._unsaved[-WRITES_AT_ONCE:]
 
-    def exit(self, is_dismissed: bool) -> Exit:
+    def exit(self, is_dismissed: bool, killed: int) -> Exit:
         """The scheduler lets a worker go with results that can't be pickled, which end with it."""
         wanted = list(filter(self._is_wanted, self._store.copies.values()))
         unsaved = sum(map(self._is_unsaved, wanted))
         left = len(wanted) if self._is_overdue else sum(copy.stays for copy in wanted)
         left = max(unsaved, 0 if is_dismissed else left)
         in_folder = len(wanted) if self._is_overdue or self._is_at_risk else 0
-        return Exit(unsaved, self._store.disk.error, left, in_folder)
+        return Exit(unsaved, self._store.disk.error, left, in_folder, killed)
 
     def _is_wanted(self, copy: Copy) -> bool:
         return bool(copy.number) or copy in self._store.unclaimed

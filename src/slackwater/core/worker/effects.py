@@ -186,6 +186,7 @@ class Exit(Struct, gc=False):
     error: str = ""  # of its disk
     left: int = 0  # results that it was meant to hand over and did not, the unsaved ones included
     in_folder: int = 0  # results that it leaves in its spill folder, if any may be nowhere else
+    killed: int = 0  # tasks that are still running
 
 
 class Stranded(Struct, gc=False):

@@ -138,6 +138,14 @@ class Endings:
         else:
             self._queueing.put_first(task)
 
+    def announce_exit(self) -> int:
+        """Warns the users of the running tasks, which end with the worker. Returns how many."""
+        running = dict.fromkeys(slot.task for slot in self._slots.everyone)
+        killed = [task for task in running if task and not (task.abandoned or task.run.sets_up)]
+        for task in killed:
+            self._warn(task, "may start again, because its worker's drain_timeout had passed")
+        return len(killed)
+
     def _warn(self, task: Task, what_next: str) -> None:
         text = f"RuntimeWarning: a task was stopped and {what_next}"
         self._printing.say(Output(task.run.key, "warning", text))

@@ -338,7 +338,8 @@ class WorkerMachine:
         self._vouching.advance()
         self._timesheet.update()
         if self._departure.deadline < inf and self._departure.advance(self._is_needed):
-            self._effects.append(self._departure.exit(self.health.dismissed))
+            killed = 0 if self._is_stopping else self._tasks.endings.announce_exit()
+            self._effects.append(self._departure.exit(self.health.dismissed, killed))
         if self.slots.queue:
             self._offer()
 
