@@ -164,6 +164,16 @@ def test_a_spool_that_another_handlers_program_has_saved_is_removed(tmp_path):
     assert os.listdir(tmp_path) == ["saved"]
 
 
+def test_a_handler_may_be_named_like_the_runner_of_finalisers(tmp_path):
+    def _exitfunc():
+        subprocess.run(["cp", spool, tmp_path / "saved"], check=True)
+        spool.unlink()
+
+    (spool := tmp_path / "spool").touch()
+    end_with(_exitfunc)
+    assert os.listdir(tmp_path) == ["saved"]
+
+
 def test_multiprocessings_finalisers_are_each_judged_alone(tmp_path):
     def task():
         Finalize(None, scratch.unlink, exitpriority=1)

@@ -35,6 +35,17 @@ around = pandas.option_context("display.precision", 1)
 def look():
     return pandas.get_option("display.precision")
 """
+ANOTHER_THREAD = """
+import asyncio, numpy
+def look():
+    return numpy.get_printoptions()["precision"]
+async def main():
+    with numpy.printoptions(precision=2):
+        client = await Client(n_workers=1, memory_limit="1GiB", asynchronous=True)
+    async with client:
+        assert (seen := await client.submit(look)) == look(), seen
+asyncio.run(main())
+"""
 SCRIPT = """
 import contextlib, warnings
 from slackwater import Client
@@ -67,10 +78,11 @@ def test_a_scripts_filter_fails_no_sound_task(top, tmp_path):
     "top",
     [
         pytest.param(LIBRARYS_FILTER, marks=open_bug("tasks-options-differ-from-the-scripts")),
+        pytest.param(ANOTHER_THREAD, marks=open_bug("tasks-options-differ-from-the-scripts")),
         INFINITY,
         ENDED_BLOCK,
     ],
-    ids=["filter", "infinity", "block"],
+    ids=["filter", "thread", "infinity", "block"],
 )
 def test_a_task_answers_as_its_script_does(top, tmp_path):
     check(top, tmp_path)

@@ -262,6 +262,19 @@ def test_a_failed_write_is_cleared_only_once_its_other_steps_have_ended(
     assert ("writers_ended", True) in asked and not os.listdir(tmp_path)
 
 
+def test_a_failed_write_is_cleared_though_ctrl_c_ends_its_wait(default, tmp_path, monkeypatch):
+    def interrupt(session, verb, *rest):
+        if verb == "writers_ended":
+            raise KeyboardInterrupt
+        return ask(session, verb, *rest)
+
+    ask = Session.ask
+    monkeypatch.setattr(Session, "ask", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        dd.from_pandas(ROWS, 1).to_csv(tmp_path / "rows.csv", single_file=True, columns=["absent"])
+    assert not os.listdir(tmp_path)
+
+
 def staged(path, token, text):
     stage = Stage(fsspec.filesystem("file"), str(path), token)
     stage.begin()

@@ -17,7 +17,7 @@ from types import FrameType
 from typing import Any
 
 _gate = ctypes.PyDLL(None)
-_RUNNERS = "_exitfunc", "_run_finalizers"  # weakref's and multiprocessing's, of many handlers each
+_RUNNERS = {"_exitfunc": "weakref", "_run_finalizers": "multiprocessing.util"}  # of many handlers
 
 
 def spare_files() -> None:
@@ -35,7 +35,7 @@ class _Sparing:
         self._spared: set[Path] = set()
 
     def note_call(self, frame: FrameType, *_: object) -> None:
-        if (back := frame.f_back) and (back is self._caller or back.f_code.co_name in _RUNNERS):
+        if (back := frame.f_back) and (back is self._caller or _is_runner(back)):
             self._ran_program = False
 
     def hear(self, event: str, arguments: tuple[Any, ...]) -> None:
@@ -73,6 +73,11 @@ class _Sparing:
             self._spared -= due
             for each in sorted(due.difference(path.parents), reverse=True):
                 _gate.remove(bytes(each))
+
+
+def _is_runner(frame: FrameType) -> bool:
+    module = _RUNNERS.get(frame.f_code.co_name)
+    return module is not None and module == frame.f_globals.get("__name__")
 
 
 def _resolved(name: Any, folder: int = -1) -> Path:

@@ -26,6 +26,7 @@ class Settings:
     def __init__(self) -> None:
         self._options = PandasOptions(), DaskOptions()
         self._session = 0
+        self._modules = 0  # how many there were as the task began
         self._changes: dict[int, _Values] = {}  # by session
         self._covered: _Values = {}  # by those of the present session
         self._seen = self._read()
@@ -36,7 +37,11 @@ class Settings:
             changes = self._changes.get(session, {})
             self._covered = {setting: self._seen.get(setting) for setting in changes}
             self._write(changes)
-        self._session = session
+        self._session, self._modules = session, len(sys.modules)
+
+    @property
+    def has_imported(self) -> bool:
+        return len(sys.modules) != self._modules
 
     def before_ending(self) -> None:
         self.serve(next(iter(self._changes), 0))

@@ -264,7 +264,7 @@ class Slot:
             self._console.end_task(left_traces)
             link.task = None
         if not order.sets_up and self._settings.have_changed():
-            link.send(SettingsChanged())
+            link.send(SettingsChanged(self._settings.has_imported))
         if outcome is None:
             return self._leave_task()
         outcome.tainted |= tainted

@@ -46,7 +46,8 @@ def at_once(
     except BaseException:
         with suppress(Exception):
             client = get_scheduler(scheduler=options.get("scheduler")).__self__
-            with suppress(TimeoutError):  # a step that is being stopped could still add notes
+            try:  # a step that is being stopped could still add notes
                 client.session.ask("writers_ended", {}, CLEARING_SECONDS)
-            client.submit(clear, token).result(CLEARING_SECONDS)
+            finally:  # even if a second Ctrl-C has cut that short
+                client.submit(clear, token).result(CLEARING_SECONDS)
         raise

@@ -123,11 +123,15 @@ class Pool:
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.outfit = outfit
 
-    def reserve_for_client(self, process: Process) -> None:
-        """Its task has changed a setting, so that client has processes of its own from now on."""
+    def reserve_for_client(self, process: Process, has_imported: bool) -> None:
+        """Its task has changed a setting, so that client has processes of its own from now on.
+
+        A module that a visitor imported stays, but without the settings that it made."""
         if process.task:
             self.files.set_apart(process.task.run)
             process.outfit = self._outfit_with(process, process.task)
+            is_visit = not self.files.is_open(process.outfit, process.task.run)
+            process.is_spent |= is_visit and has_imported
 
     def _outfit_with(self, process: Process, task: Task) -> Outfit:
         """One that is set apart stays its client's, since a visitor's settings leave with it."""
