@@ -9,7 +9,7 @@ Status: open
   of rows that it reads through a temporary view, or a view or relation of DuckDB's, and create a file again that a later task
   removed, as Zarr does to zero a chunk. It can [empty its output](second-run-empties-its-output.md) if
   its children or `repeatable` inputs wrote files, or if others removed sources that were objects, or
-  on another file system.
+  on another file system, or reached by a link, or rows in a log that SQLite has open.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
 - **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it. A
   read of an SQLite view counts as a read of its tables.

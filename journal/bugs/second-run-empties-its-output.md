@@ -13,5 +13,6 @@ Status: fixed
   file or object that it read, the next gets no stamps. A file that a second run has made again counts
   as unchanged if its size is. [Some sources are not checked](fence-misses-some-changes.md).
 - **Cost:** Up to 1,024 compressed paths in the journal, for a task that writes and returns a large
-  result. `DataLost` even if the change to a source did not matter, as in another table of a database.
+  result. `DataLost` even if the change to a source did not matter, as in another table of a database, or a
+  source that a `repeatable` task further upstream has made again.
 - **Test:** `tests/task/test_fenced_sources.py`, and two in `test_fenced_objects.py`

@@ -10,7 +10,7 @@ from functools import partial
 import cloudpickle
 import pytest
 
-from slackwater.protocol.own_files import BUILT_ON, lent_by
+from slackwater.protocol.own_files import BUILT_ON, lent_by, split_origins
 from tests.task.test_fence import attributes, first_run, is_stopped, worker
 from tests.task.test_fenced_databases import open_bug, sqlite
 
@@ -75,6 +75,31 @@ def test_it_may_rewrite_a_file_whose_source_has_been_made_again(worker, inbox, i
     else:
         assert not is_stopped(worker, make, made)
     assert not is_stopped(worker, deed, own)
+
+
+def test_it_does_not_rewrite_a_file_whose_source_it_has_emptied(worker, inbox):
+    def drain():
+        merge(inbox, inbox.with_name("all")), os.truncate(inbox / "a", 0)
+
+    assert is_stopped(worker, drain, first_run(worker, drain))
+    assert inbox.with_name("all").read_text() == "ab"
+
+
+def test_a_disk_where_it_left_nothing_may_be_another_machines(worker, inbox):
+    def use_scratch():
+        merge(inbox, scratch := inbox.with_name("scratch")), scratch.unlink()
+
+    assert split_origins(first_run(worker, lambda: (use_scratch(), os.system(""))))[1] == b""
+
+
+def test_it_does_not_add_again_to_a_parquet_file_that_it_created(worker, tmp_path):
+    def add():
+        import pandas as pd
+
+        old = [pd.read_parquet(path)] if (path := tmp_path / "rows").exists() else []
+        pd.concat([*old, pd.DataFrame({"n": [1]})]).to_parquet(path)
+
+    assert is_stopped(worker, add, first_run(worker, add))
 
 
 def test_a_log_that_it_rotates_is_no_source(worker, tmp_path):

@@ -58,6 +58,7 @@ class Page(ctypes.Structure):
         ("left_paths", ctypes.c_ubyte * (1 << 16)),
         *_cells("left_bytes has_rewritten"),
         ("left_devices", ctypes.c_int64 * 8),
+        ("left_on", ctypes.c_int64 * 8),
         *_cells("left_count own_count spares_files overreached keeps_own has_written"),
         *_cells("may_overwrite write_error task lapsing lapsing_end"),
         ("free_paths", ctypes.c_ubyte * 4608),

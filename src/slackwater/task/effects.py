@@ -104,6 +104,7 @@ class Effects:
         if page.left_count:
             page.left_bytes = 0
             ctypes.memset(page.left_devices, 0, ctypes.sizeof(page.left_devices))
+            ctypes.memset(page.left_on, 0, ctypes.sizeof(page.left_on))
         page.spares_files, page.left_count = is_fenced, 0
         if page.effects:
             page.effects = 0
@@ -165,7 +166,8 @@ class Effects:
             replaced |= sources.objects.keys() & {*self.made, *self._buckets.removed}
         # What a second run replaces was its own already.
         replaced = set() if self._is_again else replaced
-        notes = origins.noted(stamps, replaced, page.left_devices[:], self._written(left))
+        devices = [each for each, n in zip(page.left_devices, page.left_on, strict=True) if n > 0]
+        notes = origins.noted(stamps, replaced, devices, self._written(left))
         return with_origins(array("q", (it - (it in updated) for it in left)).tobytes(), notes)
 
     def _written(self, left: list[int]) -> list[bytes]:

@@ -9,12 +9,14 @@ from __future__ import annotations
 
 import errno
 import os
+import sys
 import zlib
 from collections.abc import Collection, Iterable
 
 from msgspec import msgpack
 
 MOST_NOTED = 1024
+_INSTALLED = "/etc/", "/usr/share/", f"{sys.prefix}/lib/", f"{sys.base_prefix}/lib/"
 _MARK = "user.slackwater"  # on what a second run has written: see fence.c
 _Note = tuple[bytes, int, int]  # a path, with its size and time. The size is -1 if it was used up
 
@@ -25,8 +27,10 @@ def noted(
     """Only those on the `devices` that it wrote to, as others may differ on another machine."""
     notes: list[_Note] = []
     for path in replaced.union(paths):
+        if path.startswith(_INSTALLED) or path.endswith(" (deleted)"):  # as a `memfd` is called
+            continue
         status = None if path in replaced else _status(path)
-        if status is None:
+        if status is None or not status.st_size:  # an empty file is not listed as read
             notes.append((os.fsencode(path), -1, 0))
         elif status.st_dev in devices:
             notes.append((os.fsencode(path), status.st_size, status.st_mtime_ns))
@@ -54,7 +58,8 @@ def _has_changed(note: _Note) -> bool:
     path, size, time = note
     if (status := _status(path)) is None or status.st_size != size:
         return True
-    return status.st_mtime_ns != time and not _may_be_remade(path)
+    # A family takes off a nanosecond as it reads: see heirs.c.
+    return status.st_mtime_ns not in (time, time - 1) and not _may_be_remade(path)
 
 
 def _may_be_remade(path: bytes) -> bool:

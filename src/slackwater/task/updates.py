@@ -2,7 +2,7 @@
 
 A first run that found no file shows nothing of this. The gate can't decide it, since netCDF and
 GDAL open a file just to see its format before they replace it. So a read by native code counts only
-if it is Python that then writes.
+if it is Python, or a Parquet writer, that then writes.
 """
 
 from __future__ import annotations
@@ -11,9 +11,16 @@ import os
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial, wraps
 from typing import Any
 
 from slackwater.system import sources, writes
+from slackwater.system.imports import after_import
+
+_WRITERS = {  # the second argument of each is its target
+    "pyarrow.parquet.core": ("ParquetWriter", "__init__"),
+    "pandas.io.parquet": ("", "to_parquet"),
+}
 
 
 class Updates:
@@ -28,6 +35,19 @@ class Updates:
         if stamps and not self._is_listening:
             self._is_listening = True
             sys.addaudithook(self._note)
+            for module, names in _WRITERS.items():
+                after_import(module, partial(self._watch_writer, *names), needed_by=module)
+
+    def _watch_writer(self, kind: str, name: str, module: Any) -> None:
+        write = getattr(owner := getattr(module, kind) if kind else module, name)
+
+        @wraps(write)
+        def note_and_write(*args: Any, **kwargs: Any) -> Any:
+            if args[1:] and isinstance(args[1], str | os.PathLike):
+                self._note("open", (args[1], "w", os.O_WRONLY))
+            return write(*args, **kwargs)
+
+        setattr(owner, name, note_and_write)
 
     def _note(self, event: str, arguments: tuple[Any, ...]) -> None:
         if not self._unread or event not in ("open", "os.rename") or not writes.is_fenced():

@@ -72,10 +72,13 @@ static cell *place_of_stamp(int64_t stamp) {
     return NULL;
 }
 
-static void note_device(int64_t device) {
+static void count_on_device(struct statx *status, int change) {
+    int64_t device = makedev(status->stx_dev_major, status->stx_dev_minor);
     for (size_t at = 0; at < sizeof page->left_devices / sizeof(cell); at++) {
         int64_t found = 0;
-        if (atomic_compare_exchange_strong(page->left_devices + at, &found, device) || found == device) return;
+        if (!atomic_compare_exchange_strong(page->left_devices + at, &found, device) && found != device) continue;
+        page->left_on[at] += change;
+        return;
     }
 }
 
@@ -97,11 +100,10 @@ static void note_change(int file) {
     int64_t stamp = stamp_of(&status) - !is_whole; /* see protocol/own_files.py */
     int64_t at = place_of_stamp(stamp) ? MOST_LEFT : page->left_count++;
     if (at < MOST_LEFT) page->left[at] = stamp;
-    note_device(makedev(status.stx_dev_major, status.stx_dev_minor));
     if (is_whole && at < MOST_LEFT && (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY) note_path(file);
     if (is_whole) mark_file(file, &status, 0);
     if (place_of(status.stx_ino)) return;
-    page->effects++;
+    page->effects++, count_on_device(&status, 1);
     cell *place = is_older(&status) ? NULL : place_of(0);
     if (place) *place = status.stx_ino;
 }
@@ -148,7 +150,8 @@ static void note_going(int file, int is_renamed) {
     if (!look_at(file, &status) || is_scratch(file)) return;
     if (is_renamed) note_read(file); /* it may be read under its new name, as by `fileinput` */
     cell *place = place_of(status.stx_ino);
-    if (place && !is_renamed && status.stx_nlink == 1 && atomic_exchange(place, 0)) page->effects--;
+    if (place && !is_renamed && status.stx_nlink == 1 && atomic_exchange(place, 0))
+        page->effects--, count_on_device(&status, -1);
     if (place || (S_ISDIR(status.stx_mode) && !is_older(&status) && !is_renamed)) return;
     page->effects++;
 }

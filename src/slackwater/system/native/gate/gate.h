@@ -133,7 +133,8 @@ struct page {
     char left_paths[1 << 16];       /* of those in `left` that were open only for writing afresh */
     cell left_bytes;
     cell has_rewritten;             /* a fenced run has changed or removed what an earlier one left */
-    cell left_devices[8];           /* the first that hold any of `left` */
+    cell left_devices[8];           /* the first that it has written to */
+    cell left_on[8];                /* how many files it has changed on each, and not removed */
     cell left_count, own_count;
     cell spares_files, overreached; /* it may harm no other file, and was killed for trying */
     cell keeps_own, has_written;    /* how many of those stamps allow no removal, and it left any */
