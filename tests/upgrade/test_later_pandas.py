@@ -1,8 +1,13 @@
-"""Another version of pandas pickles an equal frame with other private fields."""
+"""Another version of pandas, or another process, pickles an equal frame with other fields."""
 
+import pickle
+
+import pandas as pd
 import pytest
 
-from slackwater import wait
+from slackwater import program, wait
+from slackwater.former import payloads
+from slackwater.serialization import serialize_result
 
 EARLIER_PANDAS = "import pandas\npandas.DataFrame._metadata = ['_dropped_since']\n"
 
@@ -30,3 +35,30 @@ def test_a_dataset_is_made_again_under_a_later_pandas(fleet, monkeypatch):
     with pytest.warns(UserWarning, match=r"made with pandas 1\.0"):
         table = client.get_dataset("table")
     assert client.submit(len, table).result(60) == 20_000
+
+
+def _checksum_as_in_03(dtype):
+    program.load(payloads.of_task(pickle.dumps([])))
+    try:
+        frame = pd.DataFrame({"n": pd.array([0, 1], dtype)}).take([1, 0])
+        return serialize_result(frame).checksum()
+    finally:
+        program.load(pickle.dumps([]))
+
+
+@pytest.fixture(params=["Int64", "Float32"])
+def unread(request, monkeypatch):
+    """A dtype that the whole process shares, as it is in a new one."""
+    monkeypatch.setattr(pd.array([1], request.param).dtype, "_cache", {}, raising=False)
+    return request.param
+
+
+def test_storing_a_nullable_column_of_03_does_not_change_the_bytes_of_the_next(unread):
+    assert _checksum_as_in_03(unread) == _checksum_as_in_03(unread)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-set-index-diverges")
+def test_a_nullable_column_of_03_has_the_same_bytes_after_other_work(unread):
+    first = _checksum_as_in_03(unread)
+    pd.concat([pd.DataFrame({"n": pd.array([1], unread)})] * 2)
+    assert _checksum_as_in_03(unread) == first

@@ -89,7 +89,8 @@ def _array(array: Any) -> Any:
         return _without_caches(array)
     parts: Any
     if isinstance(array, arrays.IntegerArray | arrays.FloatingArray | arrays.BooleanArray):
-        parts = array.to_numpy(array.dtype.numpy_dtype, na_value=0), array.isna()
+        # To ask its dtype would fill a cache that is in the bytes of the process's later results.
+        parts = array.to_numpy(array._data.dtype, na_value=0), array.isna()
     elif isinstance(array, arrays.DatetimeArray | arrays.TimedeltaArray | arrays.PeriodArray):
         parts = array.asi8
     elif isinstance(array, arrays.ArrowExtensionArray):
