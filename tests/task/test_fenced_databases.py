@@ -92,7 +92,9 @@ def test_it_does_not_add_rows_again_to_its_own_attached_file(worker, others):
 
 
 @pytest.mark.parametrize("refills", [False, True])
-@pytest.mark.parametrize(("send", "table"), [(sqlite, "a.t"), (sqlite, "t"), (duck, "a.t")])
+@pytest.mark.parametrize(
+    ("send", "table"), [(sqlite, "a.t"), (sqlite, "t"), (sqlite, "[a].[t]"), (duck, "a.t")]
+)
 def test_a_file_attached_to_memory_gets_its_rows_once(worker, tmp_path, send, table, refills):
     pytest.importorskip("duckdb")
     begin = (
@@ -103,6 +105,26 @@ def test_a_file_attached_to_memory_gets_its_rows_once(worker, tmp_path, send, ta
     deed = partial(send, ":memory:", *begin, *add, "create table t (n int)")
     assert is_stopped(worker, deed, first_run(worker, deed)) is not refills
     assert send(path, "select * from t") == [(1,)]
+
+
+@open_bug("fence-misses-some-changes")
+def test_a_script_that_attaches_a_file_adds_its_rows_once(worker, tmp_path):
+    def add():
+        with closing(sqlite3.connect(":memory:")) as database:
+            table = "create table if not exists a.t (n int)"
+            database.executescript(f"attach '{path}' as a; {table}; insert into a.t values (1)")
+
+    path = tmp_path / "rows.db"
+    is_stopped(worker, add, first_run(worker, add))
+    assert sqlite(path, "select * from t") == [(1,)]
+
+
+@pytest.mark.parametrize("source", ["kept", "shown"])
+def test_its_own_lock_does_not_hide_what_a_view_reads(worker, tmp_path, source):
+    sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
+    sqlite(path, "create table kept (k)")
+    deed = partial(sqlite, path, "begin exclusive", f"select * from {source}", "delete from t", ROW)
+    assert is_stopped(worker, deed, first_run(worker, deed)) == (source == "shown")
 
 
 @pytest.mark.parametrize("name", ["'t 1'", "[t 1]", '"t 1"'])

@@ -1,5 +1,6 @@
 """Ways to read and write objects in S3, under the fence on second runs."""
 
+import os
 import uuid
 from functools import partial
 
@@ -20,7 +21,9 @@ def store():
         yield store
 
 
-@pytest.mark.parametrize("reader", ["pandas", "filtered", "fragment", "batches"])
+@pytest.mark.parametrize(
+    "reader", ["pandas", "filtered", "fragment", "batches", "scanner", "sorted", "union"]
+)
 def test_it_does_not_update_what_arrow_has_scanned_again(worker, store, reader):
     def add(options):
         import pyarrow.dataset as ds
@@ -31,6 +34,9 @@ def test_it_does_not_update_what_arrow_has_scanned_again(worker, store, reader):
             "filtered": lambda: dataset.filter(ds.field("n") > 0).to_table().to_pandas(),
             "fragment": lambda: next(dataset.get_fragments()).to_table().to_pandas(),
             "batches": lambda: next(next(dataset.get_fragments()).to_batches()).to_pandas(),
+            "scanner": lambda: ds.Scanner.from_dataset(dataset).to_table().to_pandas(),
+            "sorted": lambda: dataset.sort_by("n").to_table().to_pandas(),
+            "union": lambda: ds.dataset([dataset]).to_table().to_pandas(),
         }
         put_with_s3fs(options, (read[reader]() + 1).to_parquet())
 
@@ -47,6 +53,36 @@ def test_arrow_still_scans_a_buffer(worker):
         return pd.read_parquet(io.BytesIO(pd.DataFrame({"n": [1]}).to_parquet())).n.tolist()
 
     assert worker.run(read) == [1]
+
+
+def test_arrow_still_scans_a_file_whose_name_is_not_utf_8(worker, tmp_path):
+    (folder := tmp_path / "rows").mkdir()
+    (folder / os.fsdecode(b"\xe9")).write_bytes(pd.DataFrame({"n": [1]}).to_parquet())
+    assert worker.run(lambda: pd.read_parquet(folder).n.tolist()) == [1]
+
+
+def test_an_object_that_arrow_did_not_find_is_no_source(worker, store):
+    def use_cache(options):
+        try:
+            arrows(options).open_input_file("bucket/cache").close()
+        except FileNotFoundError:
+            arrows(options).open_output_stream("bucket/cache").close()
+        put_with_s3fs(options, b"rows")
+
+    deed = partial(use_cache, store.options)
+    assert not is_stopped(worker, deed, first_run(worker, deed))
+
+
+def test_it_does_not_replace_a_copied_object_whose_name_is_quoted(worker, store):
+    def rotate(options):
+        import s3fs
+
+        (system := s3fs.S3FileSystem(**options)).cp_file("bucket/day=1", "bucket/backup")
+        system.pipe("bucket/day=1", b"new")
+
+    store.objects["day=1"] = b"old"
+    deed = partial(rotate, store.options)
+    assert is_stopped(worker, deed, first_run(worker, deed)) and store.objects["backup"] == b"old"
 
 
 def test_it_does_not_back_up_its_own_object_over_the_older_one(worker, store):

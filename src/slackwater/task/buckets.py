@@ -6,7 +6,7 @@ An object's stamp comes from its ETag, or for Arrow, which hides that, from its 
 from __future__ import annotations
 
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from functools import wraps
 from typing import TYPE_CHECKING, Any
@@ -112,10 +112,21 @@ class Buckets:
 
             claims.set_method(kind, name, check_and_call)
 
+        def watch_reading(kind: type, name: str) -> None:
+            method = getattr(kind, name)
+
+            @wraps(method)
+            def call_and_note(system: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+                file = method(system, path, *args, **kwargs)  # an absent object is no source
+                _use(system, path, self._arrow_reads)
+                return file
+
+            claims.set_method(kind, name, call_and_note)
+
         reads, removes, writes = self._arrow_reads, self._arrow_removes, self._arrow_writes
         for kind in (module.S3FileSystem, sys.modules["pyarrow._fs"].SubTreeFileSystem):
             for name in ("open_input_file", "open_input_stream"):
-                watch(kind, name, {"path": (reads,)})
+                watch_reading(kind, name)
             for name in ("delete_file", "delete_dir", "delete_dir_contents"):
                 watch(kind, name, {"path": (removes,)})
             watch(kind, "open_output_stream", {"path": (writes,)})
@@ -145,23 +156,31 @@ class Buckets:
             _use(system, folder, self._arrow_removes)
             write(data, folder, names, system, *rest)
 
-        def watch(kind: type, name: str, fragments: Callable[[Any], Iterable[Any]]) -> None:
-            method = getattr(kind, name)
+        def note_scan(source: Any) -> None:
+            if isinstance(source, module.UnionDataset):
+                for child in source.children:
+                    note_scan(child)
+            # Its own `filesystem` crashes if it has none, and `get_fragments` refuses a filter.
+            is_dataset = isinstance(source, module.FileSystemDataset)
+            for each in source._get_fragments(None) if is_dataset else [source]:
+                if not isinstance(each, module.FileFragment) or not _on_s3(each.filesystem):
+                    break  # a local path may not be UTF-8, which `path` demands
+                _use(each.filesystem, each.path, self._arrow_reads)
 
-            @wraps(method)
-            def note_and_scan(source: Any, *args: Any, **kwargs: Any) -> Any:
-                for each in fragments(source):
-                    if not _use(each.filesystem, each.path, self._arrow_reads):
-                        break
-                return method(source, *args, **kwargs)
+        def watched(begin: Callable[..., Any], at: int) -> Callable[..., Any]:
+            @wraps(begin)
+            def note_and_begin(*args: Any, **kwargs: Any) -> Any:
+                note_scan(args[at] if args[at:] else kwargs.get("dataset", kwargs.get("fragment")))
+                return begin(*args, **kwargs)
 
-            claims.set_method(kind, name, note_and_scan)
+            return note_and_begin
 
         module._filesystemdataset_write = check_and_write
-        # Its own `filesystem` crashes if it has none, and `get_fragments` refuses a filtered one.
-        watch(module.FileSystemDataset, "scanner", lambda dataset: dataset._get_fragments(None))
-        for name in ("scanner", "to_batches"):
-            watch(module.FileFragment, name, lambda fragment: [fragment])
+        for name in ("from_dataset", "from_fragment"):
+            begin = watched(getattr(module.Scanner, name), 0)
+            claims.set_method(module.Scanner, name, staticmethod(begin))
+        scan = sys.modules["pyarrow._dataset"].ScanNodeOptions  # for sorts and joins
+        scan.__init__ = watched(scan.__init__, 1)
 
     def _arrow_reads(self, _: Any, path: str) -> None:
         self._note_read(path)
@@ -195,14 +214,19 @@ class Buckets:
                 self._effects.leave(version, is_whole=path not in sources.objects)
 
 
-def _use(system: Any, path: Any, *uses: Use) -> bool:
-    """Does nothing unless this file system of Arrow's leads to S3, and says whether it does."""
+def _on_s3(system: Any) -> bool:
     while system is not None and system.type_name == "subtree":
-        system, path = system.base_fs, f"{system.base_path}{path}"
-    if is_s3 := system is not None and system.type_name == "s3":
+        system = system.base_fs
+    return system is not None and system.type_name == "s3"
+
+
+def _use(system: Any, path: Any, *uses: Use) -> None:
+    """Does nothing unless this file system of Arrow's leads to S3."""
+    if _on_s3(system):
+        while system.type_name == "subtree":
+            system, path = system.base_fs, f"{system.base_path}{path}"
         for use in uses:
             use(system, str(path))
-    return is_s3
 
 
 def _source(copied: Any) -> str:
@@ -222,7 +246,7 @@ def _signed(operation: str, request: Any) -> Any:
         return request | {
             "Metadata": {**request.get("Metadata", {}), sources.IN_METADATA: str(sources.key)}
         }
-    return request
+    return dict(request)  # botocore quotes a copy's source in place
 
 
 def _path(request: Any) -> str:

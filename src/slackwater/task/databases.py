@@ -12,7 +12,7 @@ import os
 import re
 import sys
 from collections.abc import Callable, Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from enum import IntEnum
 from functools import partial, wraps
 from inspect import CO_OPTIMIZED
@@ -134,8 +134,8 @@ class Databases:
         `own` are the tables there that a statement can reach without the database's `name`."""
         if self._rows_in(file) != Rows.AS_LEFT:
             return
-        for table, is_new, empties in changes_of(text):
-            if table in own or table.startswith(f"{name.lower()}."):
+        for table, is_new, empties in (it for _, its in reads_and_changes(text) for it in its):
+            if table in own or table.startswith(f"{_word(name)}."):
                 made = file, name, table.rpartition(".")[2]
                 if is_new or empties:
                     self._effects.made.add(made)
@@ -185,23 +185,37 @@ class Databases:
     def _watch_sqlite(self, module: Any) -> None:
         execute = module.Cursor.execute
 
-        def views(link: Any) -> dict[str, str] | None:
-            """By another connection: after a read, a transaction no longer waits to write."""
-            try:
-                with closing(module.Cursor(link)) as cursor:
-                    file = os.fsdecode(execute(cursor, "pragma database_list").fetchall()[0][2])
+        def views(link: Any, has_run: bool) -> dict[str, str] | None:
+            """By another connection: after a read, a transaction no longer waits to write.
+
+            But a statement that `has_run` may have locked that one out."""
+            with suppress(module.Error), closing(module.Cursor(link)) as cursor:
+                file = os.fsdecode(execute(cursor, "pragma database_list").fetchall()[0][2])
                 if not file:
                     return {}
-                uri = f"{Path(file).as_uri()}?mode=ro"
-                with closing(module.connect(uri, timeout=0, uri=True)) as other:
-                    found = execute(other.cursor(), _SQLITES_VIEWS).fetchall()
-            except module.Error:
-                return None
-            return {re.sub(r"\W", "$", name).lower(): text for name, text in found}
+                uri = f"{Path(file).absolute().as_uri()}?mode=ro"
+                with (
+                    suppress(module.Error),
+                    closing(module.connect(uri, timeout=0, uri=True)) as other,
+                ):
+                    return _views(execute(other.cursor(), _SQLITES_VIEWS))
+                if has_run:
+                    return _views(execute(cursor, _SQLITES_VIEWS))
+            return None
+
+        def link_of(sender: Any) -> Any:
+            return sender.connection if isinstance(sender, module.Cursor) else sender
+
+        def call_and_follow(method: Any, sender: Any, /, *args: Any, **kwargs: Any) -> Any:
+            result = None
+            try:
+                return (result := method(sender, *args, **kwargs))
+            finally:
+                text = str(args[0]) if args else ""
+                self._follow(text, partial(views, link_of(sender), result is not None))
 
         def check(sender: Any, args: Any, _: Any) -> set[object]:
-            link = sender.connection if isinstance(sender, module.Cursor) else sender
-            self._follow(text := str(args[0]) if args else "", partial(views, link))
+            link, text = link_of(sender), str(args[0]) if args else ""
             if not self._needs_check(text):
                 return set()
             with closing(module.Cursor(link)) as cursor:
@@ -210,7 +224,7 @@ class Databases:
 
                 def tables_in(name: str) -> set[str]:
                     found = execute(cursor, f'select lower(name) from "{name}".sqlite_master')
-                    return set(_names(found))
+                    return set(map(_word, _names(found)))
 
                 for name in files.keys() - {"main", "temp"}:
                     own = tables_in(name) - tables_in("main") - tables_in("temp")
@@ -226,7 +240,7 @@ class Databases:
 
         for kind in (module.Cursor, module.Connection):
             for name in ("execute", "executemany", "executescript"):
-                self._watch(kind, name, check)
+                self._watch(kind, name, check, call_and_follow)
 
     def _watch_duckdb(self, module: Any) -> None:
         execute = module.DuckDBPyConnection.execute
@@ -296,6 +310,15 @@ def _lister(dialect: str, new_cursor: Callable[[], Any]) -> Tables | None:
 
 def _names(cursor: Any) -> list[str]:
     return [os.fsdecode(name) for (name,) in cursor.fetchall()]
+
+
+def _views(cursor: Any) -> dict[str, str]:
+    return {_word(os.fsdecode(name)): os.fsdecode(text) for name, text in cursor.fetchall()}
+
+
+def _word(name: str) -> str:
+    """As `statements` gives a name that was quoted."""
+    return re.sub(r"\W", "$", name).lower()
 
 
 def _text(method: str, cursor: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> str:
