@@ -12,7 +12,7 @@ Status: open
 - **Fixed in part:** A run is stopped before it rewrites anything if [its sources](second-run-empties-its-output.md)
   have changed, or another file that it wrote. If it raises or is stopped after changing an older file,
   its client is warned and its result is withheld.
-- **Left:** That file stays incomplete: the old contents would have to be kept aside. Nobody is warned
+- **Left:** Unless it was still a [draft](reader-meets-second-runs-half-file.md), that file stays incomplete: the old contents would have to be kept aside. Nobody is warned
   if the run fails by crashing or for memory, or if it was a child that rewrote the file.
 - **Cost:** The paths that a task wrote are journalled, if it wrote several and returned a large result.
   `DataLost` even if the second run would have left the changed file alone. The result is withheld even

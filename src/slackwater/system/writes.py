@@ -10,6 +10,8 @@ from functools import cache
 
 from slackwater.system.gate_page import MOST_OWN, Page
 
+LAST_RUN, THIS_RUN = 1, 2  # the owners of a file. What is nobody's output counts as this run's
+
 page: Page | None = None  # in a task process
 parts: list[int] = []  # stamps of the files that a fenced task's last run changed only in part
 made = set[object]()  # the run's own objects and tables
@@ -44,11 +46,11 @@ def opening_notes(is_harmless: Callable[[], bool]) -> None:
         overreach()
 
 
-def owns(path: str) -> bool:
-    """Whether a fenced run may replace this file."""
+def owner_of(path: str) -> int:
+    """0 if a fenced run may not replace this file."""
     owner = ctypes.c_int()
     ctypes.PyDLL(None).slackwater_look_at(os.fsencode(os.path.realpath(path)), ctypes.byref(owner))
-    return bool(owner.value)
+    return owner.value
 
 
 def disown(stamps: set[int]) -> None:
