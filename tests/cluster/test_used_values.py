@@ -488,10 +488,24 @@ def test_after_errors_with_a_reader_that_is_no_iterator(client, tmp_path):
     assert client.submit(read, outer, retries=2).result(60) == [[10, 11]]
 
 
-def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path):
+@pytest.mark.parametrize(
+    "then",
+    [
+        "fileno",
+        "flush",
+        pytest.param(
+            "close",
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/retry-cannot-reopen-its-file.md"
+            ),
+        ),
+    ],
+)
+def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path, then):
     def write(file):
         file.write("first run, and longer" if (fails := not failed.exists()) else "second")
         if fails:
+            getattr(file, then)()
             failed.touch()
             raise ConnectionError
         file.close()

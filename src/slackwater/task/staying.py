@@ -10,9 +10,11 @@ it, and otherwise that run fails. See journal/live-objects.md.
 from __future__ import annotations
 
 import gc
+import io
 import os
 import pickle
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from slackwater.protocol.base import Cause, Failure
@@ -112,8 +114,21 @@ def refusal(task: int, name: str) -> Raised | None:
             return Raised(Failure(Cause.DIVERGED, _why_not(kept[key], task), task=name))
     if not (spent := [key for key in used if key not in shared]):
         return None
+    for key in spent:
+        if kept[key].takers[task]:
+            _take_back_rows(kept[key].value)
     forget(spent)
     return Raised(Failure(Cause.LOST, "needs its inputs made again"), spent=spent)
+
+
+def _take_back_rows(value: Any) -> None:
+    """Empties a file that only a failed run has filled, or its maker could not open it again."""
+    if isinstance(value, io.IOBase) and str(getattr(value, "mode", "")).startswith("w"):
+        with suppress(OSError, ValueError):
+            descriptor = value.fileno()
+            value.flush()
+            if value.tell() == os.fstat(descriptor).st_size:
+                value.truncate(0)
 
 
 def _may_have_changed(each: _Kept) -> bool:
