@@ -9,10 +9,14 @@ Status: open
   of rows that it reads through a temporary view, or a view or relation of DuckDB's, and create a file again that a later task
   removed, as Zarr does to zero a chunk. It can [empty its output](second-run-empties-its-output.md) if
   its children or `repeatable` inputs wrote files, or if others removed sources that were objects, or
-  on another file system, or reached by a link, or rows in a log that SQLite has open.
+  on another file system, or reached by a link, or rows in a log that SQLite has open. A source
+  that changed and kept its size passes for unchanged if a second run ever wrote it, or if its file system
+  keeps no attributes. Rows are added again by a script that attaches their file, and a dataset is
+  removed again by a task that decides so from `list_datasets`.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
 - **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it. A
   read of an SQLite view counts as a read of its tables.
 - **Tried:** psycopg2 and Arrow's S3 client were added one by one, and others can be. Stopping every
   program that sends would fail those that only download.
-- **Test:** the expected failures in `tests/task/test_fence.py` and `test_fenced_sources.py`
+- **Test:** the expected failures in `tests/task/test_fence.py`, `test_fenced_databases.py` and
+  `test_fenced_sources.py`

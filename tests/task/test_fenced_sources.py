@@ -161,6 +161,36 @@ def test_it_does_not_bring_back_a_file_that_another_has_removed(worker, tmp_path
     assert not chunk.exists()
 
 
+@open_bug("fence-misses-some-changes")
+def test_it_does_not_empty_a_file_whose_source_was_a_link(worker, inbox, tmp_path):
+    (inbox / "a").rename(tmp_path / "a"), (inbox / "a").symlink_to(tmp_path / "a")
+    own = first_run(worker, deed := partial(merge, inbox, path := tmp_path / "all"))
+    (inbox / "a").unlink()
+    is_stopped(worker, deed, own + BUILT_ON)
+    assert path.read_text() == "ab"
+
+
+@open_bug("fence-misses-some-changes")
+@pytest.mark.usefixtures("attributes")
+def test_it_sees_a_change_to_a_source_that_a_second_run_once_wrote(worker, inbox):
+    make = partial((inbox / "c").write_text, "c")
+    is_stopped(worker, make, first_run(worker, make))
+    os.utime(inbox / "c", (1, 1))
+    own = first_run(worker, deed := partial(merge, inbox, path := inbox.with_name("all")))
+    (inbox / "c").write_text("d")
+    is_stopped(worker, deed, own + BUILT_ON)
+    assert path.read_text() == "abc"
+
+
+@open_bug("fence-stops-rewrites-from-equal-sources")
+@pytest.mark.usefixtures("attributes")
+def test_it_may_rewrite_a_file_whose_source_was_written_again_alike(worker, inbox):
+    os.utime(inbox / "a", (1, 1))
+    own = first_run(worker, deed := partial(merge, inbox, inbox.with_name("all")))
+    (inbox / "a").write_text("a")  # as a `repeatable` task further upstream does
+    assert not is_stopped(worker, deed, own)
+
+
 @pytest.mark.parametrize("mode", ["w", "a"])
 def test_it_cuts_no_file_short_for_a_status_that_another_has_changed(worker, tmp_path, mode):
     """A log that it only adds to is no obstacle."""
