@@ -20,7 +20,6 @@ from types import BuiltinFunctionType, CoroutineType
 from typing import TYPE_CHECKING, Any
 
 from slackwater.serialization import Bundle, Packed, class_data, classes, deserialize, enums, views
-from slackwater.serialization.class_settings import Settings
 from slackwater.serialization.values import buffer_spans, pickle_bytes
 from slackwater.system.arithmetic import use_numexpr
 from slackwater.system.laps import Laps
@@ -116,13 +115,9 @@ def _call(function: Callable[..., Any], arguments: list[Any], keywords: dict[str
     class_data.begin_code()
     kinds = pickled_classes()
     before = [(kind, set(vars(kind))) for kind in kinds] if kinds else ()
-    settings = Settings(function) if class_data.met else None
     try:
         result = function(*arguments, **keywords)
-        result = _awaited(result) if type(result) is CoroutineType else result
-        if result is None and settings:
-            settings.refuse_changes()
-        return result
+        return _awaited(result) if type(result) is CoroutineType else result
     finally:
         for kind, names in before:
             _added_attributes.extend((kind, name) for name in vars(kind).keys() - names)

@@ -238,31 +238,17 @@ for _ in range(3):
 for change in "it._label = 'a'", "it.double; it._double = 5", "it.sizes.append(2)", "it.ticket":
     assert "Level.LOW" in str(client.submit(use, change).exception()), change
 """,
-    "a task that only overwrites a setting fails by name": """
-import dask
-LIMIT = 3
-class Model:
-    rate = 0
-    @classmethod
-    def set_rate(cls, rate): cls.rate = rate
-    def __call__(self, limit):
-        global LIMIT
-        LIMIT = limit
-def change(): Model.rate = 5
-async def later(): Model.set_rate(5)
-for future in [
-    client.submit(change),
-    client.submit(later),
-    client.submit(functools.partial(Model.set_rate, rate=5)),
-    client.compute(dask.delayed(Model.set_rate)(5)),
-    client.submit(lambda each: each.set_rate(5), sent(Model())),
-]:
-    assert "Model.rate in its own copy" in str(future.exception())
-assert "the global LIMIT" in str(client.submit(Model(), 5).exception())
-assert client.submit(Model.set_rate, 0).result() is None
-assert client.submit(lambda: change() or Model.rate).result() == 5
-Model.__task_local__ = True
-assert client.submit(change, pure=False).result() is None
+    "a task that returns nothing may set a parameter for its own use": """
+import pathlib, tempfile
+class Config:
+    seed = 0
+def save(path): path.write_text(str(Config.seed))
+def run(seed, path):
+    Config.seed = seed
+    save(path)
+with tempfile.TemporaryDirectory() as folder:
+    client.submit(run, 3, path := pathlib.Path(folder, "seed")).result()
+    assert path.read_text() == "3"
 """,
     "a task that returns nothing may cache, count, and set up its own tasks": """
 from slackwater import get_client
@@ -464,9 +450,7 @@ OPEN = {
 class Model:
     rate = 0
     def look(self): return self.rate
-def change():
-    Model.rate = 5
-    return False
+def change(): Model.rate = 5
 """
     + UNNOTICED,
     "harmless-use-raises-class-changed, of a memoized number": """

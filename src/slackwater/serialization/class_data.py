@@ -89,7 +89,7 @@ def _read(kind: type) -> None:
     from slackwater.serialization.values import serialize  # which imports this
 
     (ledger := ledgers[kind]).note_load(parts_of(kind), task)
-    if is_task_local(kind) and not is_client():
+    if _is_task_local(kind) and not is_client():
         ledger.as_loaded = serialize(kind).tobytes()
 
 
@@ -97,7 +97,7 @@ def is_client() -> bool:
     return task is None
 
 
-def is_task_local(kind: type) -> bool:
+def _is_task_local(kind: type) -> bool:
     return any(vars(each).get("__task_local__") for each in kind.__mro__)
 
 
@@ -291,7 +291,7 @@ class Arrival:
         elif tallies.is_former(stamp):
             values = Parts(kind, self.attributes).values
             note_load(kind, tallies.with_later_parts(kind, self._own, stamp, values))
-        elif not (in_failure.get() or is_task_local(kind)):
+        elif not (in_failure.get() or _is_task_local(kind)):
             later = [n for n in stamp if stamp[n][1] and stamp[n] > edit_of(self._own, n)]
             if later:
                 raise ClassChanged.of(kind, later)
