@@ -19,6 +19,7 @@ Status: open
   later one, so that would fail updates with no fault, or make every export there `once`.
 - **Cost:** Two system calls for each file that a task opens to read. Files get the attribute
   `user.slackwater.writer`, and objects the metadata `slackwater`. Without attributes a file's time is
-  up to a second late, and one file in a thousand keeps its reader's second run from differing.
+  up to a second late, and one file in a thousand keeps its reader's second run from differing. A lost task that reads one part of
+  a Zarr chunk in the script's own function, and writes another part of it, fails too, though it was safe to repeat.
 - **Test:** those with `applies_once` in their names in `tests/libraries/test_updates_in_place.py`,
   of which the last is an expected failure

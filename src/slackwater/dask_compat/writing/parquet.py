@@ -17,7 +17,7 @@ from dask.task_spec import Task
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.writing.drafts import beneath, is_disk
-from slackwater.system import sources
+from slackwater.system import sources, writes
 from slackwater.system.homes import home_of
 
 
@@ -42,22 +42,29 @@ def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
     if not (folder := _folder(expr)):
         return task
     frame, *others = task.args
-    return Task(name, task.func, Task(None, begin, frame, folder), *others)
+    return Task(name, task.func, Task(None, begin, frame, folder, _notes(expr, folder)), *others)
 
 
 def _layer(original: Any, expr: Any) -> Any:
-    layer, folder = original(expr), _folder(expr)
-    return (
-        {key: (end, task, os.fsencode(folder)) for key, task in layer.items()} if folder else layer
-    )
+    layer = original(expr)
+    if not (folder := _folder(expr)):
+        return layer
+    notes = os.fsencode(_notes(expr.frame, folder))
+    return {key: (end, task, notes) for key, task in layer.items()}
 
 
-def _notes(folder: str) -> str:
-    return home_of(os.path.join(folder, "begun"))
+def _notes(writers: Any, folder: str) -> str:
+    """Each write has its own, as another to the same folder may end first."""
+    from dask.dataframe.dask_expr._expr import Fused
+
+    while isinstance(writers, Fused):
+        writers = writers.exprs[0]
+    return home_of(os.path.join(folder, writers._name))
 
 
-def begin(frame: Any, folder: str) -> Any:
-    if sources.key and not sources.has_committed() and _may_have_begun(folder):
+@writes.rewriting()
+def begin(frame: Any, folder: str, notes: str) -> Any:
+    if sources.key and not sources.has_committed() and _may_have_begun(notes):
         with sources.signing():
             sources.before_commit()
         for parent, _, names in os.walk(folder):
@@ -67,15 +74,15 @@ def begin(frame: Any, folder: str) -> Any:
     return frame
 
 
-def _may_have_begun(folder: str) -> bool:
+def _may_have_begun(notes: str) -> bool:
     try:
-        os.makedirs(os.path.join(_notes(folder), str(sources.key)))
+        os.makedirs(os.path.join(notes, str(sources.key)))
     except OSError:  # the note is there, or can't be left
         return True
     return False
 
 
-def end(result: Any, folder: bytes) -> Any:
-    """The folder is in bytes, since text could be taken for a key."""
-    shutil.rmtree(_notes(os.fsdecode(folder)), ignore_errors=True)
+def end(result: Any, notes: bytes) -> Any:
+    """The path is in bytes, since text could be taken for a key."""
+    shutil.rmtree(os.fsdecode(notes), ignore_errors=True)
     return result
