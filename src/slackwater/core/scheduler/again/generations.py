@@ -19,7 +19,7 @@ from slackwater.core.scheduler.again.descent import (
     too_late,
 )
 from slackwater.core.scheduler.again.withheld import Withheld
-from slackwater.core.scheduler.running.failures import Failures
+from slackwater.core.scheduler.running.failures import CUT_SHORT, Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
@@ -58,7 +58,7 @@ class Generations:
         self._states = states
         self._lifecycle = lifecycle
         self._failures = failures
-        self.withheld = Withheld(facts, states, failures)
+        self.withheld = Withheld(facts, states, lifecycle, failures)
         self._replaced: dict[Result, bool] = {}  # lately; true if it is held for that
         self.undone_ahead = 0  # tasks, for the result that is being judged: see `Undoing`
 
@@ -128,20 +128,23 @@ class Generations:
 
     def note_cut_short(self, task: Task, failure: Failure) -> None:
         """Its second run has failed after changing its files, which the original must not hide."""
-        text = f"may have left its files incomplete, as its second run failed: {failure.text}"
-        warning = Output(task.key, "warning", f"UserWarning: {task.name} {text}")
+        loss = Failure(Cause.LOST, CUT_SHORT + failure.text)
+        warning = Output(task.key, "warning", f"UserWarning: {task.name} {loss.text}")
         self._cluster.reply(task.group.session, warning)
-        self._dispute([task], loss=Failure(Cause.LOST, text))
+        if _is_held(task):
+            self.withheld.add(task.result, loss)
+        else:
+            self._failures.condemn(task, loss)  # no copy counts until a `retry`: see `Claims`
 
-    def _dispute(self, tasks: list[Task], stop: bool = False, loss: Failure | None = None) -> None:
+    def _dispute(self, tasks: list[Task], stop: bool = False) -> None:
         """Another version has got out, so none of these may be used. The held ones are kept."""
         for task in tasks:
             self._states.recall(task, stop=stop)
             if _is_held(task):
                 for result in task.results:
-                    self.withheld.add(result, loss)
+                    self.withheld.add(result)
             else:
-                self._failures.condemn(task, loss or diverged())
+                self._failures.condemn(task, diverged())
                 self._facts.record(task.result, _CHECKSUM, DISPUTED)
 
     def finish_exchange(self, task: Task, sizes: list[int]) -> None:

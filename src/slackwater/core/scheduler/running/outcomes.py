@@ -187,9 +187,9 @@ class Outcomes:
         else:
             if failure.cause is Cause.RAISED:
                 self._retries.raised(task, worker)
-            self._lifecycle.fail(task, with_skew_named(task, failure))
             if has_rewritten and task.made:
                 self._generations.note_cut_short(task, failure)
+            self._lifecycle.fail(task, with_skew_named(task, failure))
 
     def returned(self, worker: Worker, returned: link.Returned) -> None:
         counts, states, current = self._cluster.crashes, self._states, set[Task | None]()
