@@ -41,6 +41,7 @@ class _Kept(NamedTuple):
     is_repeatable: bool  # its user says that one such value is as good as another, used or not
     as_made: int | None  # its fingerprint, if it can be pickled
     takers: dict[int, str]  # the keys of the tasks that were given it, with how their runs failed
+    is_new: bool  # its maker took no such value, so no other future can stand for it
 
     @property
     def value(self) -> Any:
@@ -73,7 +74,8 @@ def store(order: Execute, name: str, holder: list[Any], stored: Serialized) -> S
 def _hold(order: Execute, name: str, parts: list[Any], as_made: int | None) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {})
+    is_new = not (worker.task and worker.task.taken)
+    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {}, is_new)
     return mark
 
 
@@ -115,7 +117,7 @@ def refusal(task: int, name: str) -> Raised | None:
     if not (spent := [key for key in used if key not in shared]):
         return None
     for key in spent:
-        if kept[key].takers[task]:
+        if kept[key].takers[task] and kept[key].is_new:
             _take_back_rows(kept[key].value)
     forget(spent)
     return Raised(Failure(Cause.LOST, "needs its inputs made again"), spent=spent)

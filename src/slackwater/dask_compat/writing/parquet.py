@@ -16,6 +16,7 @@ from dask.task_spec import Task
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
+from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.writing.drafts import beneath, is_disk
 from slackwater.system import sources, writes
 from slackwater.system.homes import home_of
@@ -38,7 +39,10 @@ def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
     task = original(expr, name, index)
     if expr.name_function and is_on():
         number = index + expr.offset
-        task.func.name_function = {number: expr.name_function(number)}.get
+        naming: Any = {number: expr.name_function(number)}.get
+        if isinstance(expr.name_function, Marked):
+            naming = Marked(expr.name_function.mark, naming)
+        task.func.name_function = naming
     if not (folder := _folder(expr)):
         return task
     frame, *others = task.args
