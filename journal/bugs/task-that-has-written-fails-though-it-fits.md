@@ -20,6 +20,6 @@ Status: open
   - If such tasks can't all run at once, they are lent nothing, and their processes give back their free heap first.
 
   What is left are tasks that already hold their memory when another's need becomes known. No order of granting helps those: their pages would have to go to disk, and [the attempt at that](growing-task-repeats-side-effects.md) gave wrong answers. They fail with an error that names the cause. A longer wait for a first task that rests would only move the limit of 6 s, and would hold up [tasks that wait for each other](writers-that-meet-wait-in-turn.md) for as long.
-- **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often, and [those that wait for each other](writers-that-meet-wait-in-turn.md) are held up for 15 s.
+- **Cost:** A cache of over a quarter of a worker's memory is filled again when a client first calls another function. Large tasks with effects take turns more often, and [those that wait for each other](writers-that-meet-wait-in-turn.md) are far slower.
 - **Way round:** `retries` or `repeatable` if the effect may be repeated, and `resources` if not. Keep temporary files in `local_directory`.
 - **Test:** `tests/cluster/test_effects_and_memory.py`. For the parts that are done, also `tests/core/test_unfinished_effects.py` and `tests/cluster/test_cap.py::test_leaks_do_not_strand_the_worker`

@@ -104,68 +104,30 @@ def test_one_in_turn_may_have_all_that_is_free():
     assert acts_and_grows(node, 0, free // MIB - 1)
 
 
-def wait(node, seconds, cores=0.0):
-    """While each task that is not waiting uses this many."""
-    for _ in range(round(seconds)):
-        node.now += 1
-        node.tell(*(events.Computed(each.index, cores) for each in node.machine.slots.working()))
-        node.says(0)
-
-
-def six_behind_a_large_one(**more):
+@pytest.mark.xfail(strict=True, reason="journal/bugs/writers-that-meet-wait-in-turn.md")
+def test_those_behind_one_that_rests_wait_only_once_in_all():
     node = after_a_large_one(slots=6)
     for key in range(2, 8):
-        node.run(key, **more)
-    return node
-
-
-def test_those_behind_one_that_rests_wait_only_once_in_all():
-    node = six_behind_a_large_one()
+        node.run(key)
     for slot in range(6):
         acts_and_grows(node, slot, 140)
-    wait(node, 1.5 * MOST_WAIT_SECONDS)
+    for _ in range(round(1.5 * MOST_WAIT_SECONDS)):
+        node.now += 1
+        node.says(0)
     assert all(node.has(slot, 140) for slot in range(6))
 
 
-def test_nor_do_they_wait_at_each_further_step():
-    node = six_behind_a_large_one(most_scratch=700 * MIB)
-    for slot in range(6):
-        acts_and_grows(node, slot, 100 if slot else 140)
-    wait(node, 1.5 * MOST_WAIT_SECONDS)
-    assert all(acts_and_grows(node, slot, 140) for slot in range(6))
-
-
-def test_those_behind_tasks_that_compute_still_take_turns():
-    node = six_behind_a_large_one()
-    for slot in range(6):
-        acts_and_grows(node, slot, 140)
-    wait(node, 1.5 * MOST_WAIT_SECONDS, cores=1)
-    assert not all(node.has(slot, 140) for slot in range(6))
-
-
-def beside_one_that_holds(size, cores=0.0, group=0):
+@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
+def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
     node = Busy(slots=2)
     node.run(1, scratch=750)
-    node.grows(0, size)
-    node.run(2, scratch=750, group=group)
+    node.grows(0, 250)
+    node.run(2, scratch=750)
     for _ in range(120):
+        node.now += 1
         node.tell(events.Signal.TICK)
-        wait(node, 1, cores)
-    return sorted(node.running)
-
-
-def test_a_guess_does_not_keep_a_task_from_one_that_waits_for_it():
-    assert beside_one_that_holds(250) == [1, 2]
-
-
-@pytest.mark.parametrize(("size", "cores"), [(250, 1), (600, 0)])
-def test_a_guess_holds_beside_one_that_computes_or_bears_it_out(size, cores):
-    assert beside_one_that_holds(size, cores) == [1]
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/guessed-need-starves-a-task.md")
-def test_nor_does_a_guess_keep_it_from_a_task_of_another_kind():
-    assert beside_one_that_holds(250, group=1) == [1, 2]
+        node.says(0)
+    assert sorted(node.running) == [1, 2]
 
 
 def test_one_that_has_fitted_alone_starts_with_no_room_to_spill():

@@ -22,10 +22,6 @@ def _read(path: str) -> bytes:
         return b""
 
 
-def _status(pid: int) -> list[bytes]:
-    return _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()
-
-
 def command_line(pid: int) -> bytes:
     return _read(f"/proc/{pid}/cmdline")
 
@@ -33,11 +29,6 @@ def command_line(pid: int) -> bytes:
 def anonymous_memory(pid: int) -> int:
     pages = _read(f"/proc/{pid}/statm").split()
     return (int(pages[1]) - int(pages[2])) * PAGE if pages else 0
-
-
-def cpu_seconds(pid: int) -> float:
-    """With those of the children that it has waited for."""
-    return sum(map(int, _status(pid)[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 def process_tree(pid: int) -> Iterator[int]:
@@ -72,5 +63,5 @@ def _outputs(pid: int, descriptors: Iterable[str]) -> Iterator[tuple[int, int]]:
 
 
 def ancestors(pid: int) -> Iterator[int]:
-    while (fields := _status(pid)) and int(fields[1]):
+    while (fields := _read(f"/proc/{pid}/stat").rpartition(b")")[2].split()) and int(fields[1]):
         yield (pid := int(fields[1]))

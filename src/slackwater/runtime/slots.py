@@ -59,7 +59,6 @@ from slackwater.runtime.serving import Errands
 from slackwater.runtime.sightings import Running, Sightings
 from slackwater.runtime.spill import SpillFile
 from slackwater.runtime.ties import Ties
-from slackwater.runtime.usage import Usage
 from slackwater.runtime.watchdog import Watchdog
 from slackwater.task.environment import task_environment
 
@@ -68,7 +67,7 @@ log = logging.getLogger(__name__)
 CLOSING_SECONDS = 2.0  # for a task that has a file half written, or plugins to tear down
 TEARING_DOWN = "tearing-down"  # a worker takes this name, so that what stops it waits for it
 MEASURE_SECONDS = 0.1  # at most, between the worker's looks at itself, while it is doing anything
-TIE_SECONDS = 1.0  # between looks at the programs that tasks have started, and their use of cores
+TIE_SECONDS = 1.0  # between looks for the programs that tasks have started
 _AT_REST = Result, Raised, Idle, NeedInputs, NeedOutput, Loaded
 
 
@@ -117,7 +116,6 @@ class SlotDriver:
         self._errands = Errands()
         self._signpost = Signpost()
         self._ties, self._tied_at = Ties(), 0.0
-        self._usage = Usage()
         self._unstored: dict[str, effects.Install] = {}  # that the disk has refused, by folder
         self._on_disk: dict[tuple[int, int], float] = {}  # seconds, by process and call
         self._behind_punches: dict[int, asyncio.Task[None]] = {}  # by process
@@ -190,10 +188,6 @@ class SlotDriver:
         if (now := time.monotonic()) > self._tied_at + TIE_SECONDS:
             self._tied_at = now
             self._ties.follow(each.pid for each in running)
-            long = (e for e in machine.slots.all if e.task and e.started < now - TIE_SECONDS)
-            pids = {each.index: self._processes[each.index].pid for each in long}
-            for computed in self._usage.look(pids, now):
-                self._report(computed)
 
     def find_stuck(self, seconds: float) -> list[int]:
         """The processes that have long been in one call to the disk. Time is counted in ticks."""

@@ -26,7 +26,6 @@ LOOKAHEAD = 32  # queued tasks whose inputs may be brought in early
 OUSTED_BEFORE_ALONE = 2  # a task that has been ousted this often is expected to need everything
 HELD_BACK_SECONDS = 2.0  # after which a task starts if it may fit, though it is not expected to
 SETTLED_SECONDS = 10.0  # a task that has run this long is then taken to need what it holds
-RESTING_SECONDS = 60.0  # after which it may be waiting for a similar one to start
 
 
 class Admission:
@@ -159,7 +158,6 @@ class Admission:
         settled = [each for each in running if now - each.started > SETTLED_SECONDS]
         claims -= sum(max(each.expected - each.held, 0) for each in settled)
         is_worth_trying = claims <= usable // 8 or 0 < task.ousted <= OUSTED_BEFORE_ALONE
-        is_worth_trying |= len(settled) == len(running) and _belies_guess(running, task, now)
         return is_worth_trying and claims + task.least <= room
 
     def _make_room(self, task: Task, slot: Process | None, short: int) -> bool:
@@ -238,10 +236,3 @@ class Admission:
         slot.grow(min(max(planned, least, spare), ledger.available))
         slots.deal(slot, task)
         return True
-
-
-def _belies_guess(running: list[Process], task: Task, now: float) -> bool:
-    """Whether a similar task has long rested, with under half of what this one is to need."""
-    similar = (each for each in running if each.task and each.task.run.group == task.run.group)
-    small = (each for each in similar if each.held - each.base < task.scratch // 2)
-    return any(now - each.rests_since > RESTING_SECONDS for each in small)

@@ -174,13 +174,6 @@ class StuckOnDisk(Struct, gc=False):
     slot: int
 
 
-class Computed(Struct, gc=False):
-    """How many cores a running task and its programs have lately kept busy."""
-
-    slot: int
-    cores: float
-
-
 class Ended(Struct, gc=False):
     """Answers an End."""
 
@@ -198,7 +191,6 @@ Event = (
     | SlotSaid
     | SlotDied
     | StuckOnDisk
-    | Computed
     | Ended
     | Installed
 )

@@ -20,7 +20,6 @@ DISK_ROUND_TRIP_RATE = 512 << 20  # bytes a second, to write a result and read i
 # The first in line waits for running tasks about as long as ousting one would lose, within these.
 LEAST_WAIT_SECONDS, MOST_WAIT_SECONDS = 6.0, 15.0
 SHRINKING_SECONDS = 2.0  # in which the worker itself gives back what it has freed
-SETTLING_SECONDS = 3.0  # at the start of a wait, in which older tasks may still be coming to rest
 HEADROOM = 1 / 3  # of its growth so far, that is left for a task that is still growing
 MOST_FORESEEN = 8  # or up to this many times that growth, if a similar task has needed so much
 
@@ -44,7 +43,6 @@ class Grants:
         self._tasks = tasks
         self._endings = tasks.endings
         self._board = tasks.board
-        self._ran_out_at = -inf  # when any task's wait last did
 
     def advance(self) -> When:
         """Returns what the first process that is left waiting waits for: NOW if there is none."""
@@ -197,14 +195,13 @@ class Grants:
             return False
         waited = now - (slot.stuck_since or now)
         if waited >= MOST_WAIT_SECONDS:
-            slot.in_vain_since, self._ran_out_at = now - waited, now
+            slot.in_vain_since = now - waited
         elif self._would_crowd(slot, wanted):
             return True
         if wanted <= slot.expected or waited > LEAST_WAIT_SECONDS / 2:
             return False
         own = max(wanted, _foreseen(slot, slot.peak))
         claims, is_worth_waiting = own + pinned_bytes(self._slots.all) + self._ledger.heap, False
-        in_vain = self._awaited_in_vain(slot, wanted)
         for each in self._slots.everyone:
             claim = max(each.held, each.expected) if each.task else each.held
             if each.task and _age(each) < _age(slot):
@@ -213,45 +210,30 @@ class Grants:
                     claim = max(each.peak, _foreseen(each, each.grew_from))
                     if grown > each.task.run.most_scratch * 9 // 8:  # as no similar task has
                         claim += int(grown * HEADROOM)
-                may_end = each.waiting_since is None and each not in in_vain
-                is_worth_waiting |= (is_growing or own > wanted) and may_end
+                is_worth_waiting |= (is_growing or own > wanted) and each.waiting_since is None
             claims += claim * (each is not slot)
         return is_worth_waiting and claims > self._ledger.usable
 
     def _would_crowd(self, slot: Process, wanted: int) -> bool:
-        """A task that has had effects can't give way, so it leaves older ones room to finish."""
+        """A task that has had effects can't give way, so it leaves older ones room to finish.
+
+        But not one that has rested through a whole wait, or each step of growth would wait again.
+        """
         ledger, slots = self._ledger, self._slots
         is_large = wanted - slot.base > ledger.usable // (4 * slots.count)
         if not (is_large and slot.task and slot.task.must_go_on):
             return False
         to_come, taken = 0, wanted + pinned_bytes(slots.all) + ledger.heap
-        in_vain = self._awaited_in_vain(slot, wanted)
         for each in slots.everyone:
             is_going = each.task and not (each.is_blocked or each.has_seceded)
             if is_going and _age(each) < _age(slot):
-                if each not in in_vain:
+                if each.request or max(each.started, each.rose_at) > slot.in_vain_since:
                     to_come += self._tasks.acting.to_come(each)
                 taken += each.held
             elif each is not slot:
                 taken += each.allowance
         taken += max(slots.free_slots, 0) * ledger.usable // (2 * slots.count)  # as may be lent
         return to_come > max(ledger.usable - taken, 0)
-
-    def _awaited_in_vain(self, slot: Process, wanted: int) -> set[Process]:
-        """Those that have not grown through a whole wait of its own, or each step would wait again.
-
-        And if a similar task has rested through anyone's, they may all be waiting for each other.
-        So they don't take turns on their way to about the size at which it rests.
-        """
-        tasks = {each: each.task for each in self._slots.everyone if each.task}
-        similar = [e for e in tasks if slot.task and tasks[e].run.group == slot.task.run.group]
-        since = self._ran_out_at - MOST_WAIT_SECONDS + SETTLING_SECONDS
-        resting = [e for e in similar if e.waiting_since is None and e.rests_since < since]
-        level = max((each.held - each.base for each in resting), default=0) * 3 // 2
-        may_meet = resting and wanted - slot.base <= level
-        meeting = {e for e in similar if may_meet and _asked(e) - e.base <= level}
-        still = (e for e in tasks if max(e.started, e.rose_at) <= slot.in_vain_since)
-        return {each for each in still if not each.request} | meeting
 
     def _extra(self, slot: Process, need: NeedMemory) -> int:
         """More than was asked for, so that a growing task asks seldom. It can be taken back."""
@@ -370,10 +352,6 @@ def _foreseen(slot: Process, size: int) -> int:
     """What a task may come to hold, that has grown to this size and has then asked for more."""
     most = slot.task.run.most_scratch if slot.task else 0
     return slot.base + min(most, (size - slot.base) * MOST_FORESEEN)
-
-
-def _asked(slot: Process) -> int:
-    return slot.request.wanted - slot.request.free_heap if slot.request else slot.held
 
 
 def _may_oust(slot: Process) -> bool:

@@ -45,7 +45,7 @@ LEAST_LINGER, MOST_LINGER, LINGER_SHARE = 0.002, 0.1, 0.4  # seconds, and of the
 REGRANT_SECONDS = 1.0  # at least, for which a process may go from task to task on one grant
 MANY_OFFERS, RARE_REGRANT_SECONDS = 4, 4.0  # a slot, which would all have to be offered again
 # These change nothing that a worker with plenty on offer must decide at once.
-_ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured, events.Computed}
+_ROUTINE = {Run, link.Free, events.Written, events.Loaded, events.Measured}
 _ROUTINE |= {link.Source, events.Received, events.Requested, events.Sent, Lease, Stamps}
 
 
@@ -119,7 +119,6 @@ class WorkerMachine:
             HeldLocks: self._enrolment.held_locks.merge,
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.endings.died,
-            events.Computed: lambda it: slots.at(it.slot).note_cores(it.cores, store.now),
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
             events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),

@@ -16,7 +16,6 @@ from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
 from slackwater.protocol.tasks import Input
 
 GROWING_SECONDS = 0.5  # the least for which a task that has grown is expected to go on
-RESTING_CORES = 0.1  # a task that uses less may only be polling
 
 
 class State(StrEnum):
@@ -68,7 +67,6 @@ class Process(Account):
     suit: int = 0  # of the offers that it may go on to
     card: int = 0  # unless the task was dealt
     started: float = 0.0
-    computed_at: float = 0.0  # when it was last seen to use more than RESTING_CORES
     pinned: list[Copy] = field(default_factory=list)
     output: Copy | None = None  # space set aside for the result
     raising: Failure | None = None  # the short form of an exception that waits for room
@@ -121,15 +119,6 @@ class Process(Account):
         """Whether its task has lately taken more than was expected of it."""
         lately = now - self.grew_at < max(self.grew_at - self.started, GROWING_SECONDS)
         return lately and self.started < self.grew_at
-
-    def note_cores(self, cores: float, now: float) -> None:
-        if cores > RESTING_CORES:
-            self.computed_at = now
-
-    @property
-    def rests_since(self) -> float:
-        """Its task has neither computed nor grown since then, so it may be waiting for another."""
-        return max(self.started, self.rose_at, self.computed_at)
 
     def lineage(self) -> list[Process]:
         """It and all whose pages it shares."""
