@@ -3,16 +3,23 @@
 import pytest
 
 from slackwater.core.state.facts import Fact, Facts
+from slackwater.former.effects import Effects
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
+from slackwater.protocol.clients import TaskSpec
 from slackwater.protocol.own_files import UNSTAMPED
+from slackwater.serialization import serialize
 from tests.core.desk import Desk
 from tests.core.test_keeping import say
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/upgrade-leaves-small-results-unsaved.md")
+pytestmark = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/upgrade-leaves-small-results-unsaved.md",
+)
 
 
-@pytest.mark.parametrize("tasks", [1, pytest.param(2, marks=OPEN)])
+@pytest.mark.parametrize("tasks", [1, 2])
 def test_it_is_saved_once_its_worker_is_back(tasks):
     (desk := Desk()).worker("a")
     client, keys = desk.client(1), []
@@ -28,3 +35,11 @@ def test_it_is_saved_once_its_worker_is_back(tasks):
     desk.wait(3)
     assert all(desk.cluster.result(key).ready for key in keys)
     assert (keys[-1], keys[-1]) in desk.to_save
+
+
+def test_a_step_that_clears_is_not_kept_without_those_that_fill():
+    effects, none = Effects(lambda _: b""), serialize(None).checksum()
+    effects.mark(TaskSpec(1, "clear", 0, [], b""), "clear", 1, is_held=True)
+    effects.mark(TaskSpec(2, "fill", 0, [1], b""), "fill", 1, is_held=True)
+    told = effects.completed([(Fact.CHECKSUM, 1, none), (Fact.CHECKSUM, 2, 7)])
+    assert [key for fact, key, _ in told if fact == Fact.KEPT] != [1]

@@ -176,7 +176,6 @@ class Recovery:
             yield from spend(len(some))
             tasks = _odd(some)
             self._keeping.resume([task for task in tasks if task.has_effect])
-            self._keeping.save_former(some)
             cluster.weakened |= {task.key: task.result for task in tasks if task.result.literal}
             failed += [result for task in tasks for result in task.results if result.error]
         yield from lifecycle.resume(failed, self._pages())

@@ -9,7 +9,6 @@ from __future__ import annotations
 from collections.abc import Callable
 from functools import partial
 
-from slackwater.config.limits import INLINE_BYTES
 from slackwater.core.scheduler.again.families import Families
 from slackwater.core.scheduler.again.precedence import Precedence
 from slackwater.core.scheduler.running.saving import Saving
@@ -20,7 +19,6 @@ from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.family import Deed
 from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task
-from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.protocol.tasks import Done
 
 
@@ -138,16 +136,6 @@ class Keeping:
             if not result.is_at_scheduler:
                 self._save_unique(result)
                 self._saving.expect(result)
-
-    def save_former(self, held: list[Task]) -> None:
-        """Saves the small results that state formats before 5 left only on workers.
-
-        Not those with inputs: see former/effects.py."""
-        for task in held:
-            if task.own_files == UNSTAMPED and all(dep.literal for dep in task.deps):
-                result, is_plain = task.result, not (task.is_repeatable or task.result.literal)
-                if is_plain and result.ready and result.holders and result.size <= INLINE_BYTES:
-                    self._save_unique(result)
 
     def _save_again(self, task: Task) -> None:
         result = task.result
