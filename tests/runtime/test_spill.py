@@ -267,3 +267,10 @@ def test_all_is_listed_from_a_folder_that_notes_no_cap(tmp_path):
     catalogue.close(keep=True)
     assert len(Catalogue(path).load_within(128 * MIB, most=5, most_held=9)) == 5
     assert len(Catalogue(path).load_within(256 * MIB, most=9, most_held=10)) == 10
+
+
+def test_a_removed_file_with_only_cancellations_has_lost_no_results(arena, tmp_path):
+    spill = SpillFile(WorkerSettings(spill_dir=str(tmp_path)), arena)
+    spill.catalogue.recorders = spill.catalogue.recorders.with_cancelled({1: 1})
+    spill.path.unlink()
+    assert spill.close()

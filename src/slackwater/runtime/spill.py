@@ -215,8 +215,8 @@ class SpillFile:
 
     def close(self, reports: Unrecorded = NO_REPORTS) -> bool:
         """The file stays if it holds anything. False if the next worker won't find all of that."""
-        notes = reports.erred or reports.scripts_ended or self.catalogue.recorders.cancelled
-        keep = bool(self.catalogue or notes)
+        has_results = bool(self.catalogue or reports.erred or reports.scripts_ended)
+        keep = has_results or bool(self.catalogue.recorders.cancelled)
         are_saved = last_reports.save(self.path, reports if keep else NO_REPORTS)
         self._arena.take_unfreed()  # so that no thread waits for a step
         self._writers.shutdown(wait=False, cancel_futures=True)
@@ -229,7 +229,8 @@ class SpillFile:
         elif not self.catalogue:  # it stays only for its notes
             with contextlib.suppress(OSError):
                 os.ftruncate(self.descriptor, 0)
-        return not keep or (os.fstat(self.descriptor).st_nlink > 0 and are_saved and not lost)
+        is_whole = os.fstat(self.descriptor).st_nlink > 0 and are_saved and not lost
+        return is_whole or not has_results
 
     def _await_count(self) -> None:
         if self._arena.unfreed:
