@@ -14,7 +14,7 @@ Status: open
   its client is warned and its result is withheld.
 - **Mended after review:** At first `retry` did not run it again. It gave `DataLost` or `ResultDiverged` for good,
   or the original beside the short file.
-- **Left:** Unless it was still a [draft](reader-meets-second-runs-half-file.md), that file stays incomplete: the old contents would have to be kept aside. Nobody is warned
+- **Left:** That file stays incomplete: the old contents would have to be kept aside. Nobody is warned
   if the run fails by crashing or for memory, or if it was a child that rewrote the file, or if one of its
   `retries` then fails before it opens the file. There is only the warning if the original of a later result
   returns. A copy that arrives between `retry` and the start of its run is used in place of that run.

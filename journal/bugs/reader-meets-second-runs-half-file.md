@@ -1,4 +1,4 @@
-# A reader meets a table, array or file that a second run is rewriting in place
+# A reader meets a file that a second run is rewriting
 
 Status: open
 
@@ -8,7 +8,18 @@ Status: open
   SQLite table or a Zarr array that is replaced. The last release has it for files.
 - **Cause:** The lost frames are made again, which empties and refills their files in place. Nothing
   tells the scheduler that a reader needs those.
-- **Fixed in part:** A second run's `open(path, "w")` of its last run's file gives a hidden draft, which is renamed when it is closed (`task/redrafting.py`). It is renamed sooner if the run may look for it, and dropped if native code has meanwhile replaced the file, as Arrow does for pandas.
-- **Left:** Files that native code or a program writes, or that are written in several steps, and tables and arrays.
-- **Cost:** The file briefly takes twice its space, and loses its extended attributes. While a draft is open, `os.stat` of the path shows the old file. A killed run leaves its draft until the next. Five tests that watch a file as it is rewritten now open it with `w+`.
-- **Test:** `tests/task/test_redrafting.py`, and `test_others_find_a_file_whole_while_it_is_rewritten` in `tests/task/test_fenced_sources.py`, whose second case is an expected failure
+- **Tried:** Having a second run's `open(path, "w")` give a hidden draft, which was renamed when it was
+  closed, or as soon as an audit event showed that the run used its path. Ordinary exports by pandas, NumPy
+  and Polars came out right. It was undone, as one killed worker then spoilt other files for good, with no
+  error, because the path still led to the old file:
+  - `os.path.getsize` of an open file has no audit event. A CSV lost its header, parts that roll over by
+    size were cut elsewhere, and a file that was filled up to a size ended empty.
+  - A handle that had been opened earlier, such as a log's, wrote to the file that was replaced.
+  - DuckDB read the old rows. Arrow, or a process that had been started earlier, added to them, which
+    gave `DataLost` as well.
+
+  Other faults could have been mended: threads raced to rename a draft, the file lost its group, a third
+  run could not finish a draft that had been renamed early, and the hook made 500 open files 12 times slower.
+  Drafts would not cover tables or arrays either.
+- **Test:** the last expected failure in `tests/task/test_fenced_sources.py`. Any fix must also pass
+  `tests/task/test_rewriting.py`

@@ -1,4 +1,4 @@
-"""A second run that raises half way through a file, which `w+` has it rewrite in place."""
+"""A second run that raises half way through a file."""
 
 import pytest
 
@@ -20,7 +20,7 @@ def exporter(folder, stays_down=False):
             runs.write("x")
         if stays_down and earlier > 1:
             raise ValueError("the source is down")
-        with (folder / "out").open("w+") as file:
+        with (folder / "out").open("w") as file:
             file.write("head, ")
             if earlier == 1:
                 raise ValueError("the source is down")

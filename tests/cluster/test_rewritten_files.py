@@ -1,7 +1,4 @@
-"""A job's files when its finished tasks are run again.
-
-Files that a test watches are opened with `w+`, so that they are rewritten in place, with no draft.
-"""
+"""A job's files when its finished tasks are run again."""
 
 import contextlib
 import os
@@ -67,7 +64,7 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
-        with (path := folder / f"part-{number}.csv").open("w+") as file:
+        with (path := folder / f"part-{number}.csv").open("w") as file:
             file.write("row\n" * (ROWS // 2))
             file.flush()
             while not gate.exists():
@@ -154,7 +151,7 @@ def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
     client, path = fleet.start(1), fleet.folder / "output"
 
     def save():
-        with path.open("w+") as file:
+        with path.open("w") as file:
             file.write("first half, ")
             file.flush()
             time.sleep(8)  # longer than a cancelled run is left
@@ -185,7 +182,7 @@ def test_a_reader_finds_every_row_after_a_restart(fleet):
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
-        with (path := folder / f"part-{number}.csv").open("w+") as file:
+        with (path := folder / f"part-{number}.csv").open("w") as file:
             file.write("row\n" * (ROWS // 2))
             file.flush()
             while not gate.exists():
@@ -307,7 +304,7 @@ def saved(fleet, client):
     path, gate = fleet.folder / "output", fleet.folder / "gate"
 
     def save():
-        with path.open("w+") as file:
+        with path.open("w") as file:
             file.write("first half, ")
             file.flush()
             while not gate.exists():
@@ -366,7 +363,7 @@ def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
             loading.touch()
             while not loaded.exists():  # its input is slow to come
                 time.sleep(0.02)
-        with path.open("w+") as file:
+        with path.open("w") as file:
             file.write("first half, ")
             file.flush()
             time.sleep(20 * is_first)
@@ -395,7 +392,7 @@ def test_the_original_does_not_hide_a_file_that_a_failed_second_run_cut_short(fl
 
     def export():
         is_again = out.exists()
-        with out.open("w+") as file:
+        with out.open("w") as file:
             if is_again:
                 raise ValueError("the source is down")
             file.write("rows")

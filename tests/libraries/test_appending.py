@@ -18,9 +18,9 @@ from dask.core import flatten, toposort
 from slackwater import Event
 from slackwater.client.session import Session
 from slackwater.dask_compat.writing import sql
+from slackwater.dask_compat.writing.drafts import home_of
 from slackwater.dask_compat.writing.stages import Stage
 from slackwater.graph import compile_graph
-from slackwater.system.homes import home_of
 from tests.libraries.databases import execute, postgres, tables
 from tests.libraries.s3 import S3
 

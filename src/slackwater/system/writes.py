@@ -10,8 +10,6 @@ from functools import cache
 
 from slackwater.system.gate_page import MOST_OWN, Page
 
-LAST_RUN, THIS_RUN = 1, 2  # the owners of a file. What is nobody's output counts as this run's
-
 page: Page | None = None  # in a task process
 parts: list[int] = []  # stamps of the files that a fenced task's last run changed only in part
 made = set[object]()  # the run's own objects and tables
@@ -46,11 +44,11 @@ def opening_notes(is_harmless: Callable[[], bool]) -> None:
         overreach()
 
 
-def owner_of(path: str) -> int:
-    """0 if a fenced run may not replace this file."""
+def owns(path: str) -> bool:
+    """Whether a fenced run may replace this file."""
     owner = ctypes.c_int()
     ctypes.PyDLL(None).slackwater_look_at(os.fsencode(os.path.realpath(path)), ctypes.byref(owner))
-    return owner.value
+    return bool(owner.value)
 
 
 def disown(stamps: set[int]) -> None:

@@ -29,7 +29,7 @@ from slackwater.serialization import (
 from slackwater.system import sources
 from slackwater.system.collector import Uncounted
 from slackwater.system.pages import LEAST_HUGE
-from slackwater.task import arrays, draws, redrafting, staying, worker
+from slackwater.task import arrays, draws, staying, worker
 from slackwater.task.allowance import Allowance
 from slackwater.task.filling import fill
 from slackwater.task.link import Link
@@ -169,11 +169,7 @@ class Execution:
             self._let_go()
         self._allowance.page.stage = _RUNNING
         self._kept.doubt()
-        if self._order.fenced:
-            with redrafting.drafts():
-                result = step.run(self._carried, values)
-        else:
-            result = step.run(self._carried, values)
+        result = step.run(self._carried, values)
         for at, value in values.items() if self._has_objects else ():
             if placed[at].size >= LARGE_VALUE and not placed[at].keep and has_built_table(value):
                 self._link.send(Costly(placed[at].key, program.laps.current[1], is_index=True))

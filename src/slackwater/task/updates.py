@@ -16,7 +16,6 @@ from typing import Any
 
 from slackwater.system import sources, writes
 from slackwater.system.imports import after_import
-from slackwater.task import redrafting
 
 _WRITERS = {  # the second argument of each is its target
     "pyarrow.parquet.core": ("ParquetWriter", "__init__"),
@@ -35,7 +34,6 @@ class Updates:
         self._unread = stamps
         if stamps and not self._is_listening:
             self._is_listening = True
-            redrafting.listen()
             sys.addaudithook(self._note)
             for module, names in _WRITERS.items():
                 after_import(module, partial(self._watch_writer, *names), needed_by=module)

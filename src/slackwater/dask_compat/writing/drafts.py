@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import copy
 import errno
+import hashlib
 import io
 import os
+import re
 import secrets
 import shutil
 import tempfile
@@ -17,8 +19,9 @@ from typing import Any
 import numpy as np
 
 from slackwater.system import family, sources, writes
-from slackwater.system.homes import DRAFT, create_in, home_of, leave
 
+_HOME = re.compile(r"(^|/)\.slackwater-[0-9a-f]{16}(/|$)")
+_DRAFT = "draft-"
 _DESCRIPTORS = ("/dev/std", "/dev/fd/", "/proc/")  # which may lead to a log that is open
 
 
@@ -113,8 +116,33 @@ def protocols(fs: Any) -> set[str]:
 def check_target(fs: Any, path: str, replaces: bool) -> None:
     """A second run's writer may begin on a new file, or replace one that its family left."""
     writes.opening_notes(
-        lambda: not fs.exists(path) or (replaces and is_disk(fs) and writes.owner_of(path) > 0)
+        lambda: not fs.exists(path) or (replaces and is_disk(fs) and writes.owns(path))
     )
+
+
+def home_of(path: str) -> str:
+    """The hidden folder for what is on its way to a file. Unlike a file, `*` skips it."""
+    folder, name = os.path.split(path)
+    digest = hashlib.blake2b(os.fsencode(name), digest_size=8).hexdigest()
+    return os.path.join(folder, f".slackwater-{digest}")
+
+
+def is_in_a_home(path: str) -> bool:
+    return _HOME.search(path) is not None
+
+
+def create_in(home: str, create: Callable[[], Any]) -> Any:
+    """Whoever finds a home empty removes it, at any moment."""
+    while True:
+        with suppress(FileExistsError):
+            os.mkdir(home)
+        with suppress(FileNotFoundError):
+            return create()
+
+
+def leave(home: str) -> None:
+    with suppress(OSError):
+        os.rmdir(home)
 
 
 def open_draft(fs: Any, path: str, mode: str = "wb", **options: Any) -> Draft:
@@ -226,12 +254,12 @@ class _Hidden(Draft):
     def __init__(self, path: str, mode: str) -> None:
         self._path, self._is_new = os.path.realpath(path), mode == "xb"
         self._home = home_of(self._path)
-        self._own = os.path.join(self._home, DRAFT + secrets.token_hex(8))
+        self._own = os.path.join(self._home, _DRAFT + secrets.token_hex(8))
         self._older: list[str] = []
         super().__init__(create_in(self._home, self._create), path)
 
     def _create(self) -> Any:
-        self._older = [name for name in os.listdir(self._home) if name.startswith(DRAFT)]
+        self._older = [name for name in os.listdir(self._home) if name.startswith(_DRAFT)]
         file = open(self._own, "xb")  # noqa: SIM115
         with suppress(OSError):  # there is no older file, or no modes in its file system
             shutil.copymode(self._path, self._own)

@@ -7,7 +7,7 @@ from typing import Any
 
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.system.homes import is_in_a_home
+from slackwater.dask_compat.writing.drafts import is_in_a_home
 
 
 def install_for_disks(module: Any) -> None:

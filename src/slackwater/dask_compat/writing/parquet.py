@@ -17,9 +17,8 @@ from dask.task_spec import Task
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.marks import Marked
-from slackwater.dask_compat.writing.drafts import beneath, is_disk
+from slackwater.dask_compat.writing.drafts import beneath, home_of, is_disk
 from slackwater.system import sources, writes
-from slackwater.system.homes import home_of
 
 
 def install(module: Any) -> None:

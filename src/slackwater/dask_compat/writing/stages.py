@@ -14,11 +14,13 @@ from dask.utils import SerializableLock
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.writing.drafts import (
     can_be_replaced,
+    create_in,
+    home_of,
     is_disk,
+    leave,
     open_draft,
     protocols,
 )
-from slackwater.system.homes import create_in, home_of, leave
 
 PIECE_BYTES = 4 * MIB
 _STAGE = "parts-"
