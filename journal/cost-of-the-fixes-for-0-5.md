@@ -44,6 +44,10 @@ against 4.36, 3.94 and 3.13.
 18.0, 13.6 and 13.4. On 4 workers it was slower in two rounds: 13.2, 9.72 and 12.6 s against 11.2, 12.0 and 9.26.
 One task took 4.90, 4.55 and 6.07 ms against 4.36, 4.61 and 3.30.
 
+`0c368b6b`, which also notes the sources of a task's files, took 20.1, 20.1 and 18.3 s on 64 nodes
+against 20.4, 18.7 and 18.6. On 4 workers it was slower in every round: 15.1, 11.7 and 11.2 s against
+10.8, 11.2 and 10.8. One task took 4.23, 3.36 and 4.22 ms against 5.22, 2.88 and 3.09.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

@@ -6,35 +6,38 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 Worst first.
 
-- [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
-- [A second run updates a file again, if its first run created it](second-run-updates-a-file-again.md)
-- [A second run repeats an update that two of its tasks share](family-repeats-an-update.md)
-- [A second run brings back a variable or dataset that was removed](second-run-revives-removed-names.md)
+- [A reader meets a file that a second run is rewriting](reader-meets-second-runs-half-file.md)
+- [A second run that fails leaves a finished file cut short](failed-second-run-truncates-output.md)
 - [The fence on second runs misses some changes](fence-misses-some-changes.md)
+- [An update in place can apply twice if its graph does not show the read](unseen-update-applies-twice.md)
+- [A second run's native code updates a file again, if its first run created it](second-run-updates-a-file-again.md)
+- [A partitioned `to_parquet` on S3 repeats rows if a lost writer's rows change folders](partitioned-parquet-repeats-rows.md)
+- [A small result from before an upgrade may run its task again](upgrade-leaves-small-results-unsaved.md)
 - [An exit handler's removal is misjudged if it uses a program or native code](exit-handlers-program-removes-a-file.md)
 - [A named cache on another machine's disk gives rows from before a write](named-cache-misses-own-write.md)
-- [A restore runs a cancelled job if no worker remembers that](restore-forgets-unwitnessed-cancellation.md)
+- [A restore runs a cancelled job if no worker or spill folder remembers that](restore-forgets-unwitnessed-cancellation.md)
 - [A young program outlives a worker that is killed with its guard](young-program-outlives-its-worker.md)
 - [An operator's upload changes other users' answers](operators-upload-reaches-other-users.md)
-- [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
+- [A module lacks the setting that it made on import, in a process that two clients use](visited-module-loses-its-setting.md)
 - [A lock that set-up made keeps no other task out](set-ups-lock-does-not-lock.md)
 - [Task processes share the names and counters that set-up's modules have taken](forks-share-set-ups-names.md)
 - [A task's change to a script's class is lost with no error, if it returns no instance](class-change-without-an-instance-is-lost.md)
-- [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [Some values that share memory or objects still part](some-shared-values-still-part.md)
 - [Ties may differ from one machine's after a frame with Arrow text is persisted](ties-differ-with-persisted-text.md)
-- [Some options in a `LocalCluster`'s tasks differ from the script's](tasks-options-differ-from-the-scripts.md)
-- [After a restart, results that were about to be saved are given up](restart-gives-up-pending-saves.md)
+- [A script's filters of warnings miss the tasks of its `LocalCluster`](tasks-options-differ-from-the-scripts.md)
+- [Stopping all workers starves a waiting task whose children need a resource or may run only once](stop-starves-waiting-tasks.md)
+- [A frame with a nullable column that 0.2 or 0.3 made may raise `ResultDiverged` when it is made again](upgrade-set-index-diverges.md)
 - [The fence stops some harmless rewrites by a second run's children](fence-stops-some-rewrites-by-children.md)
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
+- [A second run is stopped by a harmless change to a file that it read](fence-stops-rewrites-from-equal-sources.md)
+- [A retry fails if its task closed the open file that it was given](retry-cannot-reopen-its-file.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
-- [A restarted scheduler forgets to save a result that can't be made again](restart-forgets-to-save-a-unique-result.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)
-- [Training's ports take no token](training-ports-take-no-token.md)
+- [XGBoost's ports take no token](training-ports-take-no-token.md)
 - [A task that nearly fills a cap is refused if its last growth was sudden](sudden-growth-is-refused.md)
 - [A skewed merge that can't be sliced exactly must fit whole](some-skewed-merges-must-fit-whole.md)
 - [Tasks with side effects that wait for each other are held up in turn](writers-that-meet-wait-in-turn.md)
@@ -43,7 +46,6 @@ Worst first.
 - [A first gang passes a quota by many results](first-gang-passes-the-quota.md)
 - [An argument's copy leaves a file that its task made](copy-leaves-its-lock-file.md)
 - [A job's progress falls back when a slower stage begins](progress-falls-back.md)
-- [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
 
 ## Stated limits
 
@@ -141,6 +143,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Changes to Enums, Arrow buffers and a masked array's flags reached later tasks](changes-to-trusted-types-are-missed.md)
 - [The fault tests' checker can miss the drop of a last copy that an overtaken run made](checker-excuses-an-adopted-copy.md)
 - [The fault tests excused any second run beside a slow disk](checker-trusts-status-of-a-sick-machine.md)
+- [A restarted parent's old child goes on writing beside the new one](children-outlive-a-restarted-parent.md)
 - [A class's count or list keeps one task's additions](class-tally-keeps-one-task.md)
 - [`shared --clear` empties another queue than the one named](clear-empties-another-queue.md)
 - [A class's cache that the script cleared comes back](cleared-class-cache-comes-back.md)
@@ -174,6 +177,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A damaged row failed a shelved result, although the leader had a whole copy](damaged-row-fails-a-shelved-result.md)
 - [A damaged row at the leader silently kept every standby from catching up](damaged-row-strands-standby.md)
 - [A damaged row of tasks at the leader can't be repaired if no standby has it](damaged-tasks-have-no-copy.md)
+- [A scheduler does not start, as its port has been taken](dashboard-takes-the-schedulers-port.md)
 - [Six of Dask's own tests failed on its cache of divisions](dasks-cache-of-divisions-has-no-length.md)
 - [A script's dataclass had no required fields in tasks](dataclass-loses-missing.md)
 - [A dataset stays failed after its team's workers return](dataset-fails-while-its-team-is-away.md)
@@ -227,13 +231,18 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A set-up that fails when it is repeated leaves a module's globals half set](failed-repeat-leaves-globals-half-set.md)
 - [A second run that had raised runs again after a restart, though its original is back](failed-second-run-is-repeated-after-a-restart.md)
 - [One failed start of a task process hung its slot](failed-spawn-hangs-slot.md)
+- [A failed write leaves a hidden folder beside its file](failed-write-leaves-a-folder.md)
 - [A failed write to the store is never tried again](failed-write-to-the-store.md)
 - [A leader with a failing disk hands over to a standby that then waits for it](failing-leader-strands-its-heir.md)
 - [A LocalCluster whose preload fails starts, and then hangs](failing-preload-hangs-local-cluster.md)
+- [A second run repeats an update that two of its tasks share](family-repeats-an-update.md)
 - [A fault that names no request or job can stop every start](fault-without-a-culprit.md)
 - [The fence left a connection to DuckDB busy](fence-leaves-duckdb-busy.md)
 - [The fence misjudged whose rows an SQLite file holds](fence-misjudges-whose-rows-sqlite-holds.md)
+- [A second run writes unseen to an attached database, or to S3 through a subtree](fence-misses-attached-files-and-subtrees.md)
 - [A second run's queues, events and programs' clients are not fenced](fence-misses-queues-and-programs.md)
+- [The fence misses a read through a file that is open for writing too](fence-misses-reads-of-files.md)
+- [A second run updates an object or table again, as its read went unseen](fence-misses-reads-of-objects-and-tables.md)
 - [A second run overwrote files through calls that the fence did not see](fence-misses-some-calls.md)
 - [The fence stops nested work that harms nothing](fence-stops-harmless-nested-work.md)
 - [The fence stops some refills, and misses a frame added to DuckDB](fence-stops-idle-statements.md)
@@ -316,6 +325,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An idle connection to SQLite makes other tasks start again when the scheduler stalls](idle-lock-restarts-other-tasks.md)
 - [An idle worker that has imported libraries refuses a retiring worker's result](idle-process-blocks-handover.md)
 - [Idle processes were killed with unwritten rows](idle-processes-are-killed-with-rows.md)
+- [A restarted scheduler with no tasks frees a lock whose holder is still running](idle-scheduler-frees-a-held-lock.md)
 - [A task with many waiting threads makes a nearly empty worker count as full](idle-threads-fill-the-cluster.md)
 - [Set-up that ignored SIGCHLD hung its worker](ignoring-sigchld-hangs-worker.md)
 - [`da.image.imread` reads a relative path in the worker's folder](imread-reads-workers-folder.md)
@@ -382,6 +392,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A `LocalCluster` takes a running cluster's scheduler file](local-cluster-takes-the-scheduler-file.md)
 - [A worker's local directory did not exist](local-directory-does-not-exist.md)
 - [The lock of a thread that outlived its task was held twice](lock-of-a-thread-that-outlives-its-task-is-held-twice.md)
+- [A task's lock is never released if its worker and the scheduler restart together](lock-outlives-a-reboot-during-a-restart.md)
 - [A shuffle of long doubles was taken to differ when it was made again](long-double-shuffle-diverges.md)
 - [A restart during a long shortage of disk loses jobs' records](long-shortage-loses-jobs-records.md)
 - [One user's long task held up everyone's wide exchanges](long-task-holds-up-every-shuffle.md)
@@ -424,6 +435,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A refused start of `nodes` deleted its other workers' spill files](nodes-mistake-wipes-spill.md)
 - [On a full disk, `nodes` does not start, or leaves a former worker's results unused](nodes-on-a-full-disk.md)
 - [`nodes` never exits after SIGTERM if a worker is frozen](nodes-waits-for-a-frozen-worker.md)
+- [A worker with no results says that it has lost some](noted-cancellation-counts-as-a-lost-result.md)
 - [A frame with an `Int64` column was taken to differ when it was made again](nullable-frame-diverges.md)
 - [With numexpr installed, a frame's arithmetic differed from one machine's](numexpr-changes-arithmetic.md)
 - [An old state folder silently unregistered a plugin that had changed since](old-folder-drops-plugin-silently.md)
@@ -447,6 +459,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An operator's `client.run` misses users who have set-up of their own](operators-call-misses-users.md)
 - [Optuna's `DaskStorage` lost its trials when the scheduler restarted](optuna-loses-trials-at-restart.md)
 - [On Python 3.13, a hot instance's attributes could be reordered unseen](order-of-attributes-is-not-watched.md)
+- [`scatter` and `replicate` fail, blaming room, if the scheduler hears no worker for 30 s](orders-blame-room-in-a-cut.md)
 - [A result that returns is used while its inputs' tasks are rewriting their files](original-is-used-while-inputs-rewrite.md)
 - [After a pause, a job returns one unseeded model while its file holds another](original-outlives-its-file.md)
 - [An edit of one upload changes an unpicklable result of another](other-upload-changes-an-unpicklable-result.md)
@@ -510,6 +523,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [xarray 2026.12's locks could not be loaded in a task](reentrant-locks-of-xarray-do-not-load.md)
 - [A refused call was fired and forgotten, or published, with no error](refused-call-is-handed-on.md)
 - [Optuna's `load_if_exists=True` raises `DataLost`, and after any refused call a study silently misses a result](refused-optuna-call-shortens-the-log.md)
+- [A task that a full disk refuses for its package is sent again without a pause](refused-package-task-spins.md)
 - [A refused `publish_dataset` or `Variable.set` destroys the old value](refused-publish-destroys-a-dataset.md)
 - [Uploads past a quota fill the state disk](refused-upload-fills-the-state-disk.md)
 - [The rehearsal of a finaliser can fail its task, or write twice](rehearsal-has-effects.md)
@@ -536,17 +550,21 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restarted scheduler forgets which teardowns were owed](restart-forgets-lost-teardowns.md)
 - [A scheduler's restart forgets used retries, and which tasks drew the same random numbers](restart-forgets-retries-and-draws.md)
 - [A worker that starts again with the same cap lacks some of its results](restart-forgets-spilled-results.md)
+- [A restarted scheduler forgets to save a result that can't be made again](restart-forgets-to-save-a-unique-result.md)
+- [After a restart, results that were about to be saved are given up](restart-gives-up-pending-saves.md)
 - [A restart recorded a failure that no client had been told of](restart-invents-job-failure.md)
 - [A restarted worker offered the stub of a result that had stayed](restart-revives-unpicklable-stub.md)
 - [A restart runs finished tasks again for a task that has been cancelled](restart-runs-inputs-of-cancelled-task.md)
 - [Many restarts on a full state disk use up the ballast's room](restarts-use-up-the-ballast.md)
 - [After a restore, changed uploads read as empty or as the installed module](restore-empties-uploads.md)
+- [A restore runs a cancelled job if every worker has restarted](restore-forgets-a-restarted-workers-cancellation.md)
 - [After a restore, only the workers that kept running have a later plugin](restore-leaves-later-plugin.md)
 - [After a restore, results that only the newer folder knows are deleted, or leave with their worker](restore-loses-unclaimed-results.md)
 - [A backup from just before a crash is not known to lack the last work](restore-misses-the-last-work.md)
 - [A backup that was copied over a crashed folder was silently undone](restore-over-crash-is-undone.md)
 - [A restored backup runs a finished job again, over the results that the newer folder needs](restore-overwrites-finished-results.md)
 - [After etcd was restored, a stale standby could beat the last leader](restore-race-despite-right-order.md)
+- [A restore runs the tasks of a dataset that it knows to be out of date](restore-reruns-outdated-dataset.md)
 - [A restore revives a revoked user's work](restore-revives-revoked-work.md)
 - [A restore ran cancelled jobs, and a connected client's fired ones](restore-runs-cancelled-and-fired-jobs.md)
 - [After over 256 names have been replaced or removed, a restore withdraws the unchanged ones too](restore-withdraws-unchanged-names.md)
@@ -616,6 +634,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A shuffle of small marked partitions crashes the scheduler](saved-block-crashes-the-scheduler.md)
 - [A shuffle of saved blocks waits for its team's workers for ever](saved-blocks-outwait-their-team.md)
 - [A shuffle of saved blocks gets no error while every worker is full](saved-blocks-wait-for-full-workers.md)
+- [A saved result is freed before the journal has its save](saved-result-is-freed-before-its-record.md)
 - [A saved result was left in the state folder alone](saved-result-is-left-with-one-copy.md)
 - [Results that finish while etcd elects a leader are never saved](saves-are-given-up-during-an-election.md)
 - [`scale(0)` and then `scale(n)` loses the results that the workers wrote out](scaling-to-zero-strands-results.md)
@@ -649,6 +668,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second restore serves old values, though a worker saw them change](second-restore-serves-old-values.md)
 - [A second run that differs deletes every copy of a published dataset](second-run-deletes-a-dataset.md)
 - [A task with a large result empties a finished table or S3 folder again](second-run-empties-bucket-or-table.md)
+- [A second run empties its own output, once its sources are gone](second-run-empties-its-output.md)
 - [A second run still fails on some binary files that can't be rewound](second-run-fails-on-a-binary-file.md)
 - [A first run counts as finished after a second that was lost with its scheduler and worker](second-run-is-lost-with-its-scheduler.md)
 - [A second run was not fenced, and cleared finished output](second-run-is-not-fenced.md)
@@ -656,6 +676,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A second run keeps its slot for ever after its client has gone](second-run-outlives-its-client.md)
 - [A task's second run goes on from where its first left a generator](second-run-reads-spent-generator.md)
 - [A second run repeats a move of rows within an SQLite or DuckDB file](second-run-repeats-a-move-of-rows.md)
+- [A second run brings back a variable or dataset that was removed](second-run-revives-removed-names.md)
 - [A second run leaves a finished task's file half written](second-run-spoils-finished-file.md)
 - [A second run replaces an SQLite row with other values](second-run-upserts-other-values.md)
 - [What a second run did through its client was not fenced](second-runs-children-are-unfenced.md)
@@ -677,11 +698,13 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A text cell of a shared frame could not be set](shared-text-column-cannot-be-set.md)
 - [A worker that is stopped exits at `drain_timeout` with results unwritten](short-drain-saves-nothing.md)
 - [A short outage of etcd failed `put` and `set`](short-etcd-outage-fails-puts.md)
+- [Two runs overlap, and a lock is held twice, if the next scheduler has a shorter `worker_timeout`](shorter-timeout-overlaps-runs.md)
 - [A task's `shrink_mask` reached later tasks](shrunk-mask-leaks-between-tasks.md)
 - [A shuffle garbled categories, and wrote past its buffer](shuffle-garbles-categories.md)
 - [An exchange's block was taken to differ when it was made again](shuffle-with-times-diverges.md)
 - [SIGTERM to every process of a job had a task commit part of a program's output](signal-to-a-job-cuts-a-programs-output.md)
 - [SIGTERM to the last workers killed their running tasks](sigterm-kills-running-tasks.md)
+- [SIGUSR1 reported success though the results went with a temporary spill folder](sigusr1-without-spill-dir.md)
 - [One silent worker lets an empty folder found the cluster ahead of a restored one](silent-worker-lets-empty-folder-lead.md)
 - [The simulator excused any divergence after a rewrite](simulator-excuses-all-after-a-rewrite.md)
 - [Two simulator seeds failed with nothing wrong in the system](simulator-false-alarms.md)
@@ -712,6 +735,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A restart with a lower `spill_limit` deletes saved results](smaller-spill-limit-deletes-results.md)
 - [A default socket timeout killed later tasks](socket-timeout-kills-later-tasks.md)
 - [Two caches outlive a change of their data](some-caches-outlive-their-data.md)
+- [A task's change to a library's private field in a class is lost with no error](some-class-changes-go-unnoticed.md)
 - [A stopped writer left a file cut short](some-files-are-not-drafted.md)
 - [A link that is several times slower can set the pace of exchanges](somewhat-slow-link-sets-the-pace.md)
 - [A machine that is several times slower can set a job's pace](somewhat-slow-machine-sets-the-pace.md)
@@ -719,6 +743,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A collection with a generator for each partition can't be computed twice](spawned-generators-are-refused.md)
 - [A lost or broken machine hung or failed a night until an operator came](spot-machines-need-an-operator.md)
 - [A finished task added its rows again](sql-after-a-comment-is-not-seen.md)
+- [`to_sql` keeps a lost run's rows, though their partition is made anew](sql-ledger-mixes-versions.md)
 - [A `method` that committed by its cursor doubled rows](sql-method-commits-by-cursor.md)
 - [A reader of SQLite could not be run again](sqlite-reader-is-stopped.md)
 - [A staged writer failed if its own frame made the folder](stage-precedes-its-inputs.md)
@@ -760,6 +785,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [`Client(address)` in a task was an operator](task-client-is-operator.md)
 - [A task's `sys.exit` ended the user's program](task-exits.md)
 - [A task-local class's connection keeps its instances from being fetched](task-local-connection-strands-a-result.md)
+- [A running task or script loses its own client in a cut that its lease outlasts](task-loses-its-session-in-a-cut.md)
 - [A task that rewrapped stdout sent later logs into users' files](task-rewraps-stdout.md)
 - [A task waits for its worker's sick disk, though a sound worker has its input too](task-waits-for-sick-disk-beside-sound-copy.md)
 - [A task's flag makes the script skip its own set-up](tasks-flag-skips-scripts-set-up.md)
@@ -803,6 +829,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Reports and the dashboard said untrue things](untrue-statements-in-reports.md)
 - [`up` ignores `[worker]` in a settings file that is a pipe](up-reads-piped-settings-once.md)
 - [An update of an array in place was applied twice](update-in-place-applies-twice.md)
+- [After an upgrade, making one nullable column of 0.2 or 0.3 again changed the bytes of the next](upgrade-changes-nullable-bytes.md)
 - [`to_netcdf` jobs from 0.2 deadlocked after an upgrade](upgrade-deadlocks-netcdf-jobs.md)
 - [Rows that 0.2 had cut for a shuffle lost their index](upgrade-garbles-multiindex.md)
 - [After an upgrade from 0.3, a worker that is over 30 s late is not waited for](upgrade-gives-up-late-worker.md)
@@ -827,6 +854,8 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Some users got no slots at all](users-starve-beside-others.md)
 - [A joblib call with many views of one memory map runs out of descriptors](views-of-a-map-use-up-descriptors.md)
 - [Views parted from their array, and attributes vanished](views-part-from-their-array.md)
+- [A client's tasks lose an option once another client takes its unpicklable result](visit-costs-a-client-its-settings.md)
+- [A gang that has not started fails when one of its workers is away for a moment](waiting-gang-dies-of-a-reset.md)
 - [An original that waits for a second run is taken for a delivered result](waiting-original-forbids-a-redo.md)
 - [`who_has` leaves out one of two names for a result](who-has-omits-a-second-name.md)
 - [A wide frame was written to the workers' memory](wide-frame-goes-to-workers-memory.md)
@@ -846,7 +875,9 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [An empty state folder told users that their tokens were revoked](wrong-folder-closes-users-clients.md)
 - [A few seconds on the wrong state folder ended every worker](wrong-folder-stops-workers.md)
 - [XGBoost trained on only one of each repeated partition](xgboost-drops-repeated-partitions.md)
+- [XGBoost can't train on a cluster that is not on loopback](xgboost-fails-off-loopback.md)
 - [Writes to one Zarr chunk by integer overwrote each other](zarr-integer-regions-race.md)
+- [A Zarr update in place applies twice after a `persist`](zarr-update-applies-twice.md)
 - [A zip archive got no chunks](zip-archive-gets-no-chunks.md)
 - [A thousand zombies hid a program from the guard](zombies-blind-the-guard.md)
 

@@ -3,7 +3,8 @@
 Status: open
 
 - **Found by:** an independent review of 0.3's promises
-- **Showed as:** 32 threads on a full node of 256 MiB took it to as much as 272 MiB. That is fixed.
+- **Showed as:** 32 threads on a full node of 256 MiB took it to as much as 272 MiB. That is fixed on a quiet
+  machine, but passed the cap in 4 of 25 runs at a load of 35 to 55 on 32 cores.
   What is left is a task whose own memory reaches the cap, from many threads with their signals
   blocked: 32 that took 600 MiB passed 256 in 9 of 25 runs, by up to 65 MiB, and in 7 of 25 before
   the fix. With signals left alone, the highest of 25 peaks was 238.
