@@ -22,7 +22,7 @@ def store():
 
 
 @pytest.mark.parametrize(
-    "reader", ["pandas", "filtered", "fragment", "batches", "scanner", "sorted", "union"]
+    "reader", ["pandas", "filtered", "fragment", "batches", "scanner", "sorted", "union", "opened"]
 )
 def test_it_does_not_update_what_arrow_has_scanned_again(worker, store, reader):
     def add(options):
@@ -37,6 +37,7 @@ def test_it_does_not_update_what_arrow_has_scanned_again(worker, store, reader):
             "scanner": lambda: ds.Scanner.from_dataset(dataset).to_table().to_pandas(),
             "sorted": lambda: dataset.sort_by("n").to_table().to_pandas(),
             "union": lambda: ds.dataset([dataset]).to_table().to_pandas(),
+            "opened": lambda: pd.read_parquet(next(dataset.get_fragments()).open()),
         }
         put_with_s3fs(options, (read[reader]() + 1).to_parquet())
 

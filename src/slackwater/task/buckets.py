@@ -179,6 +179,7 @@ class Buckets:
         for name in ("from_dataset", "from_fragment"):
             begin = watched(getattr(module.Scanner, name), 0)
             claims.set_method(module.Scanner, name, staticmethod(begin))
+        claims.set_method(module.FileFragment, "open", watched(module.FileFragment.open, 0))
         scan = sys.modules["pyarrow._dataset"].ScanNodeOptions  # for sorts and joins
         scan.__init__ = watched(scan.__init__, 1)
 
