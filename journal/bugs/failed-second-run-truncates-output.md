@@ -20,6 +20,6 @@ Status: open
   returns. A copy that arrives between `retry` and the start of its run is used in place of that run.
 - **Cost:** The paths that a task wrote are journalled, if it wrote several and returned a large result.
   `DataLost` even if the second run would have left the changed file alone. The result is withheld even
-  if the rewrite was complete.
+  if the rewrite was complete, and `retry` discards it.
 - **Test:** `tests/cluster/test_files_cut_short.py`, which ends with an expected failure, the last in `tests/cluster/test_rewritten_files.py`, and those on a status and on raising in
   `tests/task/test_fenced_sources.py`, of which the second is an expected failure

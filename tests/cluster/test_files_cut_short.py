@@ -46,6 +46,7 @@ def test_a_retry_makes_the_file_whole(fleet, case):
     if case == "back":
         fleet.thaw("w0")
         eventually(lambda: any(client.has_what().values()))
+        assert fleet.stop("w1") == 0  # so it runs where the original is
     future.retry()
     assert client.submit(len, future, pure=False).result(60) == LARGE
     assert (fleet.folder / "out").read_text() == "head, tail"

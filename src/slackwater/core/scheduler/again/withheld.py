@@ -52,7 +52,7 @@ class Withheld:
     def lifting(self, results: list[Result], asker: Session) -> Chore:
         """For a `retry` of these: frees for use those that they lack, and that have a copy.
 
-        A task whose files were cut short runs again, copy or none."""
+        A task whose files were cut short runs again instead, and its copies go."""
         stack, seen = results.copy(), KeyMap[Result]()
         while stack and self.results:
             if (result := stack.pop()).key not in seen:
@@ -68,7 +68,8 @@ class Withheld:
                     result.refs += result.holds
                     self._let_go(result)
                     if is_cut and result.ready:
-                        self._lifecycle.remake(result)
+                        self._lifecycle.undo(result.task)  # or its holder would not run it
+                        self._lifecycle.activate(result)
                     elif result.task.state == MISSING:
                         self._states.wait_again(result.task)
                     self._failures.revived.append(result)
