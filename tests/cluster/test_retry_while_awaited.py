@@ -1,0 +1,37 @@
+"""`retry` of a lost result whose original is still awaited."""
+
+from contextlib import suppress
+
+import pytest
+
+from slackwater import wait
+from tests.deploy.processes import eventually
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/retry-repeats-an-old-failure.md")
+def test_a_retry_after_a_restart_runs_a_failed_input_again(fleet):
+    client, down, runs = fleet.start(1), fleet.folder / "down", fleet.folder / "runs"
+
+    def load():
+        is_down = down.exists()
+        with runs.open("a") as file:
+            file.write("x")
+        if is_down:
+            raise ValueError("the source is down")
+        return bytes(300_000)
+
+    wait(future := client.submit(bytes.upper, client.submit(load)), timeout=60)
+    eventually(lambda: sum(map(len, client.has_what().values())) == 1)
+    down.touch()
+    fleet.kill("w0")
+    fleet.worker("w1")
+    client.submit(len, future, pure=False).exception(60)
+    fleet.restart("scheduler")
+    future.retry()
+    eventually(lambda: runs.read_text() == "xxx")
+    client.submit(abs, -1).result(60)  # it gets the only slot once that run has ended
+    down.unlink()
+    future.retry()
+    with suppress(TimeoutError):
+        client.submit(len, future, pure=False).exception(5)  # the old error would take 30 s
+    assert runs.read_text() == "xxxx"
