@@ -32,6 +32,7 @@ Worst first.
 - [A second run is stopped by a harmless change to a file that it read](fence-stops-rewrites-from-equal-sources.md)
 - [A second run is stopped if its first replaced an older netCDF or GDAL file](fence-stops-netcdf-over-an-older-file.md)
 - [A retry fails if its task closed the open file that it was given](retry-cannot-reopen-its-file.md)
+- [`retry` just after a scheduler's restart can repeat an old failure](retry-repeats-an-old-failure.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)

@@ -12,6 +12,8 @@ Status: open
   | Eight of 180 or 270 MiB, in four slots | `ClusterFull` | Finished in 15 of 15 runs, but fails if the first rests for over 6 s before it grows |
   | Sixty of 5 to 400 MiB, in eight slots of 1 GiB | The same | Fails in 2 of 74 runs |
   | Eight of 60 MiB, which each wait for a child of 150 MiB | The same | Open |
+  | Thirty of 30 MiB, on two workers of 256 MiB, of which one may spill only 16 MiB | The same | One task fails in 13 of 32 runs on a busy machine |
+  | One that starts a program of 150 MiB, on 256 MiB, after tasks that imported pandas and BLAS | `TaskMemoryError` | Fails now and then |
 - **Cause:** Memory that others hold is freed by starting a task again, and [a task with side effects no longer may](growing-task-repeats-side-effects.md). Its need is not known until after the effect.
 - **Fix:** Partly done.
   - The first task of a kind gets a new process, if earlier tasks have left over a quarter of the memory in its own.
