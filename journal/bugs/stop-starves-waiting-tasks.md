@@ -14,7 +14,8 @@ Status: open
   placement, nor those that name another worker, or need an input whose worker has left. Those that
   may run only once are left out on purpose, as the deadline could cut them short, and they hold up
   their client's later tasks. Their parent is still killed at `drain_timeout`. Booking resources on a
-  closed worker was not tried.
+  closed worker was not tried. A `scatter` from such a script waits until the deadline too. And since
+  these tasks are sent only once a tick, 3,000 tiny ones did not finish within 18 s.
 - **Cost:** A stop now takes as long as such a task works, up to `drain_timeout`. These last tasks
   are sent whatever their user's `max_slots`. A stop that kills tasks now exits with 3, where it gave 0.
 - **Test:** `tests/core/test_retiring.py::test_the_last_worker_to_be_stopped_runs_only_its_own_tasks_children`,

@@ -2,12 +2,19 @@
 
 from unittest.mock import ANY
 
+import pytest
+
 from slackwater.config.limits import MIB
+from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.core.worker.effects import End
-from slackwater.protocol.base import Cause
-from slackwater.protocol.memory import Holding
+from slackwater.protocol.base import Cause, Failure
+from slackwater.protocol.clients import Options
+from slackwater.protocol.memory import Holding, NeedMemory
+from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.slots import Secede
-from slackwater.protocol.tasks import Erred, Returned, Seceded
+from slackwater.protocol.tasks import Erred, Returned, Run, Seceded
+from slackwater.protocol.workers import Health
+from tests.core.desk import Desk
 from tests.core.test_admission import Busy
 
 
@@ -85,3 +92,34 @@ def test_what_can_t_fit_beside_a_lone_parent_is_left_to_other_workers():
     assert node.take(Returned) == [Returned([2], runs=ANY)]
     assert [(each.key, each.failure.cause) for each in node.take(Erred)] == [(3, Cause.NO_ROOM)]
     assert node.running == [1]
+
+
+def test_children_that_have_had_effects_do_not_wait_for_memory_for_ever():
+    node = Nesting(slots=2)
+    node.secedes(node.start(1), 600)
+    for slot in (node.start(2, depth=1), node.start(3, depth=1)):
+        for _ in range(2):  # it is woken once, to give back its free heap
+            node.says(slot, NeedMemory(500 * MIB, 500 * MIB, had_effect=True))
+    for seconds, failed in (30, 0), (10, 2):  # the parent might have been waiting for others
+        for _ in range(seconds):
+            node.pass_time(1), node.settle()
+            for each in node.machine.slots.working():
+                node.says(each.index, NeedMemory(500 * MIB, 500 * MIB, had_effect=True))
+        assert [each.failure.cause for each in node.take(Erred)] == [Cause.NO_ROOM] * failed
+    assert node.running == [1]
+
+
+@pytest.mark.parametrize("stalls_first", [False, True])
+def test_a_refused_child_does_not_wait_for_a_worker_that_waiting_tasks_fill(stalls_first):
+    desk = Desk()
+    desk.worker("a")
+    parent = desk.client(1).submit()
+    desk.handle(WorkerSpoke("a", [Seceded(parent), Health(paused="memory is nearly full")]))
+    desk.worker("b", process=2)
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent))
+    stall = WorkerSpoke("a", [Health(paused=FULL_OF_TASKS, stalled=True)])
+    refusal = WorkerSpoke("b", [Erred(child, Failure(Cause.NO_ROOM, "full"))])
+    for event in (stall, refusal) if stalls_first else (refusal, stall):
+        desk.handle(event)
+    desk.wait(1)
+    assert [each.key for each in desk.heard("b", Run)] == [child, child]

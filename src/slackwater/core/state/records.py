@@ -25,7 +25,7 @@ from slackwater.protocol.base import Failure
 from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
-from slackwater.protocol.pauses import HUNG_DISK
+from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
 from slackwater.protocol.tasks import PackedRun
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
@@ -483,6 +483,8 @@ class Worker:
         """Open, or paused only until its disk catches up."""
         is_barred = self.retiring or self.shunned or self.is_taken_by_strays
         is_stuck = self.health.out_of_room or self.health.paused == HUNG_DISK
+        if self.seceded and not self.assigned:  # what fills it may be waiting for this very task
+            is_stuck |= self.health.paused == FULL_OF_TASKS
         return self.alive and not (is_barred or is_stuck)
 
     @property

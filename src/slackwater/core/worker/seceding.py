@@ -10,6 +10,7 @@ from collections import Counter
 
 from slackwater.config.limits import MIB
 from slackwater.core.worker.admission import Admission
+from slackwater.core.worker.grants import MOST_WAIT_SECONDS
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.slots import Slots
@@ -20,6 +21,7 @@ from slackwater.protocol.base import Cause, Failure
 LEFT_BEHIND = 16 * MIB  # by earlier tasks in a waiting task's process: more is worth a restart
 PATIENCE_SECONDS = 3.0  # for which waiting tasks may keep memory from others
 RELIEF_SECONDS = 0.5  # for what one task gave up to reach the others
+OUSTING_SECONDS = 2 * MOST_WAIT_SECONDS  # within which a task is ousted, if any may be
 
 
 class Seceding:
@@ -60,8 +62,9 @@ class Seceding:
             return False
         if sum(max(s.held, s.expected) for s in slots.working()) > self._store.ledger.usable // 16:
             return False
-        if sum(bool(each.task and each.waiting_since) for each in slots.all) > 1:
-            return False  # one of them is about to be ousted
+        now, hungry = self._store.now, [e for e in slots.all if e.task and e.waiting_since]
+        if len(hungry) > 1 and all(now - (e.stuck_since or now) < OUSTING_SECONDS for e in hungry):
+            return False  # one of them may be about to be ousted
         lacking = admission.blocked or admission.holding_back
         return (stalled and bool(slots.seceded)) or lacking
 
