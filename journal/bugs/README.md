@@ -426,6 +426,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [A worker with the same name ends another's last lease](namesake-ends-last-lease.md)
 - [Writes to a memory map within a joblib call's dict, closure or partial vanish](nested-memmap-writes-vanish.md)
 - [An object deep within a result deletes its files too early](nested-object-deletes-its-folder.md)
+- [Nested tasks that have had side effects hang when memory is short](nested-tasks-with-effects-hang.md)
 - [`to_netcdf` can't give bytes while a client is the default](netcdf-to-bytes-fails.md)
 - [A transposed array with a new axis is stored in another order](new-axis-changes-order.md)
 - [Under a new name, a stale standby leads past one that joined after it stopped](new-name-drops-a-standby-it-never-met.md)
