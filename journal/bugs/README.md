@@ -31,12 +31,13 @@ Worst first.
 - [The fence stops updates that could be repeated](fence-stops-repeatable-updates.md)
 - [A second run is stopped by a harmless change to a file that it read](fence-stops-rewrites-from-equal-sources.md)
 - [A second run is stopped if its first replaced an older netCDF or GDAL file](fence-stops-netcdf-over-an-older-file.md)
-- [A retry fails if its task closed the open file that it was given](retry-cannot-reopen-its-file.md)
+- [A retry fails if its task wrote to an open file that another task returned](retry-cannot-reopen-its-file.md)
 - [`retry` just after a scheduler's restart can repeat an old failure](retry-repeats-an-old-failure.md)
 - [Teardowns' programs can't each rewrite a file that holds no rows](teardowns-programs-cannot-share-a-file.md)
 - [Some harmless uses of a class raise `ClassChanged`](harmless-use-raises-class-changed.md)
 - [A second run that is lost half way disowns its file](stopped-second-run-disowns-its-file.md)
 - [Tasks that have written a line can fail for memory, though each fits its worker alone](task-that-has-written-fails-though-it-fits.md)
+- [Tasks with side effects fail for memory beside a parent that waits over 30 s](tasks-fail-beside-a-slow-parent.md)
 - [A `once` task that a full disk refuses for its package is not tried elsewhere](refused-once-task-goes-nowhere.md)
 - [A task that is wrongly expected to be large never starts beside one that polls for it](guessed-need-starves-a-task.md)
 - [Many threads that begin to fill at once can pass a small cap](simultaneous-threads-pass-the-cap.md)

@@ -14,7 +14,7 @@ import dask
 import pytest
 from core.desk import Desk
 
-from slackwater import ResultDiverged, wait
+from slackwater import DataLost, ResultDiverged, wait
 from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
@@ -488,19 +488,10 @@ def test_after_errors_with_a_reader_that_is_no_iterator(client, tmp_path):
     assert client.submit(read, outer, retries=2).result(60) == [[10, 11]]
 
 
-@pytest.mark.parametrize(
-    "then",
-    [
-        "fileno",
-        "flush",
-        pytest.param(
-            "close",
-            marks=pytest.mark.xfail(
-                strict=True, reason="journal/bugs/retry-cannot-reopen-its-file.md"
-            ),
-        ),
-    ],
+@pytest.mark.xfail(
+    strict=True, raises=DataLost, reason="journal/bugs/retry-cannot-reopen-its-file.md"
 )
+@pytest.mark.parametrize("then", ["flush", "close"])
 def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path, then):
     def write(file):
         file.write("first run, and longer" if (fails := not failed.exists()) else "second")
@@ -513,6 +504,24 @@ def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path, then):
     failed, path = tmp_path / "failed", tmp_path / "rows"
     client.submit(write, client.submit(open, path, "w"), retries=1).result(60)
     assert path.read_text() == "second"
+
+
+def test_a_retry_keeps_the_rows_that_others_wrote_to_a_cached_file(fleet):
+    client, out, failed = fleet.start(1), fleet.folder / "out", fleet.folder / "failed"
+    module = fleet.folder / "sink.py"
+    module.write_text(f"import functools\nget = functools.cache(lambda: open({str(out)!r}, 'w'))")
+    client.upload_file(str(module))
+
+    def write(file, row):
+        if row == 2 and not failed.exists():
+            failed.touch()
+            raise ConnectionError
+        print(row, file=file, flush=True)
+
+    for row in range(4):
+        file = client.submit(lambda: __import__("sink").get(), pure=False)
+        client.submit(write, file, row, retries=1).result(60)
+    assert out.read_text() == "0\n1\n2\n3\n"
 
 
 def connect():

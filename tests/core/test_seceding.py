@@ -109,6 +109,20 @@ def test_children_that_have_had_effects_do_not_wait_for_memory_for_ever():
     assert node.running == [1]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/tasks-fail-beside-a-slow-parent.md"
+)
+def test_other_tasks_with_effects_outwait_a_parent_whose_children_are_elsewhere():
+    node = Nesting(slots=3)
+    node.start(1), node.start(2), node.start(3)
+    node.secedes(0, 600)
+    for _ in range(45):
+        for each in node.machine.slots.working():
+            node.says(each.index, NeedMemory(500 * MIB, 500 * MIB, had_effect=True))
+        node.pass_time(1), node.settle()
+    assert not node.take(Erred)
+
+
 @pytest.mark.parametrize("stalls_first", [False, True])
 def test_a_refused_child_does_not_wait_for_a_worker_that_waiting_tasks_fill(stalls_first):
     desk = Desk()

@@ -10,11 +10,9 @@ it, and otherwise that run fails. See journal/live-objects.md.
 from __future__ import annotations
 
 import gc
-import io
 import os
 import pickle
 from collections.abc import Iterable
-from contextlib import suppress
 from typing import Any, NamedTuple
 
 from slackwater.protocol.base import Cause, Failure
@@ -41,7 +39,6 @@ class _Kept(NamedTuple):
     is_repeatable: bool  # its user says that one such value is as good as another, used or not
     as_made: int | None  # its fingerprint, if it can be pickled
     takers: dict[int, str]  # the keys of the tasks that were given it, with how their runs failed
-    is_new: bool  # its maker took no such value, so no other future can stand for it
 
     @property
     def value(self) -> Any:
@@ -74,8 +71,7 @@ def store(order: Execute, name: str, holder: list[Any], stored: Serialized) -> S
 def _hold(order: Execute, name: str, parts: list[Any], as_made: int | None) -> bytes:
     global is_touched
     is_touched, mark = True, os.urandom(8)
-    is_new = not (worker.task and worker.task.taken)
-    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {}, is_new)
+    kept[order.key] = _Kept(mark, parts, name, order.repeatable, as_made, {})
     return mark
 
 
@@ -116,21 +112,8 @@ def refusal(task: int, name: str) -> Raised | None:
             return Raised(Failure(Cause.DIVERGED, _why_not(kept[key], task), task=name))
     if not (spent := [key for key in used if key not in shared]):
         return None
-    for key in spent:
-        if kept[key].takers[task] and kept[key].is_new:
-            _take_back_rows(kept[key].value)
     forget(spent)
     return Raised(Failure(Cause.LOST, "needs its inputs made again"), spent=spent)
-
-
-def _take_back_rows(value: Any) -> None:
-    """Empties a file that only a failed run has filled, or its maker could not open it again."""
-    if isinstance(value, io.IOBase) and str(getattr(value, "mode", "")).startswith("w"):
-        with suppress(OSError, ValueError):
-            descriptor = value.fileno()
-            value.flush()
-            if value.tell() == os.fstat(descriptor).st_size:
-                value.truncate(0)
 
 
 def _may_have_changed(each: _Kept) -> bool:
