@@ -173,6 +173,7 @@ class Endings:
         left, pinned = slot.left_behind, pinned_bytes([slot])
         hopeless = self.obstacle() or task.run.once
         may = [each for each in Reason if task.may_restart(each) and not hopeless]
+        is_decisive = left > MIB and size - left + pinned <= usable < size + pinned
         # What was left behind is a low estimate, so the rest is held against the whole cap.
         if Reason.LEFT_BEHIND in may and left > usable // 32 and size - left + pinned < cap:
             self.stop(slot, Reason.LEFT_BEHIND)
@@ -186,6 +187,8 @@ class Endings:
         elif slot.raising:
             slots.end(slot)
             self._fail(task, slot.raising)
+        elif Reason.LEFT_BEHIND in may and is_decisive and not task.must_go_on:
+            self.stop(slot, Reason.LEFT_BEHIND)
         else:
             self.refuse(task, size and size + pinned)
 
