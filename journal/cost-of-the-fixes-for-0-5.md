@@ -48,6 +48,9 @@ One task took 4.90, 4.55 and 6.07 ms against 4.36, 4.61 and 3.30.
 against 20.4, 18.7 and 18.6. On 4 workers it was slower in every round: 15.1, 11.7 and 11.2 s against
 10.8, 11.2 and 10.8. One task took 4.23, 3.36 and 4.22 ms against 5.22, 2.88 and 3.09.
 
+`10406f7b` took 19.3, 16.9 and 18.5 s on 64 nodes against 21.8, 17.9 and 17.5, and 9.28, 9.13 and 9.38 s
+on 4 workers against 11.1, 9.65 and 9.20. One task took 3.65, 3.47 and 3.29 ms against 3.12, 2.99 and 2.76.
+
 Calls with large objects as arguments took 2 to 2.7 times as long, in one run each on a busy machine,
 since arguments that share objects are now pickled together. Each process loads its own copy of a
 value whose class is a user's. Such idle processes can fill most of a cap for a while, and persisted

@@ -731,6 +731,7 @@ No design gives the right answer, or one machine or Dask does the same. The manu
 - [Healthy workers behind a full queue were given up](slow-link-loses-healthy-workers.md)
 - [Closing a SLURMCluster neither waits for teardowns nor reports their failure](slurm-close-loses-teardowns-rows.md)
 - [A small job waited until all of an arriving graph had been queued](small-job-waits-behind-a-crowd.md)
+- [A task that fits is refused for a few MiB that earlier tasks left](small-leftovers-refuse-a-task.md)
 - [Small results ignore the quota](small-results-ignore-the-quota.md)
 - [Small results ignore the quota if they come from many jobs](small-results-of-many-jobs-ignore-the-quota.md)
 - [Past the quota of saved results, finished tasks repeat their effects](small-results-past-the-quota-run-again.md)

@@ -450,3 +450,14 @@ def test_a_process_may_be_heard_of_between_the_decision_to_end_it_and_the_kill(l
     node.run(1)
     node.settle()
     assert node.running == [1]
+
+
+@pytest.mark.parametrize(("over", "starts_again"), [(5, True), (25, False)])
+def test_a_little_that_was_left_behind_does_not_keep_a_task_from_fitting(over, starts_again):
+    node = Busy(slots=1)
+    assert leave(node, 0, 20) == 0
+    node.run(7_000)
+    for _ in range(2):  # it is woken once, to give back its free heap
+        if 0 in node.machine.slots.tree.by_index and not node.machine.slots.at(0).is_ending:
+            node.grows(0, node.machine.ledger.usable // MIB + over)
+    assert bool(node.take(Erred)) is not starts_again
