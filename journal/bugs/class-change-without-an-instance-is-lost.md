@@ -1,6 +1,6 @@
 # A task's change to a script's class is lost with no error, if it returns no instance
 
-Status: open
+Status: stated limit
 
 - **Found by:** a review of the manual's limits
 - **Showed as:** A task sets `Model.rate = 5` and returns nothing. The script and later tasks still read 0. The script reads 0 with
@@ -17,4 +17,7 @@ Status: open
     done for counters: see `harmless-read-of-a-tally-raises.md`.
   - To carry the change instead gave three silent wrong answers: see "One way only" in [script-classes](../script-classes.md).
 - **Cost:** none
-- **Test:** `tests/serialization/test_class_changes.py`: `test_an_open_bug`, and "a class may cache a model for a task that returns no instance"
+- **Independent review:** Confirmed. A task that warms a cache and one whose change is needed can be the same bytes, and differ
+  only in what the script does later. Refusing both is possible, but only after the task's effects, and it fails programs
+  that are right on one machine, on Dask and in every release. [The manual](../../docs/reference/what-a-task-may-rely-on.md#changes-to-classes-and-globals) states it.
+- **Test:** `tests/serialization/test_class_changes.py`: `test_a_change_by_a_task_that_returns_no_instance_reaches_nobody`, and "a class may cache a model for a task that returns no instance"

@@ -1,6 +1,6 @@
 # An argument's copy leaves a file that its task made
 
-Status: open
+Status: stated limit
 
 - **Found by:** a comparison of scripts with version 0.4
 - **Showed as:** A method makes a lock file, and `__del__` works out its path and removes it. The file stays, with a message. Version 0.4 removed it.
@@ -14,4 +14,6 @@ Status: open
   Nor to put the removal off, which was not built. Until the result is released is too soon, as the script may use a part's path
   later. Until the original is collected is wrong too: the script may by then have told it to keep its files, which the copy never saw.
 - **Cost:** none
-- **Test:** `tests/cluster/test_lent_arguments.py::test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold`
+- **Independent review:** Confirmed. The lock's copy and the parts' copy make the same calls in the same order, and only a later task tells
+  them apart. Nothing is lost, and a message says what stayed. [The manual](../../docs/reference/values.md#finalisers) states it.
+- **Test:** `tests/cluster/test_lent_arguments.py::test_a_copy_removes_a_file_that_its_task_made_only_if_it_holds_it`

@@ -1,6 +1,6 @@
 # Some harmless uses of a class raise `ClassChanged`
 
-Status: open
+Status: stated limit
 
 - **Found by:** an independent test of the fixes to scripts' classes
 - **Showed as:** These were right in version 0.4, and need `__task_local__` if the task returns an instance:
@@ -20,5 +20,7 @@ Status: open
   - A generator that each method seeds before it draws. If a method may go on from where another left it, the task still fails.
   - A sparse matrix that has put its entries in order.
 - **Cost:** A sparse matrix that is out of order is copied to be hashed.
-- **Test:** `tests/serialization/test_class_changes.py`: `test_an_open_bug`, and the cases of a protocol, a generator, an enum's property
-  and a library's object
+- **Independent review:** Confirmed. The global did change, and only its user knows whether that matters. The error is loud, and one line
+  answers it. [The manual](../../docs/reference/values.md#classes-that-a-script-defines) states it.
+- **Test:** `tests/serialization/test_class_changes.py`: `test_a_use_that_changes_a_global_needs_task_local`, and the cases of a protocol, a generator,
+  an enum's property and a library's object

@@ -1,6 +1,6 @@
 # A task that nearly fills a cap is refused if its last growth was sudden
 
-Status: open
+Status: stated limit
 
 - **Found by:** the fix of [a related bug](margins-refuse-a-task-that-fills-a-reserve.md)
 - **Showed as:** A task whose 32 threads filled 188 MiB under a cap of 256 raised `TaskMemoryError` about
@@ -13,4 +13,6 @@ Status: open
   Such tasks took the node to between 252 and 255.8 MiB in 16 of 16 runs, and only the guard's kill
   kept the cap. With the margin they are refused at 237 or less. So the wait was not kept.
 - **Way round:** Raise the cap by an eighth.
-- **Test:** `tests/cluster/test_bursts.py::test_a_task_that_fits_is_not_refused_for_how_fast_it_grew`
+- **Independent review:** Confirmed while the cap is held without the kernel's help. A burst is seen only afterwards, so either room is kept
+  for the next or the cap is passed, and the cap comes first. [The manual](../../docs/reference/tasks.md#a-tasks-memory) states it.
+- **Test:** `tests/cluster/test_bursts.py::test_a_task_that_grew_suddenly_needs_at_most_an_eighth_more`

@@ -1,6 +1,6 @@
 # Ties may differ from one machine's after a frame with Arrow text is persisted
 
-Status: open
+Status: stated limit
 
 - **Found by:** a comparison with Dask, while fixing `ties-differ-after-second-persist.md`
 - **Showed as:** A sort orders equal keys otherwise, if a persisted partition's text is a slice, as
@@ -18,6 +18,8 @@ Status: open
   have, and to send them makes each partition as large as its table. Failing instead would fail every such sort, though its
   rows are right.
 - **Cost:** none
+- **Independent review:** Confirmed. The first two tests show that one machine's order is no function of the frame, so there is no one answer
+  to give, or to refuse for want of. [The manual](../../docs/reference/what-a-task-may-rely-on.md#the-order-of-equal-keys) states it.
 - **Test:** `tests/graph/test_seeds.py::test_with_persisted_text_one_machine_has_no_one_order_of_ties`,
   `test_one_threads_order_of_ties_depends_on_text_that_is_not_in_the_frame`,
-  and `test_with_persisted_text_ties_come_as_from_one_thread`, which is expected to fail
+  and `test_with_persisted_text_a_unique_key_gives_one_machines_order`

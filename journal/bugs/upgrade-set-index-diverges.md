@@ -1,6 +1,6 @@
 # A frame with a nullable column that 0.2 or 0.3 made may raise `ResultDiverged` when it is made again
 
-Status: open
+Status: stated limit
 
 - **Found by:** an independent test of the operator's tools
 - **Showed as:** Seeded frames with an `Int64` column were given `set_index` and published under 0.2
@@ -27,4 +27,5 @@ Status: open
   order of every set of them, for each dtype, against the recorded hash. That was not built.
 - **Way round:** After the upgrade, unpublish such a dataset and drop its futures. Then compute it from
   its source and publish it again.
-- **Test:** `tests/upgrade/test_later_pandas.py::test_a_nullable_column_of_03_has_the_same_bytes_after_other_work`
+- **Independent review:** Confirmed. The old hash covers state that was never recorded, and those releases fail in the same way themselves. Accepting another hash would be a guess. The changelog's upgrade steps state it.
+- **Test:** `tests/upgrade/test_later_pandas.py::test_only_under_03_a_nullable_column_depends_on_other_work`

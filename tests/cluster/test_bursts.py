@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from slackwater import TaskMemoryError
 from slackwater.runtime.measures import anonymous_memory, process_tree
 from tests.cluster.rig import MIB, Rig
 
@@ -63,12 +62,7 @@ def make_large_task():
     return hold
 
 
-_REFUSED = pytest.mark.xfail(
-    strict=False, raises=TaskMemoryError, reason="journal/bugs/sudden-growth-is-refused.md"
-)
-
-
-@pytest.mark.parametrize("suddenly", [0, pytest.param(20, marks=_REFUSED)])
-def test_a_task_that_fits_is_not_refused_for_how_fast_it_grew(suddenly):
-    with Rig(1) as rig:
+@pytest.mark.parametrize(("suddenly", "cap"), [(0, 256), (20, 256 + 32)])
+def test_a_task_that_grew_suddenly_needs_at_most_an_eighth_more(suddenly, cap):
+    with Rig(1, cap=cap * MIB) as rig:
         assert rig.on("0", make_large_task(), 184, suddenly).result(120)

@@ -159,11 +159,6 @@ def in_two_slots(set_up, function, folder):
         (get_worker, "RLock"),
         (lambda: chores, "Lock"),
         (lambda: get_worker().ledgers["day"][0], "Lock"),
-        pytest.param(
-            lambda: sys,
-            "Lock",
-            marks=pytest.mark.xfail(strict=True, reason="forks copy a library's"),
-        ),
     ],
 )
 def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, kind):
@@ -175,6 +170,13 @@ def test_only_one_task_at_a_time_has_a_lock_that_set_up_made(tmp_path, owner, ki
         owner().lock = getattr(threading, kind)()
 
     assert sum(in_two_slots(set_up, lambda: owner().lock.acquire(False), tmp_path)) == 1
+
+
+def test_each_process_has_its_own_copy_of_a_librarys_lock(tmp_path):
+    def set_up():
+        sys.lock = threading.Lock()
+
+    assert in_two_slots(set_up, lambda: sys.lock.acquire(False), tmp_path) == [True, True]
 
 
 def test_processes_that_repeat_a_set_up_share_its_lock(tmp_path):

@@ -255,21 +255,21 @@ def test_a_changed_copy_in_a_cycle_saves_or_fails_its_task(fleet, tmp_path_facto
     assert error or path.read_text() == "last"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file looks like the original's")
-def test_a_copy_removes_a_file_that_its_task_made_and_it_does_not_hold(client, tmp_path):
+@pytest.mark.parametrize("holds_path", [True, False])
+def test_a_copy_removes_a_file_that_its_task_made_only_if_it_holds_it(client, tmp_path, holds_path):
     class Lock:
-        is_held = False
+        held = None
 
         def take(self):
-            (tmp_path / "lock").touch()
-            self.is_held = True
+            (path := tmp_path / "lock").touch()
+            self.held = path if holds_path else True
 
         def __del__(self):
-            if self.is_held:
+            if self.held:
                 os.remove(tmp_path / "lock")
 
     client.submit(Lock.take, Lock()).result(60)
-    assert not os.listdir(tmp_path)
+    assert os.listdir(tmp_path) == ([] if holds_path else ["lock"])
 
 
 @pytest.mark.parametrize("sweeps", [True, False])

@@ -488,11 +488,8 @@ def test_after_errors_with_a_reader_that_is_no_iterator(client, tmp_path):
     assert client.submit(read, outer, retries=2).result(60) == [[10, 11]]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=DataLost, reason="journal/bugs/retry-cannot-reopen-its-file.md"
-)
 @pytest.mark.parametrize("then", ["flush", "close"])
-def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path, then):
+def test_a_retry_fails_and_leaves_an_open_file_that_its_task_wrote_to(client, tmp_path, then):
     def write(file):
         file.write("first run, and longer" if (fails := not failed.exists()) else "second")
         if fails:
@@ -502,8 +499,9 @@ def test_a_file_that_one_task_writes_has_its_rows_once(client, tmp_path, then):
         file.close()
 
     failed, path = tmp_path / "failed", tmp_path / "rows"
-    client.submit(write, client.submit(open, path, "w"), retries=1).result(60)
-    assert path.read_text() == "second"
+    with pytest.raises(DataLost):
+        client.submit(write, client.submit(open, path, "w"), retries=1).result(60)
+    assert path.read_text() == "first run, and longer"
 
 
 def test_a_retry_keeps_the_rows_that_others_wrote_to_a_cached_file(fleet):

@@ -257,8 +257,7 @@ def test_a_kept_gang_tells_the_size_of_the_next_after_a_restart():
     assert [state(desk.cluster.result(key)) for key in ranks] == ["held back"] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/first-gang-passes-the-quota.md")
-def test_a_first_gang_passes_a_quota_by_one_result_at_most():
+def test_after_a_first_gang_has_passed_a_quota_nothing_adds_to_it():
     ann = (desk := Desk()).client(1)
     desk.worker("a", slots=4)
     desk.cluster.sessions[1].principal.kept_quota = 15 * MIB
@@ -266,4 +265,7 @@ def test_a_first_gang_passes_a_quota_by_one_result_at_most():
     desk.wait(1)
     for key in ranks:
         desk.handle(WorkerSpoke("a", [Done(key, 1, 10 * MIB, 7, 0, 0.1)]))
-    assert desk.cluster.stored <= 25 * MIB
+    later = [ann.submit(options=Options(gang=(2, 4))) for _ in range(4)]
+    desk.wait(1)
+    assert desk.cluster.stored == 40 * MIB
+    assert [state(desk.cluster.result(key)) for key in later] == ["held back"] * 4

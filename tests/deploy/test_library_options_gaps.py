@@ -17,11 +17,17 @@ def look():
     return bool(pickle.dumps(warnings.filters))  # as scikit-learn's Parallel has it done
 """
 LIBRARYS_FILTER = """
-import numpy
-warnings.simplefilter("error", numpy.exceptions.RankWarning)
-def look():
-    with contextlib.suppress(numpy.exceptions.RankWarning):
-        return numpy.polyfit([1, 1, 1], [1, 2, 3], 2).tolist()
+import numpy, warnings
+from slackwater import Client
+def refuse_bad_fits():
+    warnings.simplefilter("error", numpy.exceptions.RankWarning)
+refuse_bad_fits()
+with Client(n_workers=1, threads_per_worker=1, memory_limit="1GiB") as client:
+    def fit():
+        return client.submit(numpy.polyfit, [1, 1, 1], [1, 2, 3], 2, pure=False).exception()
+    assert fit() is None
+    client.register_worker_callbacks(refuse_bad_fits)
+    assert type(fit()) is numpy.exceptions.RankWarning
 """
 INFINITY = """
 import numpy
@@ -58,10 +64,6 @@ with client:
 """
 
 
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
 def check(top, folder):
     command = [sys.executable, "-c", SCRIPT.format(top)]
     run = subprocess.run(command, cwd=folder, capture_output=True, check=False, timeout=120)
@@ -75,14 +77,11 @@ def test_a_scripts_filter_fails_no_sound_task(top, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "top",
-    [
-        pytest.param(LIBRARYS_FILTER, marks=open_bug("tasks-options-differ-from-the-scripts")),
-        pytest.param(ANOTHER_THREAD, marks=open_bug("tasks-options-differ-from-the-scripts")),
-        INFINITY,
-        ENDED_BLOCK,
-    ],
-    ids=["filter", "thread", "infinity", "block"],
+    "top", [ANOTHER_THREAD, INFINITY, ENDED_BLOCK], ids=["thread", "infinity", "block"]
 )
 def test_a_task_answers_as_its_script_does(top, tmp_path):
     check(top, tmp_path)
+
+
+def test_a_filter_reaches_tasks_from_a_plugin_and_not_from_the_script():
+    subprocess.run([sys.executable, "-c", LIBRARYS_FILTER], check=True, timeout=120)

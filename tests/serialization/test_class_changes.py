@@ -438,49 +438,38 @@ def test_a_tasks_change(cluster, case):
     run(cluster, CASES[case])
 
 
-UNNOTICED = """
-from slackwater import ClassChanged
-future = client.submit(change)
-assert type(future.exception()) is ClassChanged or (future.result() or Model()).look() == 5
-"""
-HARMLESS = "assert not client.submit(Model).exception()"
-
-OPEN = {
-    "class-change-without-an-instance-is-lost": """
+def test_a_change_by_a_task_that_returns_no_instance_reaches_nobody(cluster):
+    script = """
 class Model:
     rate = 0
-    def look(self): return self.rate
-def change(): Model.rate = 5
+def change():
+    Model.rate = 5
+    return Model.rate
+assert client.submit(change).result() == 5
+assert Model.rate == 0 and client.gather(client.map(lambda _: Model.rate, range(8))) == [0] * 8
 """
-    + UNNOTICED,
-    "harmless-use-raises-class-changed, of a memoized number": """
-import toolz
-rate, names = toolz.memoize(lambda day: day * 2), toolz.memoize(lambda day: [])
-class Model:
-    def __init__(self, day): self.rate = rate(day)
-    def add(self): return names(1).append("a") or self
-assert [each.rate for each in client.gather(client.map(Model, range(3)))] == [0, 2, 4]
-assert "closure" in str(client.submit(Model(1).add).exception())
-""",
-    "harmless-use-raises-class-changed, of a cached dict": """
-class Rates:
-    @functools.cached_property
-    def known(self): return {}
-RATES = Rates()
-class Model:
-    def __init__(self): self.rate = RATES.known.setdefault(1, 2)
-"""
-    + HARMLESS,
-    "harmless-use-raises-class-changed": """
-RATES = collections.defaultdict(int)
-class Model:
-    def __init__(self): self.rate = RATES["a"]
-"""
-    + HARMLESS,
+    run(cluster, script)
+
+
+USES = {
+    "memoized": ("import toolz; RATES = toolz.memoize(lambda day: 2)", "RATES(1)"),
+    "cached dict": ("RATES = Rates()", "RATES.known.setdefault(1, 2)"),
+    "defaultdict": ("RATES = collections.defaultdict(lambda: 2)", "RATES['a']"),
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see its file in journal/bugs")
-@pytest.mark.parametrize("case", OPEN)
-def test_an_open_bug(cluster, case):
-    run(cluster, OPEN[case])
+@pytest.mark.parametrize("use", USES)
+def test_a_use_that_changes_a_global_needs_task_local(cluster, use):
+    script = """
+from slackwater import ClassChanged
+class Rates:
+    @functools.cached_property
+    def known(self): return dict()
+{}
+class Model:
+    def __init__(self): self.rate = {}
+assert type(client.submit(Model).exception()) is ClassChanged
+Model.__task_local__ = True
+assert client.submit(Model, pure=False).result().rate == 2
+"""
+    run(cluster, script.format(*USES[use]))

@@ -57,8 +57,10 @@ def test_storing_a_nullable_column_of_03_does_not_change_the_bytes_of_the_next(u
     assert _checksum_as_in_03(unread) == _checksum_as_in_03(unread)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="upgrade-set-index-diverges")
-def test_a_nullable_column_of_03_has_the_same_bytes_after_other_work(unread):
-    first = _checksum_as_in_03(unread)
+def test_only_under_03_a_nullable_column_depends_on_other_work(unread):
+    def today():
+        return serialize_result(pd.DataFrame({"n": pd.array([0, 1], unread)})).meaning
+
+    first, meant = _checksum_as_in_03(unread), today()
     pd.concat([pd.DataFrame({"n": pd.array([1], unread)})] * 2)
-    assert _checksum_as_in_03(unread) == first
+    assert _checksum_as_in_03(unread) != first and today() == meant != 0

@@ -62,8 +62,10 @@ class Noted:
 
     def for_job(self) -> dict[str, str]:
         """Those of them that have changed since, if any. NumPy's are each thread's own."""
+        # An asynchronous client's cluster is made on a thread that then ends.
+        is_followed = threading.current_thread() is self._thread or not self._thread.is_alive()
         for name, noted in self._options.items():
-            if noted and (name != "numpy" or threading.current_thread() is self._thread):
+            if noted and (name != "numpy" or is_followed):
                 get = partial(_LIBRARIES[name].get, sys.modules[name])
                 self._revised[name] = _differing(_plain({each: get(each) for each in noted}), noted)
         revised = {name: each for name, each in sorted(self._revised.copy().items()) if each}
