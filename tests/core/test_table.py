@@ -21,7 +21,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact
 from slackwater.core.state.keymap import ByKey, KeyMap
 from slackwater.core.worker.effects import Busy
-from slackwater.protocol.base import KEY_MASK, basis_of
+from slackwater.protocol.base import KEY_MASK, Fence, basis_of
 from slackwater.protocol.clients import Options, Release
 from slackwater.protocol.own_files import BUILT_ON
 from slackwater.protocol.tasks import Done, Input, Run, unpacked
@@ -138,7 +138,7 @@ def test_a_packed_run_has_every_field_in_its_place(seed):
     task.own_files, cluster.progress[task.key], task.is_built_on = b"own", b"so far", flag()
     if task.made and not run.repeatable:
         run.repeats, run.fenced, run.progress = True, True, b"so far"
-        run.own_files = b"own" + BUILT_ON * task.is_built_on
+        run.own_files, run.fence = b"own" + BUILT_ON * task.is_built_on, Fence.REPLAY
     assert unpacked([run_of(task, run.number, run.urgent, cluster, False)]) == [run]
 
 

@@ -45,9 +45,10 @@ def test_a_kill_changes_nothing_and_nor_does_a_second_opening(tmp_path, version)
     assert execute(killed, "PRAGMA user_version") == [(FORMAT_VERSION,)]
 
 
-def test_format_5_is_closed_to_its_own_release(tmp_path):
-    unpack(5, tmp_path)
-    assert execute(state := tmp_path / "state", "PRAGMA user_version") == [(5,)]
+@pytest.mark.parametrize("version", [5, 6])
+def test_a_folder_whose_rows_stand_is_closed_to_its_own_release(tmp_path, version):
+    unpack(version, tmp_path)
+    assert execute(state := tmp_path / "state", "PRAGMA user_version") == [(version,)]
     assert opened(state)
     assert execute(state, "PRAGMA user_version") == [(FORMAT_VERSION,)]
 

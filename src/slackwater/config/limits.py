@@ -6,7 +6,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 PAGE = mmap.PAGESIZE
 HUGE_PAGE = PAGE * (PAGE // 8)  # what one page of page table maps: 2 MiB with 4 KiB pages
 LEAST_HUGE = 4 * MIB  # of a result that gets huge pages of its own, and is written through a map

@@ -70,6 +70,15 @@ class Cause(IntEnum):
     UNLIKE = 8  # no worker that it may run on has its client's environment
 
 
+class Fence(IntEnum):
+    """What a run may do to the world. These numbers are stored, with a child's `Options`."""
+
+    NONE = 0  # a first run, or one that is `repeatable`
+    ON = 1  # a second run, which is stopped before it changes anything older than itself
+    REPLAY = 2  # the same, but its first run left files, so its blind writes are left out
+    IN_DOUBT = 3  # as ON, but it is from a restored backup, and there may have been no first run
+
+
 class Failure(Record):
     cause: Cause
     text: str

@@ -6,7 +6,7 @@ Execute, Result and Raised go on the cards of a board instead: see core/worker/b
 
 from __future__ import annotations
 
-from slackwater.protocol.base import Failure, Message, Output, Record, ScriptEnded
+from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Costly, Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
@@ -80,6 +80,7 @@ class Execute(Message):
     group: int = 0  # as in Run
     rings: bool = False  # the worker must hear of its end at once
     need: int = 0  # the memory that it is likely to take, or -1 if it may take all there is
+    fence: Fence = Fence.NONE  # as in Run
 
 
 class Take(Message):
@@ -212,6 +213,8 @@ class Result(Message):
     own_files: bytes = b""  # see Done.own_files
     read_later_output: bool = False  # as in Done
     is_unique: bool = False  # see Done.is_unique
+    left_files: bool = False  # as in Done
+    sent: bool = False  # as in Done
 
 
 class Raising(Message):

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from slackwater.protocol.base import Failure, Message, Output, Record, ScriptEnded
+from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
 Drawn = tuple[int, dict[int, str]]  # a key, and its Done.drew
@@ -56,6 +56,7 @@ class Run(Message):
     fenced: bool = False  # a second run that must not harm what others may have written
     progress: bytes = b""  # from the Done of its first run
     own_files: bytes = b""  # from its last Done. It may change those though it is `fenced`
+    fence: Fence = Fence.NONE
 
 
 # The scheduler's table writes each Run straight into these bytes: see native/table/runs.c.
@@ -134,6 +135,8 @@ class Done(Message):
     own_files: bytes = b""  # stamps of those that it wrote, unless it came with its `data`
     read_later_output: bool = False  # in a second run: see system/sources.py
     is_unique: bool = False  # a second run is known to give another value
+    left_files: bool = False  # or objects, so a second run is a Fence.REPLAY
+    sent: bool = False  # it ran a program or sent a request, which no replay can leave out
 
 
 def same_numbers(step: str, earlier: str) -> str:

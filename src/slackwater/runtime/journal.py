@@ -37,7 +37,7 @@ log = logging.getLogger(__name__)
 
 _Repair = tuple[int, bytes, int]  # a checksum and blob, for the row at a position
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 RESTORED_FILE = "restored"  # in the state folder: see docs/guides/backups.md
 RETRY_SECONDS = 0.5
 _PAGE_BYTES = 4 * KIB

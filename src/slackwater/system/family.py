@@ -19,8 +19,7 @@ _told = 0  # how much of the page's `own` the scheduler has heard of
 
 
 def author() -> Author | None:
-    page = writes.tasks_page()
-    return Author(page.task, bool(page.spares_files)) if page and page.task else None
+    return writes.author()
 
 
 def begin_task(page: Page, key: int, heritage: Heritage | None, folder: str) -> None:

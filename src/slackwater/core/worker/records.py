@@ -123,6 +123,7 @@ class Task(Struct, gc=False, eq=False):
         order = Execute(run.key, run.payload, inputs, 0, offset, size, None, suit)
         order.logs, order.repeatable, order.fenced = run.logs, run.repeatable, run.fenced
         order.repeats, order.progress, order.own_files = run.repeats, run.progress, run.own_files
+        order.fence = run.fence
         order.group, order.rings = run.group, run.urgent or run.depth > 0
         is_known = run.size_hint and not self.reasons
         order.need = run.most_scratch + run.size_hint + self.cold_bytes if is_known else -1

@@ -310,6 +310,8 @@ class Tasks:
             own_files=result.own_files,
             read_later_output=result.read_later_output,
             is_unique=result.is_unique,
+            left_files=result.left_files,
+            sent=result.sent,
         )
         self.reports.add_finish(done)
         self._outbox.append(done)
