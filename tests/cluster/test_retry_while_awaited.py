@@ -1,14 +1,9 @@
 """`retry` of a lost result whose original is still awaited."""
 
-from contextlib import suppress
-
-import pytest
-
 from slackwater import wait
 from tests.deploy.processes import eventually
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/retry-repeats-an-old-failure.md")
 def test_a_retry_after_a_restart_runs_a_failed_input_again(fleet):
     client, down, runs = fleet.start(1), fleet.folder / "down", fleet.folder / "runs"
 
@@ -32,6 +27,5 @@ def test_a_retry_after_a_restart_runs_a_failed_input_again(fleet):
     client.submit(abs, -1).result(60)  # it gets the only slot once that run has ended
     down.unlink()
     future.retry()
-    with suppress(TimeoutError):
-        client.submit(len, future, pure=False).exception(5)  # the old error would take 30 s
+    assert client.submit(len, future, pure=False).result(60) == 300_000
     assert runs.read_text() == "xxxx"

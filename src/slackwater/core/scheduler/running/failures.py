@@ -224,6 +224,7 @@ class Failures:
         """
         spend = self._states.chores.spend
         stack, failed = [result.task for result in results if not result.ready], []
+        missing: list[Task] = []
         seen = KeyMap[Task]()
         while stack:
             if (task := stack.pop()).key in seen:
@@ -231,6 +232,7 @@ class Failures:
             yield from spend(1)
             seen[task.key] = task
             failed += [task] * (task.failure is not None)
+            missing += [task] * (task.state == MISSING)
             # Through idle tasks too: one that outlived its job's failure may have failed since.
             stack += (dep.task for dep in task.deps if not dep.ready)
         # Inputs first, so that what inherited a failure is cleared with its cause.
@@ -252,6 +254,10 @@ class Failures:
         cleared(retried)
         for task in retried:
             yield from self.clear_dependents(task, causes[task], idle)
+        for task in missing:  # whose failure only waits in case the original returns
+            yield from spend(1)
+            if task.state == MISSING and self._missing[task].is_own and may_retry(asker, task):
+                self._states.wait_again(task)
         if self._cluster.recovering:  # the failures have yet to spread, but clients knew of that
             self.revived += _unfinished_after(retried)
 
