@@ -7,7 +7,7 @@ import re
 from dataclasses import dataclass, field, fields
 from typing import Any
 
-from slackwater.config.limits import HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
+from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
 
 
 class SettingError(ValueError):
@@ -75,6 +75,10 @@ class SchedulerSettings:
     )
     history_age: float = _setting(30 * 86_400.0, "seconds for which ended jobs are listed")
     history_size: int = _setting(64 * MIB, "most bytes of that history; 0 keeps none", size=True)
+    saved_per_user: int = _setting(
+        256 * MIB, "most bytes saved of a user's large results with side effects", size=True
+    )
+    saved_total: int = _setting(4 * GIB, "the same, for all users together", size=True)
     # With etcd, a standby takes over in seconds from a scheduler whose machine or disk is lost.
     # It is off since it needs etcd and a second machine, and each acknowledgement waits for both.
     # Turn it on where jobs or published data must outlive that machine. See journal/standby.md.
