@@ -60,6 +60,14 @@ groups:
           summary: The scheduler's state folder is nearly full, or can't be written.
           action: "`slackwater status` names the user who has the most there."
 
+      # A store that refuses only some requests shows as failing only part of the time.
+      - alert: SlackwaterStoreFailing
+        expr: avg_over_time(slackwater_store_failing[5m]) > 0.4
+        labels: { severity: critical }
+        annotations:
+          summary: The store is failing, so results would be lost with their workers.
+          action: "`slackwater status` has the error, and any right that is missing."
+
       - alert: SlackwaterUnprotected
         expr: slackwater_unprotected > 0
         for: 5m

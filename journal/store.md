@@ -55,3 +55,21 @@ job cost that time and 1.6 s more, and nothing was made again.
 
 An exchange's blocks are read by section from workers, so they are not stored. Checkpoints still go to
 a second machine. Nothing reads idle objects to find rot early.
+
+## Keys, rights and large results
+
+Running it as an operator would, against a small S3 server with AWS's delays and refusals, showed three
+losses. A porter kept its first key for good. One result moved a part at a time, so 1.5 GiB at 0.15 s a
+request needed 115 s, and missed a drain of 60 s. Without `s3:ListBucket` a missing stamp gives 403, so
+none was ever written.
+
+| Question | Chosen | Instead of, and why not |
+|---|---|---|
+| Who spreads the parts? | The owner, with a request for each part under one fair semaphore | Threads in the porter. A large object could starve a small one there, until that passed for a hang |
+| When is a part read back? | Straight after its write, while the owner checks the whole's checksum as it sends | The whole in order afterwards, where each part that is backing off holds up those behind it |
+| A replaced key? | A new client after any failure | A new porter. That fails the requests in flight, and two at once would pass the memory set aside |
+| A part that fails? | The porter, which has its bytes, tries again. After that the worker remembers which parts are there | Failing the deposit. Ten seconds of that ended a drain, even while the next try was under way |
+| No right to list? | Refused at the start | Taking 403 for "missing", which is a guess: an expired key gives it too |
+
+The first version retried a refusal as long as a 503, and took over 6 s to refuse a bad key at the start.
+A refusal now gets one more try, with a new client.

@@ -31,6 +31,8 @@ STORIES = {  # what differs from HEALTHY, and which alerts fire at minute 35
     "one of many is lost": ({RUNNING: "40x29 39x30"} | absent("a"), []),
     "they are all paused": ({RUNNING: "2x29 0x30", PAUSED: "0x29 2x30"}, []),
     "they are away for a minute": ({RUNNING: "2x33 0 0 2x20"}, []),
+    "the store fails": ({"slackwater_store_failing": "0x29 1x30"}, ["StoreFailing"]),
+    "it fails for a minute": ({"slackwater_store_failing": "0x33 1 0x20"}, []),
     "a job fails": ({FAILED: "0x29 1x30"}, ["JobFailed"]),
     "one failed long ago": ({FAILED: "0x4 1x55"}, []),
     "one fails as it restarts": ({FAILED: "1x60", STARTED: "0x29 1790x30"}, ["JobFailed"]),

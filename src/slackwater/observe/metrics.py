@@ -13,7 +13,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from slackwater.observe.findings import used_share
-from slackwater.protocol.views import Status
+from slackwater.protocol.views import Status, StoreView
 
 LONGEST_LABEL = 200
 COUNTERS = {  # field of Totals: (metric, meaning)
@@ -59,6 +59,7 @@ class _StatusCollector(Collector):
 
 def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
     workers, standbys = status.workers, status.standbys
+    store = status.store or StoreView("", 0, 0, 0, "", {})
     return [
         ("start_time_seconds", "When the scheduler started", status.started),
         ("recovering", "1 while a restarted scheduler waits for workers", int(status.recovering)),
@@ -78,6 +79,14 @@ def _plain_gauges(status: Status) -> list[tuple[str, str, float]]:
         ("state_free_bytes", "Free on the state folder's disk", status.storage.free),
         ("state_failing", "1 while the state folder can't be written", bool(status.storage.error)),
         ("state_full", "1 while the state folder's disk is nearly full", status.storage.full),
+        (
+            "store_failing",
+            "1 while the scheduler or a worker can't use the store",
+            bool(store.error or store.worker_errors),
+        ),
+        ("store_results", "Results in the store", store.results),
+        ("store_bytes", "The size of the results in the store", store.size),
+        ("store_awaited_results", "Published results that the store lacks", store.unstored),
         (
             "unprotected",
             "1 while a cluster that runs with standbys has none in step",

@@ -26,11 +26,13 @@ class Stamp(Record):
 
 class Errand(Record):
     """For a porter: to write, read, check or delete an object; to "stamp" the store or "compare"
-    with its stamp; or to "load" its library, or "create" or "prepare" its folder."""
+    with its stamp; or to "load" its library, or "create" or "prepare" its folder, both of which
+    try every right that it needs."""
 
     verb: str
     object: Object | None = None
     stamp: Stamp | None = None
+    part: int = 0  # the process takes an object one part to an errand
 
 
 class UseStore(Message):

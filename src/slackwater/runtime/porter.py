@@ -8,16 +8,19 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections import deque
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator
 
+import xxhash
 from msgspec.msgpack import decode
 
 from slackwater.config.limits import MIB
 from slackwater.net.tokens import TOKEN_VARIABLE
+from slackwater.protocol.base import as_checksum
 from slackwater.protocol.store import Errand, Object
 from slackwater.runtime import porter_process
 from slackwater.runtime.measures import anonymous_memory
-from slackwater.runtime.porter_process import LENGTH_BYTES, Reply, framed
+from slackwater.runtime.porter_process import DAMAGED, LENGTH_BYTES, PART_BYTES, Reply, framed
 
 HUNG_SECONDS = 30.0  # for one part, after which the porter is replaced
 
@@ -28,84 +31,205 @@ class StoreError(OSError):
     @property
     def differs(self) -> bool:
         """The store answered, and does not have what was expected."""
-        return str(self) in (porter_process.MISSING, porter_process.DAMAGED, porter_process.LATER)
+        return str(self) in (porter_process.MISSING, DAMAGED, porter_process.LATER)
 
 
 class Lane:
     """The link for one request."""
 
-    def __init__(self, link: socket.socket) -> None:
-        self.is_over = False
+    def __init__(self, link: socket.socket, hung: Callable[[], None], closed: Callable[[], None]):
         self._link = link
+        self._hung, self._closed = hung, closed
         self._loop = asyncio.get_running_loop()
+
+    def close(self) -> None:
+        if self._link.fileno() >= 0:
+            self._link.close()
+            self._closed()
 
     async def send(self, data: memoryview) -> None:
         try:
             for start in range(0, len(data), MIB):
-                async with asyncio.timeout(HUNG_SECONDS):
-                    await self._loop.sock_sendall(self._link, data[start : start + MIB])
+                await self._in_time(self._loop.sock_sendall(self._link, data[start : start + MIB]))
         except ConnectionError:
             await self.reply()  # which says why it hung up
             raise
 
     async def fill(self, view: memoryview) -> None:
         while view:
-            async with asyncio.timeout(HUNG_SECONDS):
-                if not (count := await self._loop.sock_recv_into(self._link, view)):
-                    raise StoreError("the process that talks to it has ended")
+            if not (count := await self._in_time(self._loop.sock_recv_into(self._link, view))):
+                raise StoreError("the process that talks to it has ended")
             view = view[count:]
 
     async def reply(self) -> int:
-        """How many bytes follow, or 0 once the request is done."""
-        while not self.is_over:
+        """Waits until the request is done. Returns how many bytes follow."""
+        while True:
             await self.fill(length := memoryview(bytearray(LENGTH_BYTES)))
             await self.fill(body := memoryview(bytearray(int.from_bytes(length))))
-            self.is_over = (reply := decode(body, type=Reply)).is_last
-            if reply.error:
+            if (reply := decode(body, type=Reply)).error:
                 raise StoreError(reply.error)
-            if reply.follows:
+            if reply.is_last:
                 return reply.follows
-        return 0
+
+    async def _in_time(self, step: Awaitable[int | None]) -> int | None:
+        try:
+            async with asyncio.timeout(HUNG_SECONDS):
+                return await step
+        except TimeoutError:
+            self._hung()
+            raise StoreError(f"it did not answer for {HUNG_SECONDS:g} s") from None
 
 
 class Porter:
-    """Starts the process when it is first needed, and again if it has ended or hung."""
+    """Starts the process when it is first needed, and again if it has ended or hung.
 
-    def __init__(self, url: str, lanes: int) -> None:
+    At most `lanes` requests are under way, and `width` of them for the parts of one object.
+    """
+
+    def __init__(self, url: str, lanes: int, width: int = 0) -> None:
         self.url = url
-        self.turns = asyncio.Semaphore(lanes)  # to be held around any request
+        self._lanes, self._width = lanes, width or lanes
+        self._turns = asyncio.Semaphore(lanes)
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
     @property
     def resident(self) -> int:
         return anonymous_memory(self._running[0].pid) if self._running else 0
 
-    @contextlib.asynccontextmanager
-    async def request(self, errand: Errand) -> AsyncIterator[Lane]:
-        ours, theirs = socket.socketpair()
-        with ours:
-            with theirs:
-                socket.send_fds((running := self._start())[1], [b"."], [theirs.fileno()])
-            ours.setblocking(False)
-            try:
-                await (lane := Lane(ours)).send(memoryview(framed(errand)))
-                yield lane
-            except TimeoutError:
-                if self._running is running:
-                    self.close()
-                raise StoreError(f"it did not answer for {HUNG_SECONDS:g} s") from None
-
     async def do(self, errand: Errand) -> None:
-        async with self.request(errand) as lane:
+        """Any errand that takes and gives no bytes."""
+        if errand.object is None:
+            with contextlib.closing(await self._open(errand)) as lane:
+                await lane.reply()
+        elif errand.verb == "check":
+            async for _ in self.stream(errand.object):
+                pass
+        else:
+            await self._each(_parts(errand.verb, errand.object), lambda lane, _: lane.reply())
+
+    async def write(
+        self, wanted: Object, pieces: AsyncGenerator[memoryview, None], written: set[int]
+    ) -> None:
+        """Writes and reads back each part that is not in `written`, and adds it to those."""
+        digest, piece = xxhash.xxh3_64(), memoryview(b"")
+        position = 0
+
+        async def pass_up_to(end: int, lane: Lane | None = None) -> None:
+            nonlocal piece, position
+            while position < min(end, wanted.size):
+                piece = piece or await anext(pieces)
+                size = min(len(piece), end - position, MIB)
+                digest.update(piece[:size])
+                await (lane.send(piece[:size]) if lane else asyncio.sleep(0))
+                piece, position = piece[size:], position + size
+
+        async def send(lane: Lane, part: int) -> None:
+            await pass_up_to(part * PART_BYTES)
+            await pass_up_to((part + 1) * PART_BYTES, lane)
+
+        async def finish(lane: Lane, part: int) -> None:
             await lane.reply()
+            written.add(part)
+
+        left = [each for each in _parts("write", wanted) if each.part not in written]
+        await self._each(left, finish, send)
+        await pass_up_to(wanted.size)
+        if as_checksum(digest.intdigest()) != wanted.checksum:
+            raise StoreError(DAMAGED)
+
+    async def read_into(self, wanted: Object, view: memoryview) -> None:
+        async def finish(lane: Lane, part: int) -> None:
+            start = part * PART_BYTES
+            await lane.fill(view[start : start + await lane.reply()])
+
+        await self._each(_parts("read", wanted), finish)
+        digest = xxhash.xxh3_64()
+        for start in range(0, len(view), PART_BYTES):
+            digest.update(view[start : start + PART_BYTES])
+            await asyncio.sleep(0)
+        if as_checksum(digest.intdigest()) != wanted.checksum:
+            raise StoreError(DAMAGED)
 
     async def stream(self, wanted: Object) -> AsyncGenerator[memoryview, None]:
-        """Raises before the last piece, unless all are right."""
-        buffer = memoryview(bytearray(min(wanted.size, porter_process.PART_BYTES)))
-        async with self.request(Errand("read", wanted)) as lane:
-            while size := await lane.reply():
-                await lane.fill(buffer[:size])
-                yield buffer[:size]
+        """Reads ahead on free lanes. Raises before the last piece, unless all are right."""
+        buffer, digest = memoryview(bytearray(min(wanted.size, MIB))), xxhash.xxh3_64()
+        parts, lanes, left = deque(_parts("read", wanted)), deque[Lane](), wanted.size
+        try:
+            while left:
+                # It waits for a turn only while it holds none, or two readers could deadlock.
+                while parts and len(lanes) < (1 if self._turns.locked() else self._width):
+                    lanes.append(await self._open(parts.popleft()))
+                size = await lanes[0].reply()
+                for start in range(0, size, MIB):
+                    await lanes[0].fill(piece := buffer[: size - start])
+                    digest.update(piece)
+                    left -= len(piece)
+                    if not left and as_checksum(digest.intdigest()) != wanted.checksum:
+                        raise StoreError(DAMAGED)
+                    yield piece
+                lanes.popleft().close()
+                await asyncio.sleep(0)
+        finally:
+            for lane in lanes:
+                lane.close()
+
+    async def _each(
+        self,
+        parts: Iterable[Errand],
+        finish: Callable[[Lane, int], Awaitable[object]],
+        begin: Callable[[Lane, int], Awaitable[None]] | None = None,
+    ) -> None:
+        """Begins them in order, and finishes them side by side. After a failure it begins no more,
+        and raises once the others have ended."""
+        running: set[asyncio.Task[None]] = set()
+        errors: list[OSError] = []
+
+        async def conclude(lane: Lane, part: int) -> None:
+            try:
+                await finish(lane, part)
+            except OSError as error:
+                errors.append(error)
+
+        def start(lane: Lane, part: int) -> None:
+            running.add(task := asyncio.create_task(conclude(lane, part)))
+            task.add_done_callback(running.discard)
+            task.add_done_callback(lambda _: lane.close())
+
+        try:
+            for errand in parts:
+                if len(running) >= self._width:
+                    await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                if errors:
+                    break
+                with contextlib.ExitStack() as unless_started:
+                    unless_started.callback((lane := await self._open(errand)).close)
+                    if begin:
+                        await begin(lane, errand.part)
+                    start(lane, errand.part)
+                    unless_started.pop_all()
+            await asyncio.gather(*running)
+        finally:
+            for task in running:
+                task.cancel()
+        if errors:
+            raise errors[0]
+
+    async def _open(self, errand: Errand) -> Lane:
+        def hung() -> None:
+            if self._running is running:
+                self.close()
+
+        await self._turns.acquire()
+        with contextlib.ExitStack() as unless_open:
+            unless_open.callback(self._turns.release)
+            ours, theirs = socket.socketpair()
+            unless_open.callback(ours.close)
+            with theirs:
+                socket.send_fds((running := self._start())[1], [b"."], [theirs.fileno()])
+            ours.sendall(framed(errand))
+            ours.setblocking(False)
+            unless_open.pop_all()
+        return Lane(ours, hung, self._turns.release)
 
     def close(self) -> None:
         running, self._running = self._running, None
@@ -124,7 +248,7 @@ class Porter:
             environment |= {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_THRESHOLD_": str(MIB)}
             with theirs:
                 process = subprocess.Popen(
-                    [sys.executable, "-P", "-m", porter_process.__name__, self.url],
+                    [sys.executable, "-Pm", porter_process.__name__, self.url, str(self._lanes)],
                     stdin=theirs.fileno(),
                     stdout=subprocess.DEVNULL,
                     stderr=subprocess.DEVNULL,  # a library's log may have credentials in it
@@ -132,6 +256,10 @@ class Porter:
                 )
             self._running = process, ours
         return self._running
+
+
+def _parts(verb: str, wanted: Object) -> Iterator[Errand]:
+    return (Errand(verb, wanted, part=part) for part in range(-(-wanted.size // PART_BYTES)))
 
 
 def reason(error: OSError) -> str:

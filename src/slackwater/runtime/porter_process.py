@@ -9,23 +9,28 @@ lists a folder to delete from it.
 from __future__ import annotations
 
 import contextlib
+import gc
 import os
+import random
 import signal
 import socket
 import sys
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable
 from functools import cache
 from io import BufferedRWPair
+from typing import Any, TypeVar
 
 import xxhash
 from msgspec import Struct
 from msgspec.msgpack import decode, encode
 
 from slackwater.config.limits import MIB
-from slackwater.protocol.base import as_checksum
-from slackwater.protocol.store import Errand, Object, Stamp
+from slackwater.protocol.store import Errand, Stamp
 from slackwater.system.folders import sync_folder
+
+T = TypeVar("T")
 
 FOLDER = "slackwater-store-1"
 PART_BYTES = 4 * MIB
@@ -34,10 +39,19 @@ LATER = "it has a later stamp"
 UNUSABLE = "it can't be used: "  # begins an error that no waiting will cure
 LOADING_SECONDS = 3.0
 LENGTH_BYTES = 4  # before each message
+RETRY_SECONDS = 2.0  # from a request's first failure, unless others succeed meanwhile
+MOST_TRIES = 8
+FIRST_BACKOFF_SECONDS, LONGEST_BACKOFF_SECONDS = 0.1, 5.0
+
+# What each kind of request does, and the right that it takes.
+_WRITE, _DELETE = ("write", "s3:PutObject"), ("delete", "s3:DeleteObject")
+_READ = "read", "s3:GetObject"
+_READ_IF_THERE = "read", "s3:GetObject, and s3:ListBucket if the object is missing"
+_LOOK = "tell that an object is missing", "s3:ListBucket"
 
 
 class Reply(Struct, array_like=True):
-    """One ends each Errand. One comes for each part before that, unless it is being written."""
+    """One ends each Errand. Any before that show that it is being tried again."""
 
     error: str = ""
     follows: int = 0  # bytes
@@ -61,86 +75,150 @@ class _Store:
             fsspec.get_filesystem_class(protocol)
         except (ImportError, ValueError) as error:
             raise _Fault(f"{UNUSABLE}{error}") from None
-        self._files, self._root = fsspec.core.url_to_fs(url, use_listings_cache=False)
-        self._folder = f"{self._root.rstrip('/')}/{FOLDER}"
-        self._is_local = protocol in ("file", "local")
+        self._url, self._connecting = url, threading.Lock()
+        self.is_local = protocol in ("file", "local")
+        self.answered_at = self._connected_at = float("-inf")
+        self.connect(time.monotonic())
+        self.folder = f"{self.root.rstrip('/')}/{FOLDER}"
 
-    def connect(self) -> None:
-        """Has the library load what it would for a first request, without waiting for the store."""
-        (
-            asking := threading.Thread(target=self._files.exists, args=(f"{self._folder}/format",))
-        ).start()
-        asking.join(LOADING_SECONDS)
+    def connect(self, failed_at: float) -> None:
+        """A client keeps its first key for good, so only a new one finds a replaced key."""
+        import fsspec
 
-    def prepare(self, is_new: bool) -> None:
-        """A folder is made only once, so nothing is ever written to a bare mount point."""
-        if self._is_local and is_new:
-            os.makedirs(self._folder, exist_ok=True)
-            sync_folder(self._root)
-        self._put(f"{self._folder}/format", b"1\n")
-        self._files.cat_file(f"{self._folder}/format")
+        with self._connecting:
+            if self._connected_at < failed_at:  # or another request has just done it
+                fsspec.config.set_conf_files(fsspec.config.conf_dir, fsspec.config.conf)
+                fsspec.config.set_conf_env(fsspec.config.conf)
+                self.files, self.root = fsspec.core.url_to_fs(
+                    self._url, use_listings_cache=False, skip_instance_cache=True
+                )
+                self._connected_at = time.monotonic()
+                gc.collect()  # the last client is in cycles
 
     def check_mounted(self) -> None:
         """Or else every object would seem to be gone."""
-        if self._is_local and not os.path.isdir(self._folder):
-            raise _Fault(f"{self._folder} is not there: mount it, or make it if it was removed")
+        if self.is_local and not os.path.isdir(self.folder):
+            raise _Fault(f"{self.folder} is not there: mount it, or make it if it was removed")
 
-    def stamp(self, stamp: Stamp) -> None:
-        self._put(f"{self._folder}/stamp-{stamp.folder:016x}", b"%020d\n" % stamp.value)
+    def get(self, name: str, size: int | None = None) -> bytes | None:
+        """None if it is missing."""
+        path = f"{self.folder}/{name}"
+        try:
+            return bytes(self.files.cat_file(path, start=0 if size else None, end=size))
+        except FileNotFoundError:
+            return None
+        except OSError:
+            if not size or self.files.size(path):  # an empty one has no range to give
+                raise
+            return b""
 
-    def compare(self, stamp: Stamp) -> None:
-        with contextlib.suppress(FileNotFoundError, ValueError):
-            if int(self._files.cat_file(f"{self._folder}/stamp-{stamp.folder:016x}")) > stamp.value:
-                raise _Fault(LATER)
-
-    def write(self, wanted: Object, link: BufferedRWPair) -> None:
-        for path, size in self._parts(wanted):
-            if len(data := link.read(size)) < size:
-                raise EOFError
-            self._put(path, data)
-            del data
-        if self._is_local:
-            sync_folder(self._folder)
-
-    def read(self, wanted: Object) -> Iterator[bytes]:
-        """Raises before the last part, unless all are right."""
-        digest, left = xxhash.xxh3_64(), wanted.size
-        for path, size in self._parts(wanted):
-            try:
-                digest.update(data := self._files.cat_file(path, start=0, end=size))
-            except FileNotFoundError:
-                raise _Fault(MISSING) from None
-            except OSError:
-                if self._files.size(path):  # an empty one has no range to give
-                    raise
-                raise _Fault(DAMAGED) from None
-            left -= size
-            if len(data) != size or not (
-                left or as_checksum(digest.intdigest()) == wanted.checksum
-            ):
-                raise _Fault(DAMAGED)
-            yield data
-
-    def delete(self, wanted: Object) -> Iterator[bytes]:
-        for path, _ in self._parts(wanted):
-            with contextlib.suppress(FileNotFoundError):
-                self._files.rm_file(path)
-            yield b""
-
-    def _parts(self, wanted: Object) -> Iterator[tuple[str, int]]:
-        for index, start in enumerate(range(0, wanted.size, PART_BYTES)):
-            yield f"{self._folder}/{wanted.name}.{index}", min(wanted.size - start, PART_BYTES)
-
-    def _put(self, path: str, data: bytes) -> None:
-        if not self._is_local:
-            self._files.pipe_file(path, data)
+    def put(self, name: str, data: bytes) -> None:
+        if not self.is_local:
+            self.files.pipe_file(f"{self.folder}/{name}", data)
             return
         # Not truncated, since a worker that was given up may be writing the same bytes late.
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o660), "wb") as file:
+        with open(os.open(f"{self.folder}/{name}", os.O_WRONLY | os.O_CREAT, 0o660), "wb") as file:
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # so a check reads it
+        sync_folder(self.folder)
+
+    def remove(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            self.files.rm_file(f"{self.folder}/{name}")
+
+
+class _Request:
+    """One Errand. Of an object, it deals with only one part."""
+
+    def __init__(self, store: _Store, link: BufferedRWPair) -> None:
+        self._store = store
+        self._link = link
+
+    def carry_out(self, errand: Errand) -> bytes:
+        store, verb = self._store, errand.verb
+        if verb == "load":
+            self._load()
+            return b""
+        if verb == "create" and store.is_local:  # only once, so never on a bare mount point
+            os.makedirs(store.folder, exist_ok=True)
+            sync_folder(store.root)
+        store.check_mounted()
+        if errand.stamp:
+            self._stamp(errand.stamp, only_compares=verb == "compare")
+        elif errand.object is None:
+            self._check_rights()
+        else:
+            name = f"{errand.object.name}.{errand.part}"
+            size = min(errand.object.size - errand.part * PART_BYTES, PART_BYTES)
+            if verb == "read":
+                return self._read(name, size)
+            if verb == "write":
+                self._write(name, size)
+            else:
+                self._trying(_DELETE, store.remove, name)
+        return b""
+
+    def _load(self) -> None:
+        """Has the library load what it would for a first request, without waiting for the store."""
+        path = f"{self._store.folder}/format"
+        (asking := threading.Thread(target=self._store.files.exists, args=(path,))).start()
+        asking.join(LOADING_SECONDS)
+
+    def _check_rights(self) -> None:
+        self._trying(_WRITE, self._store.put, "format", b"1\n")
+        self._trying(_READ, self._store.get, "format")
+        self._trying(_LOOK, self._store.get, "absent")
+        self._trying(_DELETE, self._store.remove, "absent")
+
+    def _stamp(self, stamp: Stamp, only_compares: bool) -> None:
+        name = f"stamp-{stamp.folder:016x}"
+        if not only_compares:
+            return self._trying(_WRITE, self._store.put, name, b"%020d\n" % stamp.value)
+        with contextlib.suppress(ValueError):
+            if int(self._trying(_READ_IF_THERE, self._store.get, name) or b"") > stamp.value:
+                raise _Fault(LATER)
+
+    def _write(self, name: str, size: int) -> None:
+        """And reads it back."""
+        if len(data := self._link.read(size)) < size:
+            raise EOFError
+        self._trying(_WRITE, self._store.put, name, data)
+        digest = xxhash.xxh3_128_digest(data)
+        del data
+        if xxhash.xxh3_128_digest(self._read(name, size)) != digest:
+            raise _Fault(DAMAGED)
+
+    def _read(self, name: str, size: int) -> bytes:
+        data = self._trying(_READ_IF_THERE, self._store.get, name, size)
+        if data is None or len(data) != size:
+            raise _Fault(MISSING if data is None else DAMAGED)
+        return data
+
+    def _trying(self, kind: tuple[str, str], action: Callable[..., T], *arguments: Any) -> T:
+        """Backs off and tries again, for longer if the store is only busy."""
+        store, tries, deadline = self._store, 0, float("inf")
+        while True:
+            began, tries = time.monotonic(), tries + 1
+            try:
+                answer = action(*arguments)
+            except Exception as error:
+                failed_at, is_refusal = time.monotonic(), isinstance(error, PermissionError)
+                deadline = min(deadline, failed_at + RETRY_SECONDS)
+                is_down = failed_at > deadline and store.answered_at < began
+                if is_down or tries >= (2 if is_refusal else MOST_TRIES):
+                    is_keys = is_refusal and not store.is_local
+                    advice = f"; it needs a valid key with {kind[1]}" if is_keys else ""
+                    raise _Fault(f"can't {kind[0]} ({_describe(error)}){advice}") from None
+            else:
+                store.answered_at = time.monotonic()
+                return answer
+            self._link.write(framed(Reply(is_last=False)))
+            self._link.flush()  # which raises if the owner has given up
+            backoff = min(FIRST_BACKOFF_SECONDS * 2**tries, LONGEST_BACKOFF_SECONDS)
+            time.sleep(random.uniform(backoff / 2, backoff))
+            store.connect(failed_at)
 
 
 def _describe(error: Exception) -> str:
@@ -158,49 +236,31 @@ def _describe(error: Exception) -> str:
 _opened, _opening = cache(_Store), threading.Lock()
 
 
-def _carry_out(store: _Store, request: Errand, link: BufferedRWPair) -> None:
-    verb, wanted = request.verb, request.object
-    if verb not in ("load", "create"):
-        store.check_mounted()
-    if verb == "load":
-        store.connect()
-    elif request.stamp:
-        (store.stamp if verb == "stamp" else store.compare)(request.stamp)
-    elif wanted is None:
-        store.prepare(is_new=verb == "create")
-    elif verb == "write":
-        store.write(wanted, link)
-    else:
-        for part in store.delete(wanted) if verb == "delete" else store.read(wanted):
-            data = part if verb == "read" else b""
-            link.write(framed(Reply(follows=len(data), is_last=False)))
-            link.write(data)
-            link.flush()
-
-
-def _serve(url: str, lane: socket.socket) -> None:
+def _serve(url: str, lane: socket.socket, turns: threading.Semaphore) -> None:
     """One request, since after an error the rest of its bytes may still be coming."""
-    with contextlib.suppress(OSError), lane, lane.makefile("rwb") as link:
-        reply = Reply()
+    with turns, contextlib.suppress(OSError), lane, lane.makefile("rwb") as link:
         try:
-            request = decode(link.read(int.from_bytes(link.read(LENGTH_BYTES))), type=Errand)
+            errand = decode(link.read(int.from_bytes(link.read(LENGTH_BYTES))), type=Errand)
             with _opening:
                 store = _opened(url)
-            _carry_out(store, request, link)
+            data = _Request(store, link).carry_out(errand)
+            reply = Reply(follows=len(data))
         except Exception as error:
-            reply = Reply(_describe(error))
+            data, reply = b"", Reply(_describe(error))
         link.write(framed(reply))
+        link.write(data)
 
 
-def main() -> None:
+def main(url: str, lanes: int) -> None:
     """Its owner passes it a socket for each request. It ends when its owner does, and only then."""
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1):
         signal.signal(number, signal.SIG_IGN)
     owner = socket.socket(fileno=0)
-    while lanes := socket.recv_fds(owner, 1, 1)[1]:
-        threading.Thread(target=_serve, args=(sys.argv[1], socket.socket(fileno=lanes[0]))).start()
+    turns = threading.Semaphore(lanes)  # a request that its owner has given up still holds memory
+    while passed := socket.recv_fds(owner, 1, 1)[1]:
+        threading.Thread(target=_serve, args=(url, socket.socket(fileno=passed[0]), turns)).start()
     os._exit(0)
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1], int(sys.argv[2]))

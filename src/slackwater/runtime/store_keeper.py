@@ -16,7 +16,8 @@ from slackwater.runtime.porter_process import UNUSABLE
 
 log = logging.getLogger(__name__)
 
-LANES = 8
+LANES = 8  # reads at once, and as many errands
+WIDTH = 4  # parts of each at once
 FAILED_READ_SECONDS = 0.5  # before its asker hears, who will ask again at once
 
 
@@ -45,7 +46,7 @@ async def adopt(url: str, objects: Objects) -> None:
     )
     if sample and not url:
         raise StartError(left_behind)
-    with contextlib.closing(Porter(url, 1)) as porter:
+    with contextlib.closing(Porter(url, WIDTH)) as porter:
         try:
             if sample:
                 await porter.do(Errand("check", sample))
@@ -76,7 +77,8 @@ async def rehearse_adoption(url: str, objects: Objects) -> bool:
 
 class StoreKeeper:
     def __init__(self, url: str, handle: Callable[[Event[None]], None]) -> None:
-        self._porter = Porter(url, LANES)
+        self._porter = Porter(url, 2 * LANES * WIDTH, WIDTH)
+        self._read_turns = asyncio.Semaphore(LANES)
         self._errand_turns = asyncio.Semaphore(LANES)  # so that no reader waits behind deletions
         self._handle = handle
 
@@ -91,10 +93,7 @@ class StoreKeeper:
 
     async def read(self, wanted: Object) -> AsyncGenerator[memoryview, None]:
         try:
-            async with (
-                self._porter.turns,
-                contextlib.aclosing(self._porter.stream(wanted)) as parts,
-            ):
+            async with self._read_turns, contextlib.aclosing(self._porter.stream(wanted)) as parts:
                 async for part in parts:
                     yield part
         except OSError as error:

@@ -67,8 +67,9 @@ class Deposits:
         return len(own.under_way) < AT_ONCE
 
     def is_working(self, worker: Worker) -> bool:
+        """Only a failure ends that, since a large result's next try may take long to succeed."""
         own = self._by_worker.get(worker)
-        return not (own and own.error and self._cluster.now > own.failing_since + PATIENCE_SECONDS)
+        return not (own and own.error and own.failed_at > own.failing_since + PATIENCE_SECONDS)
 
     def writers(self) -> Iterator[Worker]:
         """The workers that are likeliest to be able to write, in turn and without end."""

@@ -1,0 +1,155 @@
+"""A bucket that is slow, busy or particular about keys."""
+
+import asyncio
+import contextlib
+import os
+import random
+import threading
+import zlib
+
+import msgspec
+import pytest
+import xxhash
+
+from slackwater import LocalCluster
+from slackwater.observe.metrics import render
+from slackwater.protocol.base import as_checksum
+from slackwater.protocol.store import Errand, Object
+from slackwater.protocol.views import Status
+from slackwater.runtime.porter import Porter, StoreError
+from slackwater.runtime.porter_process import PART_BYTES
+from tests.cluster.bucket_server import Bucket
+from tests.cluster.rig import MIB, Rig, eventually
+
+DATA = random.Random(0).randbytes(7 * PART_BYTES + 5)
+WANTED = Object("x", 1, len(DATA), as_checksum(xxhash.xxh3_64_intdigest(DATA)))
+BUSY, DENIED = (503, "ServiceUnavailable"), (403, "AccessDenied")
+
+
+@pytest.fixture
+def bucket(tmp_path, monkeypatch):
+    with Bucket(tmp_path) as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+def with_porter(bucket, steps, lanes=4):
+    async def run():
+        with contextlib.closing(Porter(bucket.url, lanes)) as porter:
+            await steps(porter)
+
+    asyncio.run(run())
+
+
+async def write(porter, data=DATA):
+    async def pieces():
+        for start in range(0, len(data), step := 3 * MIB + 1):
+            yield memoryview(data)[start : start + step]
+
+    await porter.write(WANTED, pieces(), set())
+
+
+async def read_both_ways(porter):
+    await porter.read_into(WANTED, memoryview(found := bytearray(len(DATA))))
+    streamed = b"".join([bytes(piece) async for piece in porter.stream(WANTED)])
+    assert zlib.crc32(found) == zlib.crc32(streamed) == zlib.crc32(DATA)
+
+
+def test_one_objects_parts_move_side_by_side_on_all_the_lanes_and_no_more(bucket):
+    meeting, waiting, most = threading.Barrier(4, timeout=20), [], []
+
+    def meet(*_):
+        waiting.append(None)
+        most.append(len(waiting))
+        meeting.wait()
+        waiting.pop()
+
+    async def steps(porter):
+        await write(porter)
+        assert b"".join(bucket.objects[f"x.{part}"] for part in range(8)) == DATA  # format 1
+        await read_both_ways(porter)
+        await porter.do(Errand("delete", WANTED))
+
+    bucket.refuse = meet
+    with_porter(bucket, steps)
+    assert max(most) == 4 and not meeting.broken and not bucket.objects
+
+
+def test_more_readers_than_lanes_all_finish(bucket):
+    async def steps(porter):
+        await write(porter)
+        await asyncio.gather(*(read_both_ways(porter) for _ in range(3)))
+
+    with_porter(bucket, steps, lanes=2)
+
+
+def test_a_busy_bucket_is_asked_again_for_only_the_parts_that_it_refused(bucket):
+    refused = set()
+
+    def refuse_once(method, name, _):
+        if name in ("x.2", "x.7") and (method, name) not in refused:
+            refused.add((method, name))
+            return BUSY
+
+    bucket.refuse = refuse_once
+    with_porter(bucket, write)
+    assert len(refused) >= 4 and sorted(bucket.puts) == [f"x.{part}" for part in range(8)]
+
+
+def test_wrong_bytes_are_noticed_on_the_way_in_and_out(bucket):
+    def spoil(method, name, _):
+        if (method, name) == ("GET", "x.3"):
+            bucket.objects[name] = bytes(PART_BYTES)
+
+    async def steps(porter):
+        with pytest.raises(StoreError, match="damaged"):
+            await write(porter, DATA[::-1])
+        await write(porter)
+        bucket.refuse = spoil
+        view = memoryview(bytearray(len(DATA)))
+        for step in porter.read_into(WANTED, view), porter.do(Errand("check", WANTED)):
+            with pytest.raises(StoreError, match="damaged"):
+                await step
+        with pytest.raises(StoreError, match="damaged"):
+            await write(porter)
+
+    with_porter(bucket, steps)
+
+
+def test_a_replaced_key_costs_no_request(bucket):
+    async def steps(porter):
+        await write(porter)
+        bucket.use_key("second")
+        bucket.refuse = lambda _, __, key: (400, "ExpiredToken") if key == "first" else None
+        await read_both_ways(porter)
+
+    with_porter(bucket, steps)
+
+
+@pytest.mark.parametrize(
+    ("right", "is_refused"),
+    [
+        ("s3:PutObject", lambda method, _: method == "PUT"),
+        ("s3:GetObject", lambda method, _: method in ("GET", "HEAD")),
+        ("s3:ListBucket", lambda method, name: method != "DELETE" and name != "format"),
+        ("s3:DeleteObject", lambda method, _: method == "DELETE"),
+    ],
+)
+def test_a_missing_right_is_named_at_the_start(bucket, right, is_refused):
+    bucket.refuse = lambda method, name, _: DENIED if is_refused(method, name) else None
+    with pytest.raises(Exception, match=f"needs a valid key with {right}$"):
+        LocalCluster(n_workers=0, store=bucket.url)
+
+
+def test_a_write_that_has_failed_resumes_at_its_missing_part(bucket):
+    bucket.refuse = lambda _, name, __: DENIED if name.endswith(".2") else None
+    with Rig(1, store=bucket.url) as rig:
+        rig.client.publish_dataset(noise=rig.client.submit(os.urandom, 4 * PART_BYTES))
+        (error,) = eventually(lambda: rig.status()["store"]["worker_errors"]).values()
+        assert "s3:PutObject" in error
+        assert b"store_failing 1.0" in render(msgspec.convert(rig.status(), Status))
+        bucket.refuse = lambda *_: None
+        eventually(lambda: rig.status()["store"]["results"])
+    parts = [name for name in bucket.puts if "." in name]
+    assert sorted(name[-1] for name in parts) == list("01234")
