@@ -1,8 +1,8 @@
 """The commands of docs/guides/backups.md, run as they are printed."""
 
-import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 PAGE = Path(__file__).parents[2] / "docs" / "guides" / "backups.md"
@@ -11,12 +11,13 @@ PAGE = Path(__file__).parents[2] / "docs" / "guides" / "backups.md"
 def _run(fleet, block, backup, state):
     script = re.findall(r"```sh\n(.*?)```", PAGE.read_text(), re.DOTALL)[block]
     names = {"STATE": state or fleet.state, "BACKUP": fleet.folder / backup}
-    environment = {**os.environ, **names, "PID": str(fleet.processes["scheduler"].pid)}
-    subprocess.run(["sh", "-c", script], env=environment, timeout=60)
+    environment = {**fleet.environment, **names, "SLACKWATER_ADDRESS": fleet.address}
+    script = f'slackwater() {{ "{sys.executable}" -m slackwater "$@"; }}\n{script}'
+    subprocess.run(["sh", "-c", script], env=environment, timeout=60, check=True)
 
 
-def back_up(fleet, backup, state=None):
-    _run(fleet, 0, backup, state)
+def back_up(fleet, backup):
+    _run(fleet, 0, backup, None)
 
 
 def restore(fleet, backup, state=None):

@@ -1,13 +1,16 @@
-"""A state folder that is copied as the documents say, or loses power, has what was acknowledged."""
+"""A state folder that is backed up, or loses power, has what was acknowledged."""
 
 import contextlib
 import os
-import re
+import signal
 import subprocess
 import threading
 from pathlib import Path
 
-from slackwater import Queue
+import pytest
+
+from slackwater import DataLost, Queue, Variable
+from tests.cluster.backing_up import back_up, restore
 from tests.deploy.operating import SLACKWATER, run
 from tests.deploy.processes import eventually
 
@@ -52,19 +55,80 @@ def check(fleet, count):
 
 
 def test_the_documented_commands_back_up_a_busy_scheduler_and_restore_it(fleet):
-    page = (HERE.parents[1] / "docs" / "guides" / "backups.md").read_text()
-    back_up, restore = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     with writing(fleet.start(workers=0)) as done:
-        names = {"STATE": fleet.state, "BACKUP": fleet.folder / "the backup"}
-        environment = {**os.environ, **names, "PID": str(fleet.processes["scheduler"].pid)}
         count = len(done)
-        subprocess.run(["sh", "-ec", back_up], env=environment, check=True, timeout=60)
+        back_up(fleet, "new/the backup")
         later = len(done) + 20
         eventually(lambda: len(done) > later)
         fleet.kill("scheduler")
-    subprocess.run(["sh", "-ec", restore], env=environment, check=True, timeout=60)
-    fleet.restart("scheduler")
+    assert os.listdir(fleet.folder / "new") == ["the backup"]
+    assert (fleet.folder / "new/the backup").stat().st_mode & 0o077 == 0
+    restore(fleet, "new/the backup")
     check(fleet, count)
+
+
+def leftovers(fleet):
+    return [*fleet.folder.glob("backup*"), *fleet.folder.glob(".unfinished-*")]
+
+
+def frozen_backup(fleet, client):
+    """Its rows have come, and more literals are still to come than its link can hold."""
+    values = [bytes([number]) * (8 << 20) for number in range(16)]
+    client.publish_dataset(values=client.scatter(values))
+    process = fleet.spawn("backup", "backup", "backup", f"--address={fleet.address}")
+    while not any(fleet.folder.glob(".unfinished-*/draft/blobs/*")):
+        assert process.poll() is None
+    process.send_signal(signal.SIGSTOP)
+    return process, values
+
+
+def test_what_is_freed_during_a_backup_is_in_it_and_then_leaves_the_disk(fleet):
+    client = fleet.start(1, "--recovery-wait=0")
+    process, values = frozen_backup(fleet, client)
+    client.unpublish_dataset("values")
+    eventually(lambda: not client.ask("status")["tasks"])
+    for value in range(3):  # so that the deletions have had their turn
+        Variable("v", client).set(value)
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(60) == 0
+    eventually(lambda: not os.listdir(fleet.state / "blobs"))
+    client.close()
+    fleet.kill("w0")
+    restore(fleet, "backup")
+    client = fleet.client()
+    assert client.gather(client.get_dataset("values")) == values
+
+
+@pytest.mark.parametrize("victim", ["scheduler", "backup"])
+def test_a_backup_that_is_cut_short_fails_and_leaves_nothing(fleet, victim):
+    process, _ = frozen_backup(fleet, fleet.start(1))
+    fleet.kill(victim) if victim == "scheduler" else process.terminate()
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(60) != 0 and leftovers(fleet) == [fleet.folder / "backup.log"]
+    assert "Traceback" not in fleet.log("backup")
+
+
+def test_a_backup_is_refused_with_its_cause(fleet):
+    def refusal(folder="backup", before=(), token=fleet.environment["SLACKWATER_TOKEN"]):
+        words = *before, *SLACKWATER, "backup", fleet.folder / folder, "--address", fleet.address
+        environment = fleet.environment | {"SLACKWATER_TOKEN": token}
+        ran = subprocess.run(words, env=environment, capture_output=True, text=True, timeout=60)
+        assert ran.returncode == 1 and not leftovers(fleet)
+        return ran.stderr
+
+    client = fleet.start(1)
+    kept = client.scatter(os.urandom(8 << 20))
+    fleet.kill("w0")
+    assert "not a user's" in refusal(token=fleet.command("user", "add", "ann").stdout.strip())
+    assert "is in use" in refusal("state")
+    assert "too large" in refusal(before=["prlimit", f"--fsize={6 << 20}"])
+    with open(*(fleet.state / "blobs").iterdir(), "r+b") as file:
+        file.write(b"damage")
+    assert fleet.command("retire", "--gone", "w0").returncode == 0
+    assert "is damaged" in refusal()
+    back_up(fleet, "backup")
+    with pytest.raises(DataLost):
+        kept.result(60)
 
 
 def recover(synced, inode, folder):

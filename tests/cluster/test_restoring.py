@@ -53,21 +53,10 @@ def test_with_no_worker_left_tokens_wait_for_an_operator(fleet):
     assert not fleet.client(token=bob).list_datasets()
 
 
-def test_a_second_try_after_an_interrupted_one(fleet):
-    fleet.scheduler("--recovery-wait=1")
-    save(fleet, "old")
-    back_up(fleet, "first")
-    (fleet.folder / "first").rename(fleet.folder / "backup.part")  # as if `mv` had not run
-    save(fleet, "saved")
-    back_up(fleet, "backup")
-    restore(fleet, "backup")
-    assert read(fleet) == "saved"
-
-
 def test_a_state_folder_that_is_typed_with_a_slash(fleet):
     fleet.scheduler("--recovery-wait=1")
     save(fleet, "saved")
-    back_up(fleet, "backup", f"{fleet.state}/")
+    back_up(fleet, "backup")
     save(fleet, "a mistake")
     restore(fleet, "backup", f"{fleet.state}/")
     assert read(fleet) == "saved"

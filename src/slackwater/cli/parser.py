@@ -158,6 +158,11 @@ def build_parser() -> Parser:
     shared.set_defaults(module="shared")
     shared.add_argument("--clear", metavar="NAME", nargs="+", help="empty it, or end its leases")
 
+    backup = command("backup", "backup", "copy a running scheduler's state to a new folder here")
+    backup.add_argument("folder", metavar="FOLDER", help="it appears only once it is whole")
+    backup.add_argument("--address", help=ADDRESS_HELP)
+    backup.add_argument("--timeout", type=float, default=5, help="seconds to wait to connect")
+
     lead = command("lead", "vacancy", "let a scheduler that waits for an operator take over")
     lead.add_argument("scheduler", metavar="ADDRESS", help="as its log and `status` give it")
 

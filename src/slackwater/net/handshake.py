@@ -51,6 +51,7 @@ class Purpose(IntEnum):
     SCHEDULERS = 6  # asks a worker which its last leader named
     VACANCY = 7  # asks a scheduler why it waits for an operator, or ends that wait
     PACKAGE = 8  # asks the scheduler who has one, or a worker for its bytes
+    BACKUP = 9
 
 
 class Verdict(IntEnum):

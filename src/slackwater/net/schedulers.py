@@ -76,7 +76,7 @@ class Schedulers:
         if channel is None or channel.closed:
             if self._file:
                 await self._look_at_file()
-            channel = await self._first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
+            channel = await self.first_to_answer(self.addresses, token, Purpose.CONTROL, timeout)
         self.leader, self._name = channel.address, ""
         if self._watching is not None:
             self._watching.cancel()
@@ -99,7 +99,7 @@ class Schedulers:
             named = normal_addresses(scheduler_file.read(self._file, 0)[0]).split(",")
         outcome.set_result(named)
 
-    async def _first_to_answer(
+    async def first_to_answer(
         self, addresses: list[str], token: str, purpose: Purpose, timeout: float
     ) -> Channel:
         """One that refuses is called again for as long as any other is silent, as a dead one is."""
@@ -145,7 +145,7 @@ class Schedulers:
                     await self._probe(others, token, channel, heard)
 
     async def _probe(self, others: list[str], token: str, silent: Channel, heard: float) -> None:
-        found = await self._first_to_answer(others, token, Purpose.PROBE, STALL_SECONDS)
+        found = await self.first_to_answer(others, token, Purpose.PROBE, STALL_SECONDS)
         try:
             name = await asyncio.wait_for(found.receive(_NAME), STALL_SECONDS)
             if name != self._name and silent.last_heard == heard and not silent.closed:

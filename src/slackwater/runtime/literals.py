@@ -14,7 +14,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from itertools import count
 from math import inf
 from pathlib import Path
@@ -56,6 +56,8 @@ class Literals:
         # A key may be uploaded again while its deletion is queued, which calls the deletion off.
         self._doomed: dict[int, list[int]] = {}
         self._renaming = threading.Lock()
+        self._keepers = 0
+        self._put_off: list[Callable[[], None]] = []  # deletions, while there are keepers
         folder.mkdir(mode=0o700, exist_ok=True)
         for draft in folder.glob("*.part"):
             draft.unlink()
@@ -202,8 +204,8 @@ class Literals:
             self._disk.literal_failed_at = time.monotonic()
         return f"the scheduler can't write to its state folder {self._folder.parent}: {error}"
 
-    def open(self, key: int) -> Opened | None:
-        return None if key in self._doomed else self._open(key)
+    def open(self, key: int, hidden: bool = False) -> Opened | None:
+        return None if key in self._doomed and not hidden else self._open(key)
 
     def read(self, key: int, start: int, size: int) -> bytes:
         """Part of one, or nothing if it is absent."""
@@ -219,8 +221,8 @@ class Literals:
             if self._packs.get(key) is pack:  # or it has just been stored again
                 return None
 
-    def stored(self) -> list[int]:
-        doomed = self._doomed.copy()
+    def stored(self, hidden: bool = False) -> list[int]:
+        doomed = {} if hidden else self._doomed.copy()
         # Packs are listed twice, as a key that is stored again may move either way meanwhile.
         return sorted({*self._packs, *self._alone(), *self._packs}.difference(doomed))
 
@@ -277,10 +279,24 @@ class Literals:
         def delete() -> None:
             for at in range(0, len(doomed), packs.MOST_VALUES):
                 with self._renaming:
+                    if self._keepers:
+                        return self._put_off.append(delete)
                     page = dict.fromkeys(doomed[at : at + packs.MOST_VALUES])
                     self._delete([key for key in page if self._doomed.get(key) is doomed])
 
         return delete
+
+    @contextlib.asynccontextmanager
+    async def keeping(self) -> AsyncIterator[None]:
+        """Meanwhile literals are only hidden, and their files stay."""
+        self._keepers += 1
+        try:
+            yield
+        finally:
+            with self._renaming:
+                self._keepers -= 1
+                put_off, self._put_off = self._put_off, []
+            await asyncio.to_thread(lambda: [delete() for delete in put_off])
 
     def _delete(self, keys: list[int]) -> None:
         packed = {key: self._packs.pop(key) for key in keys if key in self._packs}

@@ -23,6 +23,7 @@ from slackwater.net.links import Pool
 from slackwater.protocol.base import as_checksum
 from slackwater.protocol.exchanges import GetSections
 from slackwater.protocol.transfers import ABSENT, Blob, Get, Put, PutDone, Vouch
+from slackwater.runtime import backups
 from slackwater.runtime.journal import Journal
 from slackwater.runtime.leading import Leading
 from slackwater.runtime.literals import MISMATCH
@@ -134,6 +135,13 @@ class Relay:
     def expected(self) -> dict[int, int]:
         return self._machine.literals()
 
+    async def back_up(self, channel: Channel) -> None:
+        def not_lost() -> dict[int, int]:
+            return dict(self.expected().items() - self._machine.lost_literals().items())
+
+        folder = self._machine.cluster.settings.state_dir
+        await backups.send(channel, self._journal, folder, not_lost, self._mend)
+
     async def restore(self, key: int, checksum: int) -> bool:
         result = self._machine.cluster.result(key)  # which may have failed for this
         if result is None or result.checksum != checksum:
@@ -154,9 +162,13 @@ class Relay:
                     return not await self._journal.literals.receive(key, size, checksum, holder)
         return False
 
-    async def _mend(self, key: int, checksum: int) -> None:
-        if not await self._mending.mend(key, checksum, STANDBY_SECONDS if self._leading else 0):
+    async def _mend(self, key: int, checksum: int) -> bool:
+        seconds = STANDBY_SECONDS if self._leading else 0
+        is_whole = await self._mending.mend(key, checksum, seconds)
+        result = self._machine.cluster.result(key)
+        if not is_whole and result and result.checksum == checksum:
             self._handle(events.LiteralDamaged(key))
+        return is_whole
 
     def sweep(self) -> None:
         """Deletes uploads that no task refers to, and whose client has gone."""

@@ -210,6 +210,12 @@ class Scheduler:
                 if self._leading and not channel.ticket:
                     await self._leading.serve(channel, self._relay.expected, self._machine.blob_of)
                 return
+            if purpose is Purpose.BACKUP:
+                if channel.ticket:
+                    return channel.send(Rejected("it takes the cluster's own token, not a user's"))
+                if refusal := self._refusal():
+                    return channel.send(refusal)
+                return await self._relay.back_up(channel)
             async with asyncio.timeout(HELLO_SECONDS):
                 (hello,) = await channel.receive(_HELLO)
             if isinstance(hello, clients.ClientHello):

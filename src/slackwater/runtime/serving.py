@@ -38,16 +38,16 @@ class Errands:
     """Keeps coroutines that nobody awaits. One that raises is the event loop's error."""
 
     def __init__(self) -> None:
-        self._running: set[asyncio.Task[None]] = set()
+        self._running: set[asyncio.Task[object]] = set()
 
-    def start(self, errand: Coroutine[Any, Any, None]) -> None:
+    def start(self, errand: Coroutine[Any, Any, object]) -> None:
         self._running.add(task := asyncio.create_task(errand))
         task.add_done_callback(self._ended)
 
     async def wait(self) -> None:
         await asyncio.gather(*self._running, return_exceptions=True)
 
-    def _ended(self, task: asyncio.Task[None]) -> None:
+    def _ended(self, task: asyncio.Task[object]) -> None:
         self._running.remove(task)
         if not task.cancelled():
             task.result()

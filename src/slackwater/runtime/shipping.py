@@ -1,14 +1,19 @@
-"""The leader's end of one standby's link: a snapshot, and then each write and literal in order."""
+"""The leader's end of one standby's link: a snapshot, and then each write and literal in order.
+
+A backup is shipped with the functions at the end.
+"""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Iterable, Iterator
-from typing import Any, TypeVar
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator
+from typing import TypeVar
 
-from slackwater.config.limits import MIB
+from msgspec.msgpack import Decoder
+
+from slackwater.config.limits import MIB, PAGE, PUT_RUN_BYTES
 from slackwater.core.scheduler.recovering.ancestry import Ancestry
 from slackwater.core.scheduler.recovering.succession import BEAT_SECONDS
 from slackwater.core.state.stored import Row, Shelf
@@ -18,6 +23,8 @@ from slackwater.protocol.standby import Commit, Delete, Fetch, FetchRow, Marked,
 from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.journal import DamagedRow, Journal
+from slackwater.runtime.literals import PACKED_BYTES, Literals
+from slackwater.runtime.packs import Opened
 
 log = logging.getLogger(__name__)
 
@@ -129,7 +136,7 @@ class Shipping:
                     case (number, rows):
                         self._queued_bytes -= _size(rows)
                         if number > included:
-                            await _ship_rows(channel, rows)
+                            await ship_rows(channel, rows)
                             await self._commit(Commit(number))
                     case Delete() as message:
                         self._delete(message)
@@ -140,7 +147,7 @@ class Shipping:
         except StartError as damage:
             if not (isinstance(damage, DamagedRow) and await self._repair(damage)):
                 log.error("no standby can catch up, and a restart would fail: %s", damage)
-                await self._pinging(asyncio.sleep(DAMAGED_SECONDS))
+                await pinging(self._channel, asyncio.sleep(DAMAGED_SECONDS))
         finally:
             channel.abort()
 
@@ -156,7 +163,7 @@ class Shipping:
     async def _ship_snapshot(self, rivals: list[Peer]) -> int:
         """Returns the number of the last write in it. The outbox has all from that one on."""
         expected, folder = self._expected(), Ancestry()  # now, as later ones are in the outbox
-        await self._pinging(self._journal.flush())
+        await pinging(self._channel, self._journal.flush())
 
         def rows() -> Iterator[Row]:
             for row in self._journal.load():  # on the loop: a thread waits for the GIL at each row
@@ -164,12 +171,13 @@ class Shipping:
                     folder.apply([row])
                 yield row
 
-        await _ship_rows(self._channel, rows())
+        await ship_rows(self._channel, rows())
         ours = self._literals.stored()
         for key in ours:
             if key not in expected or self._theirs.get(key) != expected[key]:
                 self._literals.distrust(key)
-                found = await self._pinging(asyncio.to_thread(self._literals.checksum, key))
+                reading = asyncio.to_thread(self._literals.checksum, key)
+                found = await pinging(self._channel, reading)
                 if found == expected.get(key, found):  # or it is shipped once it is repaired
                     await self._ship_literal(key, found)
         await self._commit(Commit(folder.head.position, True, rivals))
@@ -179,7 +187,7 @@ class Shipping:
 
     async def _commit(self, commit: Commit) -> None:
         while not self._fed.is_set():
-            await self._pinging(self._fed.wait())
+            await pinging(self._channel, self._fed.wait())
         self._channel.send(commit)
 
     def _delete(self, message: Delete) -> None:
@@ -187,27 +195,11 @@ class Shipping:
         for key in message.literals:
             self._theirs.pop(key, None)
 
-    async def _pinging(self, work: Coroutine[Any, Any, T]) -> T:
-        """While this disk is slow the standby must go on reporting, to be handed over to."""
-        task = asyncio.create_task(work)
-        try:
-            while not (await asyncio.wait([task], timeout=BEAT_SECONDS))[0]:
-                self._channel.send(Ping())
-            return task.result()
-        finally:
-            task.cancel()
-
     async def _ship_literal(self, key: int, checksum: int) -> None:
         if not checksum or self._theirs.get(key) == checksum:
             return
         if file := self._literals.open(key):  # or else its release is already marked
-            with file:
-                self._channel.send(Put(key, file.size, checksum))
-                for start in range(0, file.size, step := 4 * PAGE_BYTES):
-                    piece = await asyncio.to_thread(file.read, start, step)
-                    # One that was cut short then fails its checksum.
-                    piece = piece.ljust(min(step, file.size - start))
-                    await self._channel.send_bytes(memoryview(piece))
+            await ship_file(self._channel, key, file, checksum)
             self._theirs[key] = checksum
 
 
@@ -219,7 +211,7 @@ def _size(rows: list[Row]) -> int:
     return sum(len(blob or b"") for _, _, blob in rows)
 
 
-async def _ship_rows(channel: Channel, rows: Iterable[Row]) -> None:
+async def ship_rows(channel: Channel, rows: Iterable[Row]) -> None:
     page: list[Row] = []
     size = 0
     for row in rows:
@@ -231,3 +223,53 @@ async def _ship_rows(channel: Channel, rows: Iterable[Row]) -> None:
             await channel.drain()
             await asyncio.sleep(0)
     channel.send(Rows(page))
+
+
+async def ship_file(channel: Channel, key: int, file: Opened, checksum: int) -> None:
+    with file:
+        channel.send(Put(key, file.size, checksum))
+        for start in range(0, file.size, step := 4 * PAGE_BYTES):
+            piece = await asyncio.to_thread(file.read, start, step)
+            # One that was cut short then fails its checksum.
+            await channel.send_bytes(memoryview(piece.ljust(min(step, file.size - start))))
+
+
+async def pinging(channel: Channel, work: Awaitable[T]) -> T:
+    """While this disk is slow a standby must go on reporting, to be handed over to."""
+    task = asyncio.ensure_future(work)
+    try:
+        while not (await asyncio.wait([task], timeout=BEAT_SECONDS))[0]:
+            channel.send(Ping())
+        return task.result()
+    finally:
+        task.cancel()
+
+
+async def storing_literals(
+    channel: Channel,
+    decoder: Decoder[T],
+    literals: Literals,
+    storing: Callable[[Awaitable[str]], Awaitable[None]],
+    progress: Callable[[], object] = lambda: None,
+) -> AsyncGenerator[T, None]:
+    """The other end. Yields each message but a Put, once the literals before it are stored.
+
+    `storing` awaits each write to the disk, which gives "" or why it failed.
+    """
+    run: list[tuple[int, int, bytearray]] = []  # of small literals, which share their syncs
+    run_bytes = 0
+    while True:
+        message = await channel.receive(decoder)
+        joins_run = isinstance(message, Put) and message.size <= PACKED_BYTES
+        if run and not (joins_run and run_bytes < PUT_RUN_BYTES):
+            await storing(asyncio.to_thread(lambda blobs: max(literals.store(blobs)), run))
+            run, run_bytes = [], 0
+        match message:
+            case Put(key, size, checksum) if joins_run:
+                await channel.receive_into(memoryview(data := bytearray(size)))
+                run.append((key, checksum, data))
+                run_bytes += max(size, PAGE)
+            case Put(key, size, checksum):
+                await storing(literals.receive(key, size, checksum, channel, progress))
+            case _:
+                yield message

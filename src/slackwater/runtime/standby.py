@@ -17,7 +17,6 @@ from pathlib import Path
 from msgspec.msgpack import Decoder
 from msgspec.structs import astuple, replace
 
-from slackwater.config.limits import PAGE, PUT_RUN_BYTES
 from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.events import Replay
 from slackwater.core.scheduler.machine import SchedulerMachine
@@ -54,15 +53,14 @@ from slackwater.protocol.standby import (
     ToStandby,
     Vouched,
 )
-from slackwater.protocol.transfers import Put
 from slackwater.runtime import StartError
 from slackwater.runtime.candidacy import Candidacy
 from slackwater.runtime.etcd import Etcd
 from slackwater.runtime.journal import RESTORED_FILE, Journal
 from slackwater.runtime.leading import Deposed, Leading
-from slackwater.runtime.literals import MISMATCH, PACKED_BYTES
+from slackwater.runtime.literals import MISMATCH
 from slackwater.runtime.mending import keep_checking
-from slackwater.runtime.shipping import pages
+from slackwater.runtime.shipping import pages, storing_literals
 from slackwater.runtime.spare_rows import SpareRows
 from slackwater.runtime.standing import GIVING_UP, noting, standing_of, this_peer
 from slackwater.runtime.store_keeper import rehearse_adoption
@@ -269,24 +267,12 @@ class Standby:
         journal = self._journal
         rows: list[Row] = []
         is_heir = False
-        run: list[tuple[int, int, bytearray]] = []  # of small literals, which share their syncs
-        run_bytes = 0
-        while True:
-            message = await channel.receive(_TO_STANDBY)
-            joins_run = isinstance(message, Put) and message.size <= PACKED_BYTES
-            if run and not (joins_run and run_bytes < PUT_RUN_BYTES):
-                await self._storing(asyncio.to_thread(self._store, run))
-                run, run_bytes = [], 0
+        async for message in storing_literals(
+            channel, _TO_STANDBY, journal.literals, self._storing, self._progress
+        ):
             match message:
                 case Rows():
                     rows += message.rows
-                case Put(key, size, checksum) if joins_run:
-                    await channel.receive_into(memoryview(data := bytearray(size)))
-                    run.append((key, checksum, data))
-                    run_bytes += max(size, PAGE)
-                case Put(key, size, checksum):
-                    receive = journal.literals.receive
-                    await self._storing(receive(key, size, checksum, channel, self._progress))
                 case Delete(keys):
                     journal.delete_literals(keys)
                 case Fetch():
@@ -331,9 +317,6 @@ class Standby:
         name = self._settings.cluster_name
         self._candidacy.standing = Standing(name, rivals, self._address, next(iter(rivals), None))
         return noting(self._candidacy.standing)
-
-    def _store(self, run: list[tuple[int, int, bytearray]]) -> str:
-        return max(self._journal.literals.store(run))
 
     def _progress(self) -> None:
         self._literal_moved = time.monotonic()
