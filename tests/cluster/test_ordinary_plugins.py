@@ -9,6 +9,7 @@ import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -149,7 +150,7 @@ def test_a_patch_is_applied_once(fleet, keep):
     assert client.submit(lambda: statistics.mean([1])).result(60) == 2
 
 
-def test_a_metric_that_can_be_registered_only_once_makes_its_plugin_the_workers(fleet):
+def test_a_metric_that_can_be_registered_only_once_needs_the_workers_scope(fleet):
     class Metrics(WorkerPlugin):
         def setup(self, worker):
             import prometheus_client
@@ -160,8 +161,8 @@ def test_a_metric_that_can_be_registered_only_once_makes_its_plugin_the_workers(
             print(self.count)
 
     client = fleet.start(1)
-    client.register_plugin(Metrics())
-    assert client.submit(abs, -1).result(60) == 1
+    client.register_plugin(Metrics(), name="metrics")
+    assert "scope = 'worker'" in str(client.submit(abs, -1).exception(60))
 
 
 class Saving(Plugin):
@@ -234,10 +235,15 @@ class Replacing(Saving):
             self.write("w")
 
 
-def test_a_teardown_that_replaces_a_folder_is_the_workers_so_its_tasks_fail(fleet):
-    client = fleet.start(1)
-    client.register_plugin(Replacing(fleet.folder / "out" / "rows"))
-    assert "scope = 'process'" in str(client.submit(add, "a").exception(60))
+def test_a_teardown_needs_a_scope_to_remove_a_folder_that_its_process_did_not_make(fleet):
+    client, path = fleet.start(1), fleet.folder / "out" / "rows"
+    path.parent.mkdir()
+    path.write_text("old")
+    client.register_plugin(Replacing(path))
+    gather(client, "a")
+    with pytest.raises(TeardownError, match="not this process's own folder"):
+        client.unregister_worker_plugin("plugin")
+    assert path.read_text() == "old"
 
 
 @pytest.mark.parametrize("end", ["unregister", "stop"])
@@ -316,30 +322,87 @@ def test_a_folder_beside_a_working_thread_outlives_a_task_process_if_it_is_the_w
     assert sorted(sent.read_text().split()) == ROWS[:3] and not (fleet.folder / "spool").exists()
 
 
-@pytest.mark.parametrize("waits", [False, True])
-def test_work_that_a_task_leaves_in_a_workers_pool_fails_it(fleet, waits):
+def test_work_that_a_task_leaves_in_a_plugins_pool_is_finished_by_its_teardown(fleet):
     class Uploading(Plugin):
         def setup(self, worker):
-            self.folder, self.pool = worker.local_directory, ThreadPoolExecutor()
+            self.ends, self.pool = threading.Event(), ThreadPoolExecutor()
 
         def add(self, row):
-            self.pool.submit(int).result() if waits else self.pool.submit(time.sleep, 600)
+            self.pool.submit(lambda: self.ends.wait() and self.path.write_text(row))
 
         def teardown(self, worker):
+            self.ends.set()
             self.pool.shutdown()
 
     client = fleet.start(1)
-    client.register_plugin(Uploading(None))
-    error = client.submit(add, "a").exception(60)
-    assert error is None if waits else "changed `pool`" in str(error)
+    client.register_plugin(Uploading(path := fleet.folder / "rows"))
+    client.submit(add, "a").result(60)
+    client.unregister_worker_plugin("plugin")
+    assert path.read_text() == "a"
 
 
-def test_a_native_librarys_file_that_only_the_teardown_would_write_fails_its_task(fleet):
+@pytest.mark.parametrize("buffer", ["rows", "write_cache"])
+def test_each_process_spools_in_its_own_folder_and_saves_under_its_own_name(fleet, buffer):
+    class Spooling(Plugin):
+        def setup(self, worker):
+            setattr(self, buffer, [])
+            self.spool = Path(worker.local_directory, "spool")
+            self.prefix = Path(worker.local_directory, "prefix.txt").read_text()
+
+        def add(self, row):
+            getattr(self, buffer).append(f"{self.prefix}{row}\n")
+
+        def teardown(self, worker):
+            with self.spool.open("a") as file:
+                file.writelines(getattr(self, buffer))
+            shutil.copy(self.spool, self.path / f"{get_worker().name}.rows")
+
+    client = fleet.start(1, slots=2)
+    (upload := fleet.folder / "prefix.txt").write_text("+")
+    client.upload_file(str(upload))
+    client.register_plugin(Spooling(fleet.folder))
+    gather(client, ROWS[:3], ROWS[3:])
+    assert client.submit(lambda: get_worker().name).result(60) == "w0"
+    client.unregister_worker_plugin("plugin")
+    saved = "".join(each.read_text() for each in fleet.folder.glob("w0*.rows"))
+    assert sorted(saved.split()) == [f"+{row}" for row in ROWS]
+
+
+def test_a_processs_folder_has_what_the_workers_set_up_left_in_its_own(fleet):
+    class Reading(Saving):
+        def setup(self, worker):
+            self.rows, self.rate = [], Path(worker.local_directory, "rate").read_text()
+
+    client = fleet.start(1)
+    client.run(lambda dask_worker: Path(dask_worker.local_directory, "rate").write_text("7"))
+    client.register_plugin(Reading(fleet.folder / "rows"))
+    assert client.submit(lambda: get_worker().plugins["plugin"].rate).result(60) == "7"
+
+
+def test_a_later_call_gives_every_processs_plugin_a_new_value_but_changes_none_in_place(fleet):
+    class Rates(Saving):
+        def setup(self, worker):
+            self.rows, self.rates = [], {"EUR": 1}
+
+    def rates():
+        return get_worker().plugins["plugin"].rates
+
+    client = fleet.start(1)
+    client.register_plugin(Rates(fleet.folder / "rows"))
+    client.run(lambda: rates().update(EUR=2))
+    for _ in range(2):
+        with pytest.raises(RuntimeError, match="changed its `rates` in place"):
+            client.submit(rates, pure=False).result(60)
+    client.run(lambda: setattr(get_worker().plugins["plugin"], "rates", {"EUR": 3}))
+    assert client.submit(rates, pure=False).result(60) == {"EUR": 3}
+
+
+def test_a_native_librarys_file_is_written_by_each_process_under_its_name(fleet):
+    import h5py
+
     class Dataset(Plugin):
         def setup(self, worker):
-            import h5py
-
-            self.file = h5py.File(self.path, "w")
+            self.file = h5py.File(self.path / f"{worker.name}.h5", "w")
 
         def add(self, row):
             self.file.attrs[row] = 1
@@ -348,5 +411,8 @@ def test_a_native_librarys_file_that_only_the_teardown_would_write_fails_its_tas
             self.file.close()
 
     client = fleet.start(1, cap="512MiB")
-    client.register_plugin(Dataset(fleet.folder / "rows"))
-    assert "used `file`" in str(client.submit(add, "a").exception(60))
+    client.register_plugin(Dataset(fleet.folder))
+    gather(client, "a", "b")
+    client.unregister_worker_plugin("plugin")
+    files = [h5py.File(each) for each in fleet.folder.glob("*.h5")]
+    assert sorted(row for each in files for row in each.attrs) == ["a", "b"]

@@ -3,16 +3,13 @@
 import contextlib
 import importlib
 import os
-import pickle
 import urllib.request
 import uuid
 
-import numpy as np
 import pytest
 
 from slackwater import TeardownError, WorkerPlugin, get_worker
 from tests.cluster.test_ordinary_plugins import Saving, gather
-from tests.cluster.test_unseen_rows import Closed, Saved, submit
 from tests.libraries.s3 import S3
 
 HDF5_WRITES = {
@@ -123,107 +120,6 @@ def test_a_patch_under_a_later_one_is_not_applied_twice(fleet):
             client.submit(price, pure=False).result(60)
 
 
-LARGE = {
-    "dict": (lambda n: dict.fromkeys(range(n), 0), lambda it: it.__setitem__(2500, 1)),
-    "list": (lambda n: [0] * n, lambda it: it.__setitem__(-1, 1)),
-    "nested": (lambda n: [[] for _ in range(n)], lambda it: it[-1].append(1)),
-}
-
-
-@pytest.mark.parametrize("size", [3_000, 30_000])
-@pytest.mark.parametrize("way", LARGE)
-def test_a_task_that_edits_a_large_container_fails(fleet, way, size):
-    make, edit = LARGE[way]
-    text = str(submit(fleet, Saved(lambda _: make(size)), edit).exception(60))
-    assert "the plugin shared would not see" in text and "scope = 'process'" in text
-
-
-@pytest.mark.parametrize(("kind", "size"), [(Saved, 3_000), (Closed, 30_000)])
-def test_a_task_reads_a_large_container(fleet, kind, size):
-    assert submit(fleet, kind(lambda _: [0] * size), sum).exception(60) is None
-
-
-def closable(way, size):
-    class Counts(list):
-        def close(self):
-            print(sum(self))
-
-    class Holder:
-        def __init__(self, counts):
-            self.counts = counts
-
-        def __setitem__(self, at, count):
-            self.counts[at] = count
-
-    class Saver(Holder):
-        def save(self):
-            print(sum(self.counts))
-
-        def close(self):
-            self.save()
-
-    class Wrapper(Holder):
-        def close(self):
-            self.counts.close()
-
-    class Pickler(Holder):
-        def close(self):
-            pickle.dumps(self)
-
-    class Far(Pickler):
-        def __setitem__(self, at, count):
-            self.counts[at][0] = count
-
-    ways = {
-        "itself": lambda _: Counts([0] * size),
-        "part": lambda _: Saver([0] * size),
-        "array": lambda _: Saver(np.zeros(size)),
-        "wrapped": lambda _: Wrapper(Saver([0] * size)),
-        "whole": lambda _: Pickler([0] * size),
-        "whole array": lambda _: Pickler(np.zeros(size)),
-        "far": lambda _: Far([Holder([0]) for _ in range(size)]),
-    }
-    return Closed(ways[way])
-
-
-@pytest.mark.parametrize(
-    ("way", "size"),
-    [
-        *[("itself", 3_000), ("part", 30_000), ("array", 1 << 18), ("wrapped", 3_000)],
-        *[("whole", 3_000), ("whole array", 1 << 18), ("far", 1_500)],
-    ],
-)
-def test_a_task_that_edits_a_large_container_that_closing_saves_fails(fleet, way, size):
-    error = submit(fleet, closable(way, size), LARGE["list"][1]).exception(60)
-    text = " ".join([str(error), *getattr(error, "__notes__", ())])
-    assert "the plugin shared would not see" in text and "scope = 'process'" in text
-
-
-def test_a_task_reads_a_large_table_that_closing_only_lets_go_of(fleet):
-    class Shard(list):
-        def close(self):
-            self.clear()
-            self.is_closed = True
-
-    class Table:
-        def __init__(self, _):
-            self.name, self.prices = "prices", [1] * 30_000
-            self.shards = {"a": Shard(self.prices)}
-
-        def close(self):
-            if self.prices is not None:
-                print(self.name, len(self.prices))
-                self.prices.clear()
-            for shard in self.shards.values():
-                shard.close()
-            self.prices = None
-
-    def read(table):
-        return sum(table.prices) + sum(table.shards["a"])
-
-    assert submit(fleet, Closed(Table), read).exception(60) is None
-
-
 def loss_if(batches):
     loss = pytest.raises(TeardownError, match=r"another's rows.*uuid4")
     return loss if len(batches) > 1 else contextlib.nullcontext()
@@ -316,7 +212,7 @@ def test_no_teardown_replaces_anothers_rows_through_fsspec(fleet, batches):
                     path.touch()
                     return path.open("r+b")  # which no local claim covers
 
-            with Store().open(f"bucket/{worker.name}", "wb") as file:
+            with Store().open("bucket/rows", "wb") as file:
                 file.write(" ".join(self.rows).encode())
 
     client, path = fleet.start(1), fleet.folder / "rows"

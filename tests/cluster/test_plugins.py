@@ -186,6 +186,8 @@ def test_every_row_that_a_plugin_buffers_is_written_once(fleet, tmp_path, end):
 
 def test_replacing_a_task_process_does_not_tear_down_what_the_others_use(rig, tmp_path):
     class Scratch(WorkerPlugin):
+        scope = "worker"
+
         def setup(self, worker):
             (tmp_path / "scratch").mkdir()
 

@@ -63,6 +63,8 @@ def test_no_repeat_empties_a_plugins_file(fleet, stays_open):
     client, path = fleet.start(1, slots=3), fleet.folder / "rows"
 
     class Log(WorkerPlugin):
+        scope = "worker"
+
         def setup(self, worker):
             worker.file = path.open("w")
             if not stays_open:
@@ -126,7 +128,7 @@ def test_a_librarys_writer_that_has_one_file_for_the_worker_refuses_tasks_rows(f
     client, path = fleet.start(1, cap="1GiB"), fleet.folder / "rows.parquet"
 
     class Writer(WorkerPlugin):
-        scope = "worker" if mode == "ab" else None
+        scope = "worker"
 
         def setup(self, worker):
             import pyarrow.parquet

@@ -3,7 +3,6 @@
 import atexit
 import contextlib
 import fcntl
-import logging
 import os
 import shutil
 import socket
@@ -57,39 +56,16 @@ class ByName(Setting):
         return worker.name
 
 
-class ByKeptName(Setting):
-    def setup(self, worker):
-        self.rows, self.id = [], f"rows-{worker.name}"
-
-    def key(self, worker):
-        return self.id
-
-
-class ByProcess(Setting):
-    def key(self, worker):
-        return f"{worker.name}-{os.getpid()}"
-
-
-class LoggingName(Setting):
-    def key(self, worker):
-        logging.getLogger("audit").info("leaving %s at %s", worker.name, worker.address)
-        print(f"{worker.name} is leaving", worker)
-        return self.rows
-
-
 @pytest.mark.parametrize(
     ("kind", "scope", "complaint"),
     [
         (Setting, None, "under one key.*scope = 'process'"),
         (Connected, None, "under one key"),
-        (ByName, None, "share that name"),
-        (ByName, "process", "share that name"),
-        (ByKeptName, "process", "share that name"),
-        (ByProcess, "process", ""),
-        (LoggingName, "process", ""),
+        (ByName, None, "under one key"),
+        (ByName, "process", ""),
     ],
 )
-def test_an_unknown_server_needs_a_scope_and_no_shared_name(fleet, server, kind, scope, complaint):
+def test_an_unknown_server_needs_a_scope(fleet, server, kind, scope, complaint):
     (plugin := kind(server)).scope = scope
     tear_down(fleet, plugin, complaint)
 

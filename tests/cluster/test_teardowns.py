@@ -1,7 +1,6 @@
 """Each teardown follows one set-up in the same process, and no row is lost silently."""
 
 import contextlib
-import logging.handlers
 import os
 import shutil
 import signal
@@ -136,7 +135,9 @@ def test_a_workers_folder_outlives_a_task_process(fleet, begin):
         return os.getpid(), path
 
     client = fleet.start(1)
-    client.register_plugin(Rows(fleet.folder, begin, lambda it, _: shutil.rmtree(it.scratch)))
+    client.register_plugin(
+        Rows(fleet.folder, begin, lambda it, _: shutil.rmtree(it.scratch), "worker")
+    )
     pid, path = client.submit(write, "first").result(60)
     replace(client, pid)
     client.submit(write, "second").result(60)
@@ -163,42 +164,17 @@ def with_table(self, worker):
     self.table = np.ones(120 << 17)
 
 
-@pytest.mark.parametrize("begin", [in_local_directory, in_new_folder, with_table])
-def test_a_task_fails_if_no_teardown_would_see_its_row(fleet, begin):
+def test_a_task_fails_if_its_process_cannot_repeat_a_set_up_that_has_a_teardown(fleet):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, in_new_folder))
+    with pytest.raises(RuntimeError, match=r"plugin rows .*worker.name.*scope = 'worker'"):
+        client.submit(add, "a").result(60)
+
+
+@pytest.mark.parametrize("begin", [in_local_directory, with_table])
+def test_a_plugin_gathers_rows_whatever_else_it_has(fleet, begin):
     client = fleet.start(1, cap="512MiB")
     client.register_plugin(Rows(fleet.folder, begin))
-    with pytest.raises(RuntimeError, match=r"changed `rows`.* plugin rows .*scope = 'process'"):
-        client.submit(add, "a").result(60)
-    assert client.submit(abs, -1).result(60) == 1
-
-
-def test_a_librarys_buffer_counts_as_rows_but_its_caches_do_not(fleet):
-    class Prices(WorkerPlugin):
-        name = "prices"
-
-        def setup(self, worker):
-            import pandas
-
-            self.frame = pandas.DataFrame({"price": np.ones(120 << 17)})
-            self.log = logging.handlers.MemoryHandler(100)
-
-        def teardown(self, worker):
-            del self.frame
-            self.log.flush()
-
-    def note():
-        get_worker().plugins["prices"].log.emit(logging.makeLogRecord({"levelno": 0}))
-
-    client = fleet.start(1, cap="1GiB")
-    client.register_plugin(Prices())
-    assert client.submit(lambda: get_worker().plugins["prices"].frame.loc[5, "price"]).result(60)
-    with pytest.raises(RuntimeError, match="changed `log`"):
-        client.submit(note).result(60)
-
-
-def test_a_large_plugin_gathers_rows_if_it_is_for_each_process(fleet):
-    client = fleet.start(1, cap="512MiB")
-    client.register_plugin(Rows(fleet.folder, with_table, scope="process"))
     client.gather(client.map(add, "abc"))
     client.unregister_worker_plugin("rows")
     assert noted(fleet.folder, "rows") == list("abc")

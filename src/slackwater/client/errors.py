@@ -42,7 +42,7 @@ class EnvironmentMismatch(ClusterError):
     """Python or a library differs between this client and the workers, or a dataset's maker."""
 
 
-class TeardownError(ClusterError):
+class TeardownError(ClusterError, RuntimeError):
     """A plugin's teardown has failed, or a process was killed before it could run."""
 
     @classmethod

@@ -33,6 +33,10 @@ def users_modules() -> list[object]:
     return [each for name, each in modules if _is_users(name.partition(".")[0])]
 
 
+def is_users_own(module_or_class: object) -> bool:
+    return _is_users(_package_of(module_or_class))
+
+
 def search(owners: list[object], first: int) -> Iterator[tuple[int, Any, Any, _Put | None]]:
     """Members, the nearest first, each with a digest of the way to its owner."""
     own = set(map(_package_of, owners)) - {"slackwater", *sys.stdlib_module_names}

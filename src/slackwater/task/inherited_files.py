@@ -23,6 +23,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+from slackwater.system.linux import birth_time
 from slackwater.task import hdf5
 from slackwater.task.descriptors import survey
 
@@ -34,6 +35,10 @@ _WAY_OUT = (
     "Set-up left it open for all of them, and they would overwrite each other. Open it with mode "
     "'a' or 'w' and only add whole rows, with no writer that keeps an index. Or open it in each "
     "task, or under a name of its own in a plugin with scope = 'process'"
+)
+_SHARED_FOLDER = (
+    "Each task process has a teardown, and others may be using it. Keep it in "
+    "worker.local_directory, or give the plugin a scope"
 )
 
 _gate, _libc = ctypes.PyDLL(None), ctypes.CDLL(None, use_errno=True)
@@ -109,11 +114,6 @@ def part_offsets() -> None:
         hdf5.watch(_barred, functools.partial(_refuse, "write"))
 
 
-def bars_any() -> bool:
-    """Whether set-up has left a file open that only its own process can write."""
-    return bool(_barred)
-
-
 def advice(failure: str) -> str:
     """For a task that has failed with these words."""
     if not (_barred and os.strerror(errno.EBADF) in failure):
@@ -122,8 +122,11 @@ def advice(failure: str) -> str:
 
 
 @contextlib.contextmanager
-def sparing_others() -> Iterator[None]:
-    """Within the block, emptying a file that holds older data or is open raises FileExistsError."""
+def sparing_others() -> Iterator[int]:
+    """Within the block, emptying a file that holds older data or is open raises FileExistsError.
+
+    It gives the time before which a file counts as older.
+    """
     numbers = [n for status in _written().values() for n in (status.st_dev, status.st_ino)]
     files = (ctypes.c_int64 * len(numbers))(*numbers)
     began = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
@@ -131,9 +134,26 @@ def sparing_others() -> Iterator[None]:
         time.sleep(0.001)
     _gate.slackwater_spare_files(ctypes.c_int64(since), files, len(numbers) // 2)
     try:
-        yield
+        yield since
     finally:
         _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
+
+
+@contextlib.contextmanager
+def sparing_folders(since: int) -> Iterator[None]:
+    """Within the block, `shutil.rmtree` of a folder that is older than that raises."""
+
+    def check(event: str, arguments: tuple[Any, ...]) -> None:
+        if is_on and event == "shutil.rmtree" and os.path.isdir(path := arguments[0]):  # noqa: SIM102
+            if birth_time(path) < since:
+                raise PermissionError(f"{path} is not this process's own folder. {_SHARED_FOLDER}")
+
+    if is_on := bool(since):
+        sys.addaudithook(check)  # which can't be removed
+    try:
+        yield
+    finally:
+        is_on = False
 
 
 def _refuse(action: str, path: str, *_: object) -> int:

@@ -1,6 +1,7 @@
 """Takes a set-up's patches off while a task process repeats it, so that each is applied once.
 
-A patch replaces a function of a module or a class, under a name that the set-up's code reads.
+A patch replaces a function of a module or a class. Whatever else the set-up changes there, or in
+the user's own modules, goes with it, since that may be a mark to patch only once.
 """
 
 from __future__ import annotations
@@ -12,16 +13,18 @@ import itertools
 import sys
 import threading
 from collections.abc import Iterator
+from dataclasses import dataclass
 from types import ModuleType
-from typing import Any, NamedTuple
+from typing import Any
 
-from slackwater.task.gathering import named
+from slackwater.task.belongings import is_users_own
 
 _MOST = 2_000  # objects that are searched for a patch under another
-_INHERITED = object()  # stands for a method that the class did not have itself
+_ABSENT = object()
 
 
-class Patch(NamedTuple):
+@dataclass(slots=True, eq=False)
+class Patch:
     owner: Any
     name: str
     original: Any
@@ -29,9 +32,8 @@ class Patch(NamedTuple):
 
 
 @contextlib.contextmanager
-def noting(plugin: Any, set_up: Any, patches: list[Patch]) -> Iterator[None]:
-    """Keeps those that the block makes, also to modules that it imports."""
-    names = {each.rpartition(".")[2] for each in named(plugin, set_up)[0]}
+def noting(patches: list[Patch]) -> Iterator[None]:
+    """Adds those that the block makes, also to modules that it imports."""
     before: dict[int, tuple[Any, dict[str, Any]]] = {}
     bootstrap: Any = importlib._bootstrap
     load, importing = bootstrap._find_and_load, threading.Lock()
@@ -42,7 +44,7 @@ def noting(plugin: Any, set_up: Any, patches: list[Patch]) -> Iterator[None]:
                 classes = [it for it in list(_space(module).values()) if issubclass(type(it), type)]
                 for owner in (module, *classes):
                     if id(owner) not in before:
-                        before[id(owner)] = owner, _functions(owner, names)
+                        before[id(owner)] = owner, _space(owner).copy()
 
     def load_and_note(*arguments: Any) -> Any:
         if not importing.acquire(blocking=False):
@@ -59,34 +61,20 @@ def noting(plugin: Any, set_up: Any, patches: list[Patch]) -> Iterator[None]:
         yield
     finally:
         bootstrap._find_and_load = load
-    made, is_guarded = [], False
-    for owner, originals in list(before.values()):
-        for name, value in _functions(owner, names).items():
-            bases = owner.__mro__[1:] if issubclass(type(owner), type) else ()
-            original = originals.get(name, _INHERITED)
-            if value is original:
-                continue
-            if value is True or original is True:
-                is_guarded = True
-            elif name in originals or any(name in _space(each) for each in bases):
-                made.append(Patch(owner, name, original, value))
-            else:
-                is_guarded |= "hasattr" in names
-    _refuse_doubles(made, patches)
-    if made and not is_guarded:  # or else it has left a mark, to patch only once
-        patches[:] = made
+    changes = [
+        Patch(owner, name, originals.get(name, _ABSENT), value)
+        for owner, originals in list(before.values())
+        for name, value in _space(owner).copy().items()
+        if value is not originals.get(name, _ABSENT) and not issubclass(type(value), ModuleType)
+    ]
+    if patched := {id(each.owner) for each in changes if _replaces_function(each)}:
+        patches += (it for it in changes if id(it.owner) in patched or is_users_own(it.owner))
 
 
-def _refuse_doubles(made: list[Patch], earlier: list[Patch]) -> None:
-    """A patch can't be taken off while a later one calls it."""
-    for new, old in itertools.product(made, earlier):
-        is_again = new.owner is old.owner and new.name == old.name
-        if is_again and new.original is not old.original and _holds(new.original, old.replacement):
-            _take_off(made)
-            raise RuntimeError(
-                f"its patch of `{new.name}` would be applied twice, as later set-up has patched "
-                "that too. Make the patch in a plugin of its own, or register this one last"
-            )
+def _replaces_function(change: Patch) -> bool:
+    bases = change.owner.__mro__[1:] if issubclass(type(change.owner), type) else ()
+    former = [change.original, *(_space(each).get(change.name) for each in bases)]
+    return any(callable(each) or type(each) in (classmethod, property) for each in former)
 
 
 def _holds(function: Any, other: Any) -> bool:
@@ -99,33 +87,38 @@ def _holds(function: Any, other: Any) -> bool:
     return id(other) in seen
 
 
-def _take_off(patches: list[Patch]) -> None:
-    for owner, name, original, _ in patches:
-        delattr(owner, name) if original is _INHERITED else setattr(owner, name, original)
-
-
 @contextlib.contextmanager
 def lifting(patches: list[Patch]) -> Iterator[None]:
     """Those that the block does not make again are put back."""
     lifted = [each for each in patches if _present(each) is each.replacement]
-    _take_off(lifted)
+    covered = [(each, _present(each)) for each in patches if _present(each) is not each.replacement]
+    for each in lifted:
+        _put(each, each.original)
     try:
         yield
     finally:
         for each in lifted:
             if _present(each) is each.original:
-                setattr(each.owner, each.name, each.replacement)
+                _put(each, each.replacement)
+            each.replacement = _present(each)  # for the forks of a holder
+    for each, later in covered:  # a patch can't be taken off while a later one calls it
+        is_again = _present(each) is not later and _replaces_function(each)
+        if is_again and _holds(later, each.replacement):
+            _put(each, later)
+            raise RuntimeError(
+                f"its patch of `{each.name}` would be applied twice, as later set-up has patched "
+                "that too. Make the patch in a plugin of its own, or register this one last"
+            )
+
+
+def _put(patch: Patch, value: Any) -> None:
+    owner, name = patch.owner, patch.name
+    with contextlib.suppress(TypeError):  # a native class, which only Slackwater changes
+        delattr(owner, name) if value is _ABSENT else setattr(owner, name, value)
 
 
 def _present(patch: Patch) -> Any:
-    return _space(patch.owner).get(patch.name, _INHERITED)
-
-
-def _functions(owner: Any, names: set[str]) -> dict[str, Any]:
-    """And its flags that are set."""
-    space, kinds = _space(owner), (classmethod, property)
-    found = ((name, space.get(name)) for name in space.keys() & names)
-    return {name: it for name, it in found if it is True or callable(it) or type(it) in kinds}
+    return _space(patch.owner).get(patch.name, _ABSENT)
 
 
 def _space(owner: Any) -> Any:

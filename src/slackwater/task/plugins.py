@@ -1,7 +1,8 @@
 """Sets plugins and preloads up in one process, and tears them down.
 
 Each teardown follows one set-up, in the same process. A base runs both, and its forks either
-inherit what it did or each run both again: docs/reference/plugins.md has the rule.
+inherit what it did or each run both again. They do so if there is a teardown, unless the plugin's
+scope is the worker.
 """
 
 from __future__ import annotations
@@ -22,65 +23,76 @@ from slackwater.config.limits import MIB
 from slackwater.protocol.plugins import LARGE_SET_UP, PLUGIN_SUFFIX, Applied, plugin_name
 from slackwater.protocol.slots import OUTDATED_PLUGIN, TEARDOWN_SECONDS, Context, Prepared
 from slackwater.serialization import describe_exception, deserialize
-from slackwater.task import claims, descriptors, inherited_files, patches, scopes, worker_locks
-from slackwater.task.gathering import Outline
-from slackwater.task.live.watch import Watch
+from slackwater.task import (
+    claims,
+    descriptors,
+    inherited_files,
+    patches,
+    rows,
+    scopes,
+    worker_locks,
+)
 from slackwater.task.loops import Loop
 from slackwater.task.stopping import time_limit
-from slackwater.task.worker import Worker
+from slackwater.task.worker import ProcessWorker, Worker, acting_as
 
 _SCOPES = "worker", "process"
-_ADVICE = "Each task process repeats its set-up: scope = 'worker' runs it once for a worker"
+_ADVICE = (
+    "Each task process repeats its set-up, so name its files after worker.name, or keep them in "
+    "worker.local_directory. If its teardown needs nothing that tasks do to it, scope = 'worker' "
+    "runs both once for a worker"
+)
 _TAKEN = re.compile("(?i)already (exists|open|in use|registered)|duplicate")
 _OVERWRITES = (
     "Each task process has a teardown, and this one would have overwritten another's rows. Append "
-    "to the file, or give it a name of its own, as with uuid4()"
-)
-_SHARES_NAME = (
-    "each task process has a teardown, which reads the worker's name and talks to a server. They "
-    "share that name, so rows that are stored under it replace each other. If each only adds its "
-    "rows, none is lost. Either way, add os.getpid() to the name, and declare scope = 'process'"
+    "to the file, or put worker.name or uuid4() in its name. If one "
+    "teardown for each worker is enough, declare scope = 'worker'"
 )
 _MAY_OVERWRITE = (
     "each task process has a teardown, and several have sent rows to a server or a database in a "
     "way that could replace each other's, as under one key. If each only adds its rows, none is "
-    "lost. Make sure of that, as with uuid4() in the key, and then declare scope = 'process'"
+    "lost. Make sure of that, as with worker.name in the key, and then declare scope = 'process'"
 )
 _TOO_LATE = (
     "it is set up once for a worker, and this task must run in an older process, as with an input "
     "that can't be pickled. Register the plugin first, or make that input again"
 )
+_CHANGED_LATER = (
+    "later set-up has changed its `{}` in place, which a task process's own set-up would undo. "
+    "Assign a new value instead"
+)
 
 errors: dict[str, Exception] = {}  # of the plugins whose set-up failed, by source
 current: dict[str, str] = {}  # the source of the plugin that has each name
+
+_Attributes = dict[str, tuple[int, int | None]]  # each value's id, and its digest if it has one
 
 
 @dataclass(slots=True, eq=False)
 class _Applied:
     source: str
+    worker: Worker  # as its hooks see it
     plugin: Any = None
-    teardown: Any = None  # that hook, once set-up has succeeded
+    teardown: Any = None  # that hook, unless set-up has failed
     scope: str = ""  # as declared
-    clears_folder: bool = False  # which its repeats would share
-    name_use: scopes.NameUse = field(default_factory=scopes.NameUse)
     is_repeated: bool = False  # by each task process
     is_own: bool = True  # this process is to tear it down
     size: int = 0
-    has_rows: bool = False  # tasks were seen to add to it in this process
+    has_rows: bool = False  # tasks may have added to it in this process
+    began: int = 0  # if in a task process: when, by the clock of files
     loop: Loop = field(default_factory=Loop)
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
-    attributes: dict[str, int] = field(default_factory=dict)  # the worker's, with their ids
+    attributes: _Attributes = field(default_factory=dict)  # the worker's
+    own_attributes: _Attributes = field(default_factory=dict)
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
-    may_patch: bool = True  # a search would cost each repeat a copy of its modules' pages
     patched: list[patches.Patch] = field(default_factory=list)
-    # What its outline leaves out. A base watches that, since a fork would have to copy its pages.
-    bulk: list[tuple[str, Watch]] = field(default_factory=list)
-    changed_bulk: str = ""  # the name of a watch that has seen a change, and can't be asked again
+    has_thread: bool = False
+    is_set_up: bool = False
 
     def doubt(self) -> str:
         """Why what its teardown tells a server may replace what another told it, or ""."""
-        return _SHARES_NAME if self.name_use.is_seen() else "" if self.scope else _MAY_OVERWRITE
+        return "" if self.scope else _MAY_OVERWRITE
 
 
 class Plugins:
@@ -94,7 +106,10 @@ class Plugins:
         self._latest: list[_Applied] = []  # that the last `use` set up
         self._inherited: list[Any] = []  # kept, as its finalisers and its pages are the parent's
         self._told = Applied([])
-        self._watched: dict[_Applied, Outline] = {}  # for what tasks add
+        self._watched: dict[_Applied, rows.Rows] = {}
+        self._own_worker: Worker | None = None  # of a task process
+        self._shared_files: set[str] = set()  # in the worker's folder, from set-up that ran once
+        self._files_seen: set[str] = set()
         self._gathering: list[str] = []
         self._failed: dict[str, str] = {}
         self._taken: list[str] = []
@@ -111,7 +126,7 @@ class Plugins:
                 before_set_up()
                 self._apply(source, context)
             elif not applied:
-                self._applied[source] = _Applied(source)
+                self._applied[source] = _Applied(source, self._worker)
                 errors[source] = RuntimeError(_TOO_LATE)
         self._watch()
 
@@ -135,7 +150,6 @@ class Plugins:
             for each in self._latest:
                 self._remove(each.source)
         self._latest = []
-        self._watch_bulk()
 
     def failure(self, sources: tuple[str, ...]) -> str:
         """What went wrong with the first of these that has failed, or ""."""
@@ -162,22 +176,12 @@ class Plugins:
     def is_watching(self) -> bool:
         return bool(self._watched)
 
-    def look_for_rows(self) -> str:
-        """After a task. Says why it must fail, if no teardown will see what it has added."""
-        for applied, outline in list(self._watched.items()):
-            changed = outline.changed() or _changed_bulk(applied)
-            if applied.is_own and (changed or outline.may_miss_changes()):
-                del self._watched[applied]
-                applied.has_rows = True
-                self._gathering.append(applied.source)
-            elif changed:
-                return f"this task changed `{changed}`, but {_why_unseen(applied)}"
-        return ""
-
-    def advice_on_read_only(self) -> str:
-        """For a task that could not write to an array."""
-        shared = next((each for each in self._watched if not each.is_own), None)
-        return f"If this task wrote to a plugin's array, {_why_unseen(shared)}" if shared else ""
+    def look_for_rows(self) -> None:
+        """After a task."""
+        for applied in [each for each, it in self._watched.items() if it.may_have_changed()]:
+            del self._watched[applied]
+            applied.has_rows = True
+            self._gathering.append(applied.source)
 
     def advice_on_missing(self) -> str:
         """For a task that has not found a file, a table or a server."""
@@ -198,17 +202,7 @@ class Plugins:
         self._told, self._latest = Applied([]), []
         for applied in self._applied.values():
             applied.is_own = False
-            for _, watch in applied.bulk:
-                watch.inherit()
-
-    def _watch_bulk(self) -> None:
-        """After each step of a base, which may itself have changed an earlier plugin's."""
-        for each in self._applied.values():
-            is_watched = each.bulk and not _changed_bulk(each)
-            if each.teardown and not (each.scope or each.is_repeated or is_watched):
-                outline = Outline(each.plugin, each.teardown, self._worker)
-                each.bulk = [(name, Watch(parts)) for name, parts in outline.left_out()]
-                each.changed_bulk = ""
+        self._watched, self._own_worker = {}, None
 
     def _adopt(self, sources: list[str]) -> None:
         """A fork that takes a base's place takes its teardowns too."""
@@ -216,57 +210,50 @@ class Plugins:
             applied.is_own = True
 
     def _watch(self) -> None:
-        found = [each for each in self._applied.values() if each.teardown and self.serves_tasks]
+        own = [each for each in self._applied.values() if each.teardown and each.is_own]
         self._watched = {
-            each: Outline(each.plugin, each.teardown, self._worker)
-            for each in found
-            if each.is_own or each.scope != "worker"
+            each: self._watched.get(each)
+            or rows.Rows(each.plugin, each.teardown, map(vars(self._worker).get, each.attributes))
+            for each in own
+            if self.serves_tasks and not each.has_rows
         }
-        for each, outline in self._watched.items():
-            if not each.is_own:
-                outline.bar_unseen(_why_unseen(each), inherited_files.bars_any())
 
     def _apply(self, source: str, context: Context) -> None:
         earlier, worker = self._applied.get(source), vars(self._worker)
-        applied = self._applied[source] = _Applied(source)
-        variables, attributes = dict(os.environb), dict(worker)
+        applied = self._applied[source] = _Applied(source, self._worker)
+        variables, attributes, name = dict(os.environb), dict(worker), plugin_name(source)
         errors.pop(source, None)
-        current[plugin_name(source)] = source
-        guard = inherited_files.sparing_others if self.serves_tasks else contextlib.nullcontext
-        applied.patched = list(earlier.patched) if earlier else []
-        applied.may_patch = not (earlier and earlier.is_repeated and not earlier.patched)
-        lifted = patches.lifting(applied.patched)
-        with guard(), scopes.replacing(earlier.handlers if earlier else []), lifted:
+        current[name] = source
+        self._note_files(are_shared=True)
+        applied.patched = earlier.patched if earlier else []
+        with scopes.replacing(earlier.handlers if earlier else []):
             handlers = scopes.log_handlers()
             with scopes.watching() as remains:
-                error = attempt(plugin_name(source), lambda: self._set_up(applied, context))
+                error = attempt(name, lambda: self._set_up(applied, earlier, context))
             added = [each for each in scopes.log_handlers() if each not in handlers]
         applied.handlers = added + (earlier.handlers if earlier else [])
         self.opened |= remains.connections
-        applied.size = remains.size
+        applied.size, applied.has_thread = remains.size, remains.has_thread
         if self.serves_tasks:
             self._inherited += earlier, attributes
             applied.is_repeated = source in context.repeated and applied.scope != "worker"
             inherited_files.note_streams()
         elif not error:
-            remains.uses_folder |= applied.clears_folder
-            outline = applied.teardown and Outline(applied.plugin, applied.teardown, self._worker)
-            could_gather = bool(outline) and outline.could_gather()
-            by_default = not applied.scope and remains.needs_repeats(could_gather)
+            by_default = not applied.scope and (bool(applied.teardown) or remains.needs_repeats())
             applied.is_repeated = by_default or applied.scope == "process"
             self.shares_connections |= bool(remains.connections) and not applied.is_repeated
             self._latest.append(applied)
+        self._note_files(are_shared=not applied.is_repeated)
         if earlier:
             for variable in earlier.variables.keys() & variables.keys():
                 if variables[variable] != earlier.variables[variable]:
                     os.environb[variable] = variables[variable]
-            for name in earlier.attributes.keys() & attributes.keys():
-                if id(attributes[name]) != earlier.attributes[name]:
-                    worker[name] = attributes[name]
+            worker.update(_replaced(attributes, earlier.attributes))
         if not error:
             worker_locks.share([applied.plugin, self._worker], source)
         applied.variables = dict(os.environb.items() - variables.items())
-        applied.attributes = {n: id(v) for n, v in worker.items() if v is not attributes.get(n)}
+        applied.attributes = _noted({n: v for n, v in worker.items() if v is not attributes.get(n)})
+        applied.own_attributes = _noted(_own_attributes(applied))
         if error is None:
             return
         if isinstance(error, MemoryError):
@@ -276,13 +263,13 @@ class Plugins:
             )
         is_taken = getattr(error, "errno", 0) in (errno.EEXIST, errno.EADDRINUSE)
         is_taken = is_taken or bool(_TAKEN.search(describe_exception(error)))
-        if is_taken and source in context.shareable and applied.scope != "process":
+        if is_taken and source in context.shareable and not (applied.scope or applied.teardown):
             self._taken.append(source)
             errors[source], applied.is_repeated = RuntimeError(_TOO_LATE), False
         else:
-            errors[source] = error
+            errors[source], applied.teardown = error, None
 
-    def _set_up(self, applied: _Applied, context: Context) -> None:
+    def _set_up(self, applied: _Applied, earlier: _Applied | None, context: Context) -> None:
         source = applied.source
         if source in context.broken:
             raise RuntimeError(context.broken[source])
@@ -306,28 +293,55 @@ class Plugins:
             raise RuntimeError(
                 "it starts native threads that can't be forked, so it can't have scope = 'worker'"
             )
-        set_up = getattr(plugin, prefix + "setup", None)
-        if applied.scope != "worker":
-            hooks = set_up, getattr(plugin, prefix + "teardown", None)
-            applied.name_use = scopes.NameUse(plugin, *hooks)
-        if set_up:
-            is_searched = applied.may_patch and applied.scope != "worker"
-            noting = patches.noting(plugin, set_up, applied.patched)
-            with noting if is_searched else contextlib.nullcontext(), applied.name_use.noting():
-                applied.loop.set_up(set_up(self._worker))
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
-        applied.clears_folder = scopes.clears_shared_folder(plugin, set_up, teardown)
+        later = self._later_changes(earlier) if earlier and self.serves_tasks else {}
+        with contextlib.ExitStack() as stack:
+            if self.serves_tasks:
+                if applied.teardown or applied.scope == "process":
+                    own = self._own_worker or ProcessWorker(self._worker, self._shared_files)
+                    applied.worker = self._own_worker = own
+                applied.began = stack.enter_context(inherited_files.sparing_others())
+            if earlier:
+                stack.enter_context(patches.lifting(applied.patched))
+            elif applied.scope != "worker":
+                stack.enter_context(patches.noting(applied.patched))
+            if set_up := getattr(plugin, prefix + "setup", None):
+                with acting_as(applied.worker):
+                    applied.loop.set_up(set_up(applied.worker))
+        _own_attributes(applied).update(later)
+        applied.is_set_up = True
+
+    def _note_files(self, are_shared: bool) -> None:
+        """Those that are new in the worker's folder."""
+        with contextlib.suppress(OSError):  # the disk was too full for it
+            found = set(() if self.serves_tasks else os.listdir(self._worker.local_directory))
+            self._shared_files |= found - self._files_seen if are_shared else set()
+            self._files_seen |= found
+
+    def _later_changes(self, earlier: _Applied) -> dict[str, Any]:
+        """The attributes that later set-up has given to the inherited copy of a plugin."""
+        if earlier.has_thread or not earlier.is_set_up:
+            return {}
+        own, workers = _own_attributes(earlier), vars(self._worker)
+        for values, noted in (own, earlier.own_attributes), (workers, earlier.attributes):
+            for name, (identity, digest) in noted.items():
+                value = values.get(name)
+                if digest is not None and id(value) == identity and rows.digest([value]) != digest:
+                    self._applied[earlier.source] = earlier  # so that another try fails too
+                    raise RuntimeError(_CHANGED_LATER.format(name))
+        added = {name: own[name] for name in own.keys() - earlier.own_attributes.keys()}
+        return _replaced(own, earlier.own_attributes) | added
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            outline = applied.has_rows and Outline(applied.plugin, applied.teardown, self._worker)
-            doubt = str if outline and not outline.passes_rows_on() else applied.doubt
-            claiming = claims.claiming(prefix, applied.has_rows, doubt, self.own_connections)
+            own = self.own_connections
+            claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own)
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
-            with limit, claiming, applied.name_use.noting():
-                applied.loop.tear_down(applied.teardown(self._worker))
+            sparing = inherited_files.sparing_folders(0 if applied.scope else applied.began)
+            with limit, claiming, sparing, acting_as(applied.worker):
+                applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
 
         applied = self._applied[source]
@@ -345,6 +359,7 @@ class Plugins:
                 self._failed[source] = f"{why}. {_OVERWRITES}"
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)
+        self._note_files(are_shared=not applied.is_repeated)
         del self._applied[source]
         errors.pop(source, None)
         self._show(plugin_name(source))
@@ -358,19 +373,20 @@ class Plugins:
                 self._worker.plugins[name], current[name] = applied.plugin, source
 
 
-def _changed_bulk(applied: _Applied) -> str:
-    changed = (name for name, watch in applied.bulk if not watch.is_intact())
-    applied.changed_bulk = applied.changed_bulk or next(changed, "")
-    return applied.changed_bulk
+def _own_attributes(applied: _Applied) -> dict[str, Any]:
+    """A preload has none: its module is inherited."""
+    return getattr(applied.plugin, "__dict__", {}) if applied.source.endswith(PLUGIN_SUFFIX) else {}
 
 
-def _why_unseen(applied: _Applied) -> str:
-    return (
-        f"the teardown of the plugin {plugin_name(applied.source)} would not see that. The plugin "
-        "is set up once for its worker, as it holds much, or has a file, folder or port. Give it "
-        "scope = 'process', or gather rows in a plugin of their own. If teardown does not need "
-        "what tasks do to it, give it scope = 'worker'"
-    )
+def _noted(values: dict[str, Any]) -> _Attributes:
+    return {
+        name: (id(value), rows.digest([value]) if type(value) in (dict, list, set) else None)
+        for name, value in list(values.items())
+    }
+
+
+def _replaced(values: dict[str, Any], noted: _Attributes) -> dict[str, Any]:
+    return {n: values[n] for n in noted.keys() & values.keys() if id(values[n]) != noted[n][0]}
 
 
 def attempt(name: str, action: Callable[[], object]) -> Exception | None:

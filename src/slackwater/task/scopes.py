@@ -1,9 +1,8 @@
-"""Watches a set-up, to tell whether task processes can share it or must each repeat it."""
+"""Measures what a set-up leaves in its process: memory, threads, connections and log handlers."""
 
 from __future__ import annotations
 
 import contextlib
-import dis
 import importlib
 import os
 import sys
@@ -12,21 +11,15 @@ import traceback
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import CodeType
 from typing import Any
 
 from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task import descriptors, file_systems
-from slackwater.task.gathering import named
 from slackwater.task.stacks import current_frames
-from slackwater.task.worker import folder, identity
 
 # Threads that only wait, or that their libraries start again in a fork.
 _IDLE = "threading", "concurrent.futures.thread", "tqdm._monitor"
-_LOGGING = "print", "debug", "info", "warning", "error"
-_ENDING = "POP_TOP", "POP_JUMP", "STORE_", "RETURN_"  # a statement, or its condition
-_OF_PROCESS = "uuid1", "uuid4", "getpid", "token_hex"
 
 
 @dataclass(slots=True)
@@ -36,12 +29,10 @@ class Remains:
     size: int = 0  # without its imports, which a fork would not repeat
     connections: set[int] = field(default_factory=set)
     has_thread: bool = False  # whose work a fork would miss
-    uses_folder: bool = False  # that all of the worker's processes share
 
-    def needs_repeats(self, could_gather: bool) -> bool:
-        """Whether each task process should set it up for itself, unless its plugin says."""
-        gathers = could_gather and not self.uses_folder
-        return self.has_thread or (bool(self.connections or gathers) and self.size <= LARGE_SET_UP)
+    def needs_repeats(self) -> bool:
+        """Whether a fork would find it broken. A large one is shared despite a connection."""
+        return self.has_thread or (bool(self.connections) and self.size <= LARGE_SET_UP)
 
 
 @contextlib.contextmanager
@@ -61,7 +52,6 @@ def watching() -> Iterator[Remains]:
             importing.release()
 
     trim_heap()
-    uses = folder.uses
     remains.size, bootstrap._find_and_load = -resident(), load_uncounted
     try:
         yield remains
@@ -70,7 +60,6 @@ def watching() -> Iterator[Remains]:
         trim_heap()
         remains.size = max(remains.size + resident(), 0)
         remains.connections = descriptors.connections() - connections - file_systems.connections()
-        remains.uses_folder = folder.uses > uses
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
 
 
@@ -94,46 +83,6 @@ def replacing(handlers: list[tuple[Any, Any]]) -> Iterator[None]:
         for logger, handler in present:
             if logger not in served:
                 logger.addHandler(handler)
-
-
-def clears_shared_folder(plugin: Any, set_up: Any, teardown: Any) -> bool:
-    """Whether its teardown removes a folder, and its set-up makes none with a new name."""
-    removes = not {"rmtree", "rmdir"}.isdisjoint(named(plugin, teardown)[0])
-    return removes and {"mkdtemp", "TemporaryDirectory"}.isdisjoint(named(plugin, set_up)[0])
-
-
-class NameUse:
-    """Whether a plugin reads what tells workers apart, and nothing that tells processes apart."""
-
-    def __init__(self, plugin: Any = None, *hooks: Any) -> None:
-        self._names = {name for hook in hooks for name in named(plugin, hook)[0]}
-        self._readers: set[tuple[CodeType, int]] = set()
-        self._is_possible = bool(hooks) and self._names.isdisjoint(_OF_PROCESS)
-
-    @contextlib.contextmanager
-    def noting(self) -> Iterator[None]:
-        identity.readers = self._readers
-        try:
-            yield
-        finally:
-            identity.readers = None
-
-    def is_seen(self) -> bool:
-        is_read = not all(_is_logged(*each) for each in list(self._readers))
-        return self._is_possible and (is_read or "gethostname" in self._names)
-
-
-def _is_logged(code: CodeType, offset: int) -> bool:
-    """Whether the instruction there is part of a statement that only prints or logs."""
-    logs = False
-    for step in dis.get_instructions(code):
-        if step.opname.startswith(_ENDING):
-            if step.offset > offset:
-                return logs and step.opname == "POP_TOP"
-            logs = False
-        elif step.offset < offset and "CONST" not in step.opname:
-            logs |= step.argval in _LOGGING
-    return False
 
 
 def _does_work(thread: threading.Thread) -> bool:

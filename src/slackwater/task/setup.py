@@ -145,10 +145,9 @@ class SetUp:
         return obstacle
 
     def after_task(self, outcome: Result | Raised | None) -> Result | Raised | None:
-        """Fails a task whose rows would be lost, and explains one that set-up has made fail."""
-        objection = ""
+        """Fails a task whose rows can't be flushed, and explains one that set-up has made fail."""
         if self.plugins.is_watching:
-            objection = self.plugins.look_for_rows()
+            self.plugins.look_for_rows()
             self._report()
         try:
             inherited_files.flush()
@@ -156,10 +155,6 @@ class SetUp:
             outcome = _raised(error) if isinstance(outcome, Result) else outcome
             if outcome:
                 outcome.tainted = True  # or the next task would fail with what is left to flush
-        if objection and isinstance(outcome, Result):
-            outcome = _raised(RuntimeError(objection))
-            outcome.tainted = True  # or the next task would be blamed for this one's change
-            return outcome
         if not isinstance(outcome, Raised):
             return outcome
         failure = outcome.failure
@@ -168,8 +163,6 @@ class SetUp:
             advice = _RECONNECT
         elif self._context.repeated and _GONE.search(failure.text):
             advice = self.plugins.advice_on_missing()
-        elif "read-only" in failure.text:
-            advice = advice or self.plugins.advice_on_read_only()
         if advice and failure.cause is Cause.RAISED and failure.exception:
             cause = unpack_exception(failure.exception, failure.text)
             vars(cause).setdefault("__notes__", []).append(advice)

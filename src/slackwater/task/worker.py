@@ -18,30 +18,8 @@ if TYPE_CHECKING:
     from slackwater.task.link import Link
 
 
-class _Identifying:
-    """An attribute that tells workers apart, but not a worker's processes: see `claims`."""
-
-    def __set_name__(self, owner: type, name: str) -> None:
-        self._name = name
-
-    def __get__(self, worker: object, owner: type | None = None) -> str:
-        if worker is None:
-            return ""
-        if identity.readers is not None:
-            reader = sys._getframe(1)
-            identity.readers.add((reader.f_code, reader.f_lasti))
-        value: str = vars(worker)[self._name]
-        return value
-
-    def __set__(self, worker: object, value: str) -> None:
-        vars(worker)[self._name] = value
-
-
 class Worker:
     """Has the descriptive attributes of Dask's worker. Set-up may add attributes of its own."""
-
-    name, id, ip = _Identifying(), _Identifying(), _Identifying()
-    address, worker_address = _Identifying(), _Identifying()
 
     def __init__(self) -> None:
         self.plugins: dict[str, Any] = {}
@@ -50,7 +28,6 @@ class Worker:
     @property
     def local_directory(self) -> str:
         """All of a worker's processes share it."""
-        folder.uses += 1
         return str(folder.path)
 
     def describe(self, identity: Identity) -> None:
@@ -76,7 +53,34 @@ class Worker:
             return object.__getattribute__(self, name)
 
     def __repr__(self) -> str:
-        return "<Worker {address!r}, name: {name}>".format_map(vars(self))
+        return f"<Worker {self.address!r}, name: {self.name}>"
+
+
+class ProcessWorker(Worker):
+    """What a plugin is given in a task process: the worker, with a name and a folder of its own.
+
+    So teardowns that keep apart on the workers of one machine keep apart here too.
+    """
+
+    __slots__ = ("_given", "_suffix")
+
+    def __init__(self, worker: Worker, given: set[str]) -> None:
+        """Its folder has links to the uploaded files, and to those `given` in the worker's."""
+        self.__dict__ = worker.__dict__
+        self._given, self._suffix = given, f"-{os.urandom(4).hex()}"
+
+    def __getattribute__(self, name: str) -> Any:
+        value = super().__getattribute__(name)
+        return value + self._suffix if name in _IDENTIFYING else value
+
+    @property
+    def local_directory(self) -> str:
+        os.makedirs(own := str(folder.path) + self._suffix, exist_ok=True)
+        for each in os.scandir(folder.path):
+            if each.name in self._given or each.is_symlink():
+                with contextlib.suppress(FileExistsError):
+                    os.symlink(each.path, os.path.join(own, each.name))
+        return own
 
 
 class WorkerPlugin:
@@ -90,7 +94,7 @@ class WorkerPlugin:
         """Runs before the worker's next task. Every task process inherits or repeats it."""
 
     def teardown(self, worker: Any) -> Any:
-        """Runs once for each `setup`, in the same process, when that or the plugin ends."""
+        """Follows each `setup` in its process. Unless `scope` is "worker", that is every one."""
 
 
 class Task:
@@ -170,11 +174,22 @@ def blocked() -> Iterator[None]:
         yield
 
 
+_IDENTIFYING = "name", "id", "address", "worker_address"
 _WORTH_SHARING = ("slackwater.client", "distributed")  # every task that waits imports these
-folder = SimpleNamespace(path="", uses=0)  # the local directory
-identity = SimpleNamespace(readers=None)  # of the worker's name, while they are being noted
+folder = SimpleNamespace(path="")  # the local directory
 current: Worker | None = None  # set only in task processes
 task: Task | None = None
+
+
+@contextlib.contextmanager
+def acting_as(worker: Worker) -> Iterator[None]:
+    """Within the block, `get_worker` gives this one."""
+    global current
+    before, current = current, worker
+    try:
+        yield
+    finally:
+        current = before
 
 
 def end_if_stopped() -> None:
