@@ -19,7 +19,6 @@ from slackwater.core.scheduler.events import ClientSpoke, WorkerSpoke, Written
 from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.protocol.tasks import unpacked
 
 WORKERS, FIRST_KEY = 8, 1 << 32
 
@@ -46,7 +45,7 @@ def alone(tasks, size):
         while not machine.cluster.tasks[last].made or machine.cluster.history.pending:
             ready = machine.ready(now := now + 0.01)
             for name, mail in ready.mail:
-                if runs := [each for each in unpacked(mail) if type(each) is workers.Run]:
+                if runs := [each for each in mail if type(each) is workers.Run]:
                     machine.handle(
                         WorkerSpoke(
                             name, [_done(machine.cluster.tasks[run.key], size) for run in runs]

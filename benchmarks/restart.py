@@ -24,7 +24,6 @@ from slackwater.core.scheduler.events import ClientSpoke, DiskState, Tick, Worke
 from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.protocol.tasks import unpacked
 from slackwater.runtime.journal import Journal
 
 FIRST_KEY, FAN_IN = 1 << 32, 8
@@ -46,9 +45,7 @@ class Driver:
     def turn(self, event):
         self.machine.handle(event, self.now)
         ready = self.machine.ready(self.now)
-        self.runs += [
-            each for _, mail in ready.mail for each in unpacked(mail) if type(each) is workers.Run
-        ]
+        self.runs += [each for _, mail in ready.mail for each in mail if type(each) is workers.Run]
         if ready.write:
             self.journal.write(ready.write.rows, int)
             self.machine.handle(Written(ready.write.number), self.now)

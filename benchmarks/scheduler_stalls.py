@@ -18,7 +18,6 @@ from slackwater.core.scheduler.machine import SchedulerMachine
 from slackwater.core.worker.enrolment import INVENTORY_PAGE
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
-from slackwater.protocol.tasks import unpacked
 
 WORKERS = 2_000
 FIRST_KEY = 1 << 32
@@ -67,7 +66,7 @@ class Run:
         ready = self.machine.ready(0.0)
         for name, mail in ready.mail:
             encode(mail)
-            self.runs.extend((name, run.key) for run in unpacked(mail) if type(run) is workers.Run)
+            self.runs.extend((name, run.key) for run in mail if type(run) is workers.Run)
         if ready.write:
             self.machine.handle(Written(ready.write.number), 0.0)
         return ready.again_in == 0 or bool(ready.write and ready.write.rows)

@@ -14,7 +14,6 @@ from slackwater.core.scheduler.machine import TICK_SECONDS, SchedulerMachine
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.parts import Joiner, Part
-from slackwater.protocol.tasks import unpacked
 
 _TO_CLIENT = msgspec.msgpack.Decoder(list[clients.ToClient])
 _instances = count(1, 1 << 20)  # runs are numbered on from these
@@ -45,7 +44,7 @@ class Desk:
         while True:
             ready = self.machine.ready(self.now)
             for link, messages in ready.mail:
-                self.mail[link] += unpacked(messages)
+                self.mail[link] += messages
             self.closed += ready.close
             self.dead_literals += ready.dead_literals
             self.to_save += ready.to_save

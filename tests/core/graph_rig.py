@@ -14,7 +14,6 @@ from slackwater.core.state.specs import Specs
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, Failure, basis_of
 from slackwater.protocol.coordination import Process
-from slackwater.protocol.tasks import unpacked
 
 
 class _StoredBatch(Batch):
@@ -180,7 +179,7 @@ def copy_of(result):
 
 
 def sent(peer, kind):
-    return [message for message in unpacked(peer.outbox) if isinstance(message, kind)]
+    return [message for message in peer.outbox if isinstance(message, kind)]
 
 
 def told_finished(session):

@@ -1,8 +1,6 @@
-"""The native table's containers and packing, against plain models, and under sanitizers."""
+"""The native table's containers, against plain models, and under sanitizers."""
 
-import importlib
 import os
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -16,20 +14,17 @@ from slackwater.config.settings import SchedulerSettings
 from slackwater.core.scheduler.events import WorkerSpoke
 from slackwater.core.scheduler.placement.queues import Queue, priority
 from slackwater.core.scheduler.running.runs import run_of
-from slackwater.core.state import native, records
+from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.facts import Fact
 from slackwater.core.state.keymap import ByKey, KeyMap
-from slackwater.core.worker.effects import Busy
 from slackwater.protocol.base import KEY_MASK, Fence, basis_of
 from slackwater.protocol.clients import Options, Release
 from slackwater.protocol.own_files import BUILT_ON
-from slackwater.protocol.tasks import Done, Input, Run, unpacked
+from slackwater.protocol.tasks import Done, Input, Run
 from slackwater.protocol.views import GroupReport
 from slackwater.system.build import NATIVE
 
 SOURCES = sorted((NATIVE / "table").glob("*.[ch]"))
-SOURCE = "".join(map(Path.read_text, SOURCES))
 CHECKOUT = Path(__file__).parents[2]
 
 
@@ -97,7 +92,7 @@ def test_payloads_come_back_whole_however_they_differ_from_their_neighbours(size
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_packed_run_has_every_field_in_its_place(seed):
+def test_a_run_has_every_field_in_its_place(seed):
     random, cluster = Random(seed), Cluster(SchedulerSettings(), 0.0)
 
     def number():
@@ -139,15 +134,15 @@ def test_a_packed_run_has_every_field_in_its_place(seed):
     if task.made and not run.repeatable:
         run.repeats, run.fenced, run.progress = True, True, b"so far"
         run.own_files, run.fence = b"own" + BUILT_ON * task.is_built_on, Fence.REPLAY
-    assert unpacked([run_of(task, run.number, run.urgent, cluster, False)]) == [run]
+    assert run_of(task, run.number, run.urgent, cluster, False) == run
 
 
 def test_what_is_no_record_is_refused():
-    cluster, result = Cluster(SchedulerSettings(), 0.0), make(1).result
+    result = make(1).result
     for wrong in (
         lambda: Queue(None).push(result, False),
-        lambda: cluster.strike_all(result.task),
-        lambda: cluster.strike_all(),
+        lambda: result.add_waiter(result),
+        lambda: result.add_holder(),
         lambda: make(2, deps=("x",)),
         records.Task,
     ):
@@ -155,31 +150,32 @@ def test_what_is_no_record_is_refused():
             wrong()
 
 
-def test_every_name_that_the_c_uses_is_in_the_python():
-    """A rare call back would otherwise fail only when it is made."""
-    modules = dict(re.findall(r'#define (\w+) ("[a-z_.]+")\n', SOURCE))
-    for module, name in re.findall(r'\b(?:FROM|WHOLE|NUMBER)\(([A-Z]+|"[\w.]+"), (\w+)\)', SOURCE):
-        path = "slackwater." + modules.get(module, module).strip('"')
-        assert hasattr(importlib.import_module(path), name), (path, name)
-    package = Path(records.__file__).parents[2]
-    files = [*package.glob("core/*/**/*.py"), *package.glob("protocol/*.py")]
-    python = "".join(map(Path.read_text, files))
-    known = {*re.findall(r"\w+", python), "__copy__", "popleft"}
-    flat = SOURCE
-    while names := re.findall(
-        call := r"\b[A-Z_]*(?:GET|SET|IS|INT|REAL|ADD|CALL)\([^(),]+, (\w+)", flat
-    ):
-        assert set(names) <= known
-        flat = re.sub(call + r"\)?", "x", flat)
-    declared = re.findall(r"@native\n *def (\w+)", python)
-    assert len(declared) == len(native._functions), "a NATIVE function is declared nowhere"
+def test_a_cleared_task_has_a_result_that_counts_as_forgotten():
+    (task := make(1, (make(2).result,), b"code")).clear()
+    assert (task.deps, task.payload, task.result.task.state) == ((), b"", records.FORGOTTEN)
 
 
-def test_the_c_numbers_states_and_facts_as_python_does():
-    states = re.search(r"enum \{ (IDLE.*?) \}", SOURCE)[1].split(", ")
-    assert [getattr(records, name) for name in states] == list(range(len(records.STATE_NAMES)))
-    for name, number in re.findall(r"(\w+) = (\d+)", re.search(r"enum \{ CHECKSUM.*", SOURCE)[0]):
-        assert Fact[name] == int(number)
+def test_a_results_holders_agree_with_a_dict():
+    random, result, plain = Random(0), make(1).result, {}
+    for copy in range(300):
+        if (worker := random.choice("abc")) in plain and random.random() < 0.7:
+            assert result.remove_holder(worker) == plain.pop(worker)
+            with pytest.raises(KeyError):
+                result.remove_holder(worker)
+        else:
+            assert result.add_holder(worker, copy) == (worker not in plain)
+            plain[worker] = copy
+        assert (result.holders, result.holder_count) == (plain or None, len(plain))
+        assert result.only_holder == (next(iter(plain)) if len(plain) == 1 else None)
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 6, 7, 20])
+def test_waiters_are_taken_in_the_order_in_which_they_came(count):
+    result, tasks = make(0).result, [make(key) for key in range(count)]
+    for task in tasks:
+        result.add_waiter(task)
+    assert list(result.waiters or ()) == tasks == result.take_waiters()
+    assert result.waiters is None
 
 
 def test_forgotten_tasks_are_freed():
@@ -233,11 +229,6 @@ def test_the_table_is_clean_under_sanitizers(tmp_path):
     # Python's own allocator would hide each object's bounds and its end.
     settings = {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     tests = [__file__, "tests/core/test_transitions.py", "tests/core/test_placement.py"]
-    tests += ["tests/core/test_board.py", "tests/core/test_extents.py"]
+    tests += ["tests/core/test_specs.py"]
     command = [sys.executable, "-c", SANITIZED, built, *tests]
     subprocess.run(command, cwd=CHECKOUT, env=os.environ | settings, check=True)
-
-
-def test_the_c_numbers_what_a_copy_is_busy_with_as_python_does():
-    for name, number in re.findall(r"(\w+) = (\d+)", re.search(r"enum \{ OFFERED.*", SOURCE)[0]):
-        assert Busy[name] == int(number)

@@ -15,10 +15,10 @@ from slackwater.core.scheduler.placement import tuning
 from slackwater.core.state import keymap
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import basis_of
-from slackwater.protocol.tasks import Lease, Renew, unpacked
+from slackwater.protocol.tasks import Lease, Renew
 
 SLICE = 8
-TASKS = 3_000
+TASKS = 4_000  # more than a turn's lines, unless it runs one for each
 FIRST = 1 << 32
 
 
@@ -80,7 +80,7 @@ class Driver:
     def turn(self):
         ready = self.do(self.machine.ready)
         for link, mail in ready.mail:
-            self.runs += [message for message in unpacked(mail) if type(message) is workers.Run]
+            self.runs += [message for message in mail if type(message) is workers.Run]
             self.replies += mail if link == "client" else []
         if ready.write:
             self.rows += ready.write.rows
@@ -247,8 +247,7 @@ def test_a_key_map_agrees_with_a_dict(small_slices):
 
 
 @pytest.mark.parametrize("shape", [STAR, FLAT])
-def test_the_table_moves_only_a_few_slices_of_tasks_in_a_turn(small_slices, shape):
-    """Its loops run no lines of Python for `Driver` to count."""
+def test_only_a_few_slices_of_tasks_change_state_in_a_turn(small_slices, shape):
     driver = Driver(*shape)
     tasks, turn, moved = list(driver.machine.cluster.tasks.values()), driver.turn, []
 

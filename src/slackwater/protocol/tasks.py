@@ -2,11 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
-from typing import Any
-
-import msgspec
-
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
 
 Made = tuple[int, int, int, int]  # a result's key, checksum, basis and meaning, as in Done
@@ -44,7 +39,7 @@ class Run(Message):
     group: int = 0  # to which its slot time is charged
     most_scratch: int = 0  # that any similar task has needed lately
     linger_ms: int = 0  # for which its Done may wait for others, as the scheduler is busy
-    # Its particulars, which are sent only if it has options or has finished before.
+    # Its particulars, which are set only if it has options or has finished before.
     sets_up: bool = False  # it runs in the parent of the task processes, which inherit what it did
     is_personal: bool = False  # if it `sets_up`: only for its user, who is no operator
     once: bool = False  # it is marked so, or a rank: once started, it ends in Done or Erred
@@ -57,16 +52,6 @@ class Run(Message):
     progress: bytes = b""  # from the Done of its first run
     own_files: bytes = b""  # from its last Done. It may change those though it is `fenced`
     fence: Fence = Fence.NONE
-
-
-# The scheduler's table writes each Run straight into these bytes: see native/table/runs.c.
-PackedRun = msgspec.Raw
-_unpack_run = msgspec.msgpack.Decoder(Run).decode
-
-
-def unpacked(mail: Iterable[Any]) -> list[Any]:
-    """A scheduler's mail as its reader would have it, for one that takes it with no link."""
-    return [_unpack_run(each) if type(each) is PackedRun else each for each in mail]
 
 
 class Recall(Message):

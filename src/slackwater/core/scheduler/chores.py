@@ -63,7 +63,7 @@ def some_of(queue: deque[Task]) -> Iterator[Task]:
         if not queue or inputs >= INPUTS_AT_ONCE:
             return
         task = queue.popleft()
-        inputs += len(task.deps)
+        inputs += task.degree
         yield task
 
 

@@ -51,7 +51,6 @@ from slackwater.core.scheduler.serving.recording import Recording
 from slackwater.core.scheduler.storing import Storing
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol import workers
@@ -68,7 +67,6 @@ WEAKENED_AT_ONCE = 50_000
 SAMPLED_RATES = 128  # workers whose measured network rate stands for the cluster's
 
 
-@laid_out()
 class Engine:
     """Takes workers' events and the passing of time. It knows nothing of links or the disk.
 
@@ -261,8 +259,15 @@ class Engine:
         if worker.resources:
             self.reservations.offered(worker)
 
-    @native
-    def worker_said(self, worker: Worker, messages: list[workers.FromWorker], /) -> None: ...
+    def worker_said(self, worker: Worker, messages: list[workers.FromWorker]) -> None:
+        if not worker.alive:
+            return
+        self.membership.hear(worker)
+        if self.cluster.recovering:
+            self.claims.withdraw(worker, messages)
+        for message in messages:
+            if (handler := self._handlers.get(type(message))) is not None:
+                handler(worker, message)
 
     def _fetched(self, worker: Worker, fetched: workers.Fetched) -> None:
         self.claims.fetched(worker, fetched)

@@ -15,7 +15,6 @@ from slackwater.core.scheduler.naming.names import SUSPENDED, Names
 from slackwater.core.scheduler.naming.plugins import left_behind
 from slackwater.core.scheduler.recovering import culprits
 from slackwater.core.scheduler.serving.clients import Clients
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Session, Worker
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Message, Rejected
@@ -40,7 +39,6 @@ class _Newcomer:
     closed: Closed | None = None  # meanwhile
 
 
-@laid_out()
 class Links:
     """Nothing that arrives on a link counts once that link has been closed from either end."""
 
@@ -70,8 +68,12 @@ class Links:
         self._joining: Worker | None = None
         self._queued: dict[Link, None] = {}  # behind that one
 
-    @native
-    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]], /) -> None: ...
+    def workers_spoke(self, spoke: list[tuple[Link, list[workers.FromWorker]]]) -> None:
+        for link, messages in spoke:
+            if (worker := self.workers.get(link)) is None:
+                self._newcomer_spoke(link, messages)
+            else:
+                self._engine.worker_said(worker, messages)
 
     def _newcomer_spoke(self, link: Link, messages: list[workers.FromWorker]) -> None:
         if link in self._closing:
@@ -143,9 +145,21 @@ class Links:
         ready.busy_workers = len(cluster.workers) - self._engine.placement.idle_workers
         self._greetings, self._closing = [], {}
 
-    @native
-    def _collect(self, workers: dict[Worker, None], mail: list[tuple[Link, list[Any]]], /) -> None:
+    def _collect(self, readers: dict[Worker, None], mail: list[tuple[Link, list[Any]]]) -> None:
         """Empties their outboxes, with orders to free copies first. Hangs up on the dead."""
+        for worker in readers:
+            messages, worker.outbox = worker.outbox, []
+            if struck := worker.struck:
+                worker.struck = []
+                self._cluster.struck.pop(worker, None)
+                starts = range(0, len(struck), FREES_AT_ONCE)
+                messages[:0] = [workers.Free(struck[at : at + FREES_AT_ONCE]) for at in starts]
+            if (link := self._link_of.get(worker)) is None:
+                continue
+            if not worker.alive:
+                self._hang_up(link)
+            elif messages:
+                mail.append((link, messages))
 
     def _consider(self, link: Link, newcomer: _Newcomer) -> None:
         """A namesake may be this worker's own dead predecessor: its next heartbeat tells."""

@@ -5,11 +5,9 @@ from __future__ import annotations
 from array import array
 from dataclasses import dataclass, field
 
-from slackwater.core.state.native import laid_out
 from slackwater.core.state.users import User
 
 
-@laid_out("live", "kept", "stored_in", "made_in", "fact_count", "fact_bytes", "place", "files")
 @dataclass(slots=True, eq=False)
 class Batch:
     """Its rows leave the journal when its last task is forgotten."""
@@ -25,6 +23,3 @@ class Batch:
     is_new: bool = False  # no earlier scheduler can have had it
     fault: str | None = None  # why its records are not whole, so that none of its tasks may run
     keys: array[int] = field(default_factory=lambda: array("q"))  # of its tasks
-    fact_count: int = 0  # that are not yet written
-    fact_bytes: int = 0
-    place: int = 0  # among the batches that have any

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Batch, Result, Session
 from slackwater.core.state.stored import Row as Row
 from slackwater.core.state.stored import Shelf as Shelf
@@ -34,11 +33,8 @@ class _Waiting:
     replies: list[tuple[Session, ToClient]] = field(default_factory=list)
 
 
-@laid_out("_fact_bytes")
 class History:
     """Gathers changes into numbered writes. Each is stored whole or not at all, and in order."""
-
-    _fact_bytes: int
 
     def __init__(self) -> None:
         self.awaited = False  # a client's change is to be acknowledged
@@ -55,9 +51,7 @@ class History:
         self.dead_batches: list[Batch] = []
         self._deleted = 0  # by all the writes that are not yet on disk
         self._batches: dict[int, bytes] = {}
-        self._changed: list[Batch] = []
-        self._facts = bytearray()  # theirs, packed, in the order in which they came
-        self._fact_bytes = 0  # of that, in use
+        self._facts = defaultdict[Batch, list[tuple[int, int, int | Failure | bytes]]](list)
         self._values: dict[tuple[int, int], object] = {}
         self._sessions: dict[Session, None] = {}
         self._next = _Waiting()
@@ -65,7 +59,7 @@ class History:
 
     @property
     def pending(self) -> bool:
-        rows = self._batches or self._changed or self._values or self.dead_batches or self.to_shelve
+        rows = self._batches or self._facts or self._values or self.dead_batches or self.to_shelve
         return bool(rows or self.dead_literals or self._next.callbacks or self.awaited)
 
     @property
@@ -88,7 +82,7 @@ class History:
         self.unwritten_bytes += size
 
     def fact(self, result: Result, fact: int, value: int | Failure | bytes) -> None:
-        self._note(result, fact, encode(value))
+        self._facts[result.task.batch].append((fact, result.key, value))
 
     def failure(self, failure: Failure) -> None:
         """It is among the next write's facts."""
@@ -98,13 +92,6 @@ class History:
 
     def lacks(self, failure: Failure) -> bool:
         return id(failure) in self._unwritten_failures
-
-    @native
-    def _note(self, result: Result, fact: int, packed: bytes, /) -> None: ...
-
-    @native
-    def _rows_of_facts(self) -> list[bytes]:
-        """Takes them, in a row for each changed batch."""
 
     def emptied(self, batch: Batch) -> None:
         self.dead_batches.append(batch)
@@ -149,8 +136,7 @@ class History:
         rows: list[Row] = [
             (Shelf.BATCH, key, blob) for key, blob in self._batches.items() if key not in dead
         ]
-        for batch, row in zip(self._changed, self._rows_of_facts(), strict=True):
-            rows.append((Shelf.FACTS, batch.key, row))
+        rows += [(Shelf.FACTS, batch.key, encode(facts)) for batch, facts in self._facts.items()]
         for (shelf, name), value in self._values.items():
             rows.append((shelf, name, None))
             if value is not None:
@@ -161,7 +147,8 @@ class History:
         self._next.to_shelve, self.to_shelve = self.to_shelve, []
         self._in_flight.append(self._next)
         self.taken += 1
-        self._batches, self._changed, self._values, self._sessions = {}, [], {}, {}
+        self._batches, self._values, self._sessions = {}, {}, {}
+        self._facts.clear()
         self._next, self.dead_batches, self.dead_literals = _Waiting(), [], []
         self.awaited = self.urgent = self.has_effects = False
         return rows

@@ -1,8 +1,9 @@
+# mypy: disable-error-code="empty-body"
 """Two maps from keys, both in the native table."""
 
 from __future__ import annotations
 
-from collections.abc import Iterator, MutableMapping, Reversible, Sized
+from collections.abc import Iterable, Iterator, MutableMapping, Reversible, Sized
 from itertools import chain
 from typing import TYPE_CHECKING, Any, Generic, Protocol, TypeVar
 
@@ -56,7 +57,7 @@ class KeyMap(Index, MutableMapping[int, V]):
                 if values := [each for each in found if each is not None]:
                     yield values
 
-    def has_any(self, keys: set[int]) -> bool:
+    def has_any(self, keys: Iterable[int]) -> bool:
         return any(map(self.__contains__, keys))
 
     def _slices(self) -> Iterator[list[int]]:
@@ -80,5 +81,6 @@ class ByKey(Generic[V]):
     def __reversed__(self) -> Iterator[int]: ...
     def get(self, key: int) -> V | None: ...
     def pop(self, key: int) -> V: ...
+    def take(self, key: int) -> V | None: ...
     def values(self) -> View[V]: ...
     def items(self) -> View[tuple[int, V]]: ...

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
+from bisect import bisect_right
 from dataclasses import dataclass
 
-from slackwater.core.state.native import native
-
+RECENT = 32  # tasks whose needs are remembered
 FEW = 8  # fewer than one task in this many are not planned for
 ALIKE = 1.5  # needs within this factor count as one
 LONG_SECONDS = 3.0  # a task that waited so long for another's memory might be started again
@@ -21,7 +21,13 @@ class Needs:
 
     usual: int = 0
     most: int = 0  # a decaying maximum
-    _recent: bytes = b""  # the needs of its last 32 tasks, and which of those were long
+    _recent: tuple[int, ...] = ()
+    _of_long: tuple[int, ...] = ()  # the same, but 0 for a short task
 
-    @native
-    def learn(self, need: int, seconds: float, /) -> None: ...
+    def learn(self, need: int, seconds: float) -> None:
+        self._recent = need, *self._recent[: RECENT - 1]
+        self._of_long = need if seconds > LONG_SECONDS else 0, *self._of_long[: RECENT - 1]
+        self.most = max(need, self.most * 255 // 256)
+        needs, few = sorted(self._recent), len(self._recent) // FEW
+        planned = max(needs[few], sorted(self._of_long)[-1 - few])
+        self.usual = needs[bisect_right(needs, ALIKE * planned) - 1]

@@ -1,3 +1,4 @@
+# mypy: disable-error-code="empty-body"
 """The scheduler's records.
 
 Tasks and results, of which there are millions, are in the native table. Their fields begin as zero,
@@ -17,7 +18,7 @@ from msgspec import Struct
 from slackwater.core.state.attempts import STOPPED, STOPPING
 from slackwater.core.state.batch import Batch as Batch
 from slackwater.core.state.keymap import ByKey, KeyMap
-from slackwater.core.state.native import laid_out, native, native_type
+from slackwater.core.state.native import native, native_type
 from slackwater.core.state.needs import Needs
 from slackwater.core.state.slowness import Slowness as Slowness
 from slackwater.core.state.users import User
@@ -26,7 +27,6 @@ from slackwater.protocol.clients import Options, ToClient
 from slackwater.protocol.coordination import Process
 from slackwater.protocol.observing import Sighting
 from slackwater.protocol.pauses import FULL_OF_TASKS, HUNG_DISK
-from slackwater.protocol.tasks import PackedRun
 from slackwater.protocol.views import GroupReport, JobError
 from slackwater.protocol.workers import Health, ToWorker
 
@@ -65,6 +65,8 @@ class Result:
     data: bytes | None  # the bytes themselves, if they are tiny
     kept: bool  # those are journalled, and stay while it is released: see `Keeping`
     holders: dict[Worker, int] | None  # with the numbers of their copies; only to be read
+    holder_count: int
+    only_holder: Worker | None
     hot: bool
     refs: int  # who needs it: its holds unless it is cancelled, and its active dependents
     holds: int  # by sessions and names
@@ -80,6 +82,18 @@ class Result:
     stays: bool  # in the process that made it; the copy on record is only a stub
     delivered: int  # once a user has it, or something made from it: the write that says so
     cancelled: Failure | None
+
+    def add_holder(self, worker: Worker, copy: int, /) -> bool:
+        """False if it was one already, so that only its copy's number has changed."""
+
+    def remove_holder(self, worker: Worker, /) -> int:
+        """Returns the number of its copy."""
+
+    def add_waiter(self, task: Task, /) -> None: ...
+
+    def take_waiters(self) -> list[Task]: ...
+
+    def take_dependents(self) -> list[Task]: ...
 
     @property
     def name(self) -> str:
@@ -121,6 +135,7 @@ class Task:
     group: Group
     batch: Batch
     deps: tuple[Result, ...]
+    degree: int  # how many those are
     payload: bytes
     steps: int
     options: Options | None
@@ -170,18 +185,20 @@ class Task:
         return self.options is not None and self.options.repeatable
 
     @property
-    @native
     def is_writer(self) -> bool:
         """Whether it is declared to have an effect."""
+        return (options := self.options) is not None and (options.writes or options.once)
 
     @property
     def in_gang(self) -> bool:
         return self.options is not None and self.options.gang is not None
 
     @property
-    @native
     def reserves(self) -> bool:
         """Whether it needs more of a worker than a slot, so that it can't be queued or stolen."""
+        if (options := self.options) is not None and (options.gang or options.resources):
+            return True
+        return any(dep.stays for dep in self.deps)
 
     @property
     def needed(self) -> bool:
@@ -196,11 +213,12 @@ class Task:
             return _is_referenced(self.result)
         return self.exchange.has(_is_referenced)
 
-    @native
     def clear_deps(self) -> None: ...
 
-    @native
     def clear_payload(self) -> None: ...
+
+    def clear(self) -> None:
+        """Lets go of its inputs, payload and results, which may then be freed."""
 
     def __repr__(self) -> str:
         return f"<Task {self.name} {STATE_NAMES[self.state]}>"
@@ -258,7 +276,6 @@ class Meaning:
     checksums: tuple[int, ...] = ()  # earlier ones, of equal results
 
 
-@laid_out("live", "active", "last_key", "in_memory", "seconds", "longest", "size", "number")
 @dataclass(slots=True, eq=False, repr=False)
 class Group:
     """Similar tasks of one job, and what has been learnt of them."""
@@ -279,8 +296,15 @@ class Group:
     writes_inputs: bool = False
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
 
+    def learn(self, seconds: float, size: int) -> None:
+        """From a finished task. What it knew until the first is an earlier job's, of its name."""
+        if known := self.size if self.report.tasks else 0:
+            self.seconds = 0.75 * self.seconds + 0.25 * seconds
+            self.size = max(size, known - known // 8)
+        else:
+            self.seconds, self.size = seconds, size
 
-@laid_out("finished", "active", "runnable", "live", "in_memory", "distinct", "peak")
+
 @dataclass(slots=True, eq=False, repr=False)
 class Job:
     id: str
@@ -321,7 +345,6 @@ class Job:
         return self.in_memory + self.spilled_bytes
 
 
-@laid_out("tasks")
 @dataclass(slots=True, eq=False, repr=False)
 class Session:
     """One client, for as long as its work is kept."""
@@ -382,7 +405,6 @@ class Wait(Enum):
     UNDOING = "its inputs are about to be undone"
 
 
-@laid_out("slots", "in_memory", "busy_since", "pace", "pace_lapses")
 @dataclass(slots=True, eq=False, repr=False)
 class Worker:
     """One incarnation of a worker: a reconnection makes a new record."""
@@ -407,7 +429,7 @@ class Worker:
     times_shunned: int = 0
     missed: bool = False  # while it was shunned, by a task that no other worker can run
     unreachable: bool = False  # the scheduler has lately failed to read from it
-    outbox: list[ToWorker | PackedRun] = field(default_factory=list)
+    outbox: list[ToWorker] = field(default_factory=list)
     struck: list[tuple[int, int]] = field(default_factory=list)  # not yet sent
     held: ByKey[Result] = field(default_factory=ByKey)  # its copies, oldest first
     on_disk: set[int] = field(default_factory=set)
@@ -473,10 +495,7 @@ class Worker:
     @property
     def load(self) -> float:
         """The share of its room for results that is taken or promised."""
-        return self._load()  # from Python 3.14, a slotted dataclass's property must be Python
-
-    @native
-    def _load(self) -> float: ...
+        return (self.in_memory + self.asked_bytes) / (self.health.room or self.memory_limit)
 
     @property
     def worth_waiting_for(self) -> bool:

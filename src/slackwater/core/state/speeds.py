@@ -11,11 +11,10 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
 from heapq import nlargest
 from itertools import islice
-from math import inf
+from math import inf, sqrt
 from statistics import fmean, median, median_high, median_low
 from typing import Protocol
 
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Group, Job, Slowness, Worker
 from slackwater.protocol.views import Totals
 from slackwater.protocol.workers import Health
@@ -183,7 +182,6 @@ def _counted_on(seconds: dict[str, float], hosts: Iterable[str]) -> dict[str, fl
     return fading | {host: seconds.get(host, 0.0) + DELIVERY_SECONDS for host in hosts}
 
 
-@laid_out()
 class Speeds:
     """Keeps `Worker.slow` and `Worker.spared`."""
 
@@ -203,9 +201,31 @@ class Speeds:
         self._typical = 1.0  # of workers' paces
         self._reviewed = 0.0, 0  # when, and after how many tasks
 
-    @native
-    def timed(self, worker: Worker, group: Group, seconds: float, /) -> float:
+    def timed(self, worker: Worker, group: Group, seconds: float) -> float:
         """Learns from a finished task. Returns how long it would have taken on most workers."""
+        if seconds + group.seconds > 2 * NOISE_SECONDS and group.report.tasks >= LEAST_SIBLINGS:
+            self._compare(worker, group, seconds)
+        if seconds > group.longest:
+            group.longest = seconds
+        return seconds if worker.slow is None else seconds / worker.slow.tasks
+
+    def _compare(self, worker: Worker, group: Group, seconds: float) -> None:
+        """Sets a worker's pace by how its task's time compares with its siblings'."""
+        times = (seconds + NOISE_SECONDS) / (group.seconds + NOISE_SECONDS)
+        slow = SLOW_TASKS * self._typical
+        is_unheard_of = seconds >= UNHEARD_OF * (group.longest + NOISE_SECONDS)
+        is_second = worker.one_slow_task and times >= slow
+        worker.one_slow_task = is_unheard_of and not is_second and worker.pace < slow
+        if worker.one_slow_task:
+            self._name_slow_task(worker, group, times)
+        if is_unheard_of or is_second:
+            worker.pace = times
+        else:  # a geometric mean, which one ordinary task brings most of the way back
+            surprise = min(times / worker.pace, MOST_SURPRISE)
+            worker.pace = min(worker.pace * sqrt(sqrt(surprise)), 2 * times)
+        worker.pace_lapses = self._cluster.now + 2 * seconds
+        if worker.slow is not None or worker.pace >= slow:
+            self._judge_pace(worker)
 
     def _name_slow_task(self, worker: Worker, group: Group, times: float) -> None:
         self._suspects[worker] = group
@@ -225,9 +245,9 @@ class Speeds:
         slow = worker.slow
         self._judge(worker, slow.disk if slow else 1.0, slow.link if slow else 1.0)
 
-    @native
-    def lags(self, worker: Worker, /) -> bool:
+    def lags(self, worker: Worker) -> bool:
         """This never lapses, since it costs a worker only the tasks that others are free for."""
+        return worker.pace >= LAGGING * self._typical
 
     def awaited(self, senders: list[Worker], reader: Worker) -> None:
         for sender in senders:

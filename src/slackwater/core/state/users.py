@@ -6,10 +6,7 @@ from dataclasses import dataclass
 
 import xxhash
 
-from slackwater.core.state.native import laid_out
 
-
-@laid_out("number", "stored", "retained")
 @dataclass(slots=True, eq=False, repr=False)
 class User:
     """One record for each name, however many clients use it."""

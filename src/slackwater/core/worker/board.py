@@ -13,11 +13,11 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Protocol
 
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.processes.process import Process
 from slackwater.core.worker.records import Card, Task
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
+from slackwater.protocol.memory import SPARE
 from slackwater.protocol.slots import Result, WentOn
 
 MEMORY = 16  # tasks, over which the usual time of one is taken
@@ -44,7 +44,6 @@ class Untaken:
         return []
 
 
-@laid_out()
 class Board:
     """A task on offer stays in the queue, with its inputs pinned and space for its result."""
 
@@ -69,11 +68,24 @@ class Board:
 
     def collect(self) -> None:
         if self.offered:
-            self._follow(self._cards.collect())
+            for step in self._cards.collect():
+                self._follow(step)
 
-    @native
-    def _follow(self, steps: list[WentOn], /) -> None:
-        """For each, notes what its process holds, finishes the old task and begins the new."""
+    def _follow(self, step: WentOn) -> None:
+        """Notes what a process holds, finishes its old task and begins the new."""
+        slots = self._slots
+        slot, task = slots.tree.by_index[step.slot], self.offered[step.card]
+        result, size, peak, free_heap, _ = step.outcome
+        size = min(size + SPARE, slot.allowance)  # it goes on with the allowance that it has
+        slot.free_heap = min(free_heap, size)
+        slot.held, slot.peak = size - slot.free_heap, max(peak, slot.peak)
+        self._finish(slot, result, True)
+        card = self._take(task)
+        slots.begin(slot, task, card.expected)
+        slot.card, slot.pinned, slot.output = card.number, card.pinned, card.output
+        if task.reused:
+            slots.sharing.place(slot, task, [])
+        self.steps += 1
 
     def withdraw(self, task: Task) -> bool:
         """False if it has begun. It has then left the queue, and may even have ended."""
@@ -101,5 +113,9 @@ class Board:
             self.withdraw(task)
         return bool(tasks)
 
-    @native
-    def _take(self, task: Task, /) -> Card: ...
+    def _take(self, task: Task) -> Card:
+        card, task.card = task.card, None
+        assert card is not None
+        del self.offered[card.number]
+        self.size -= card.size
+        return card

@@ -13,7 +13,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from heapq import heapify, heappop, heappush
 
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.effects import Copy
 from slackwater.protocol.base import COUNTER_BITS, KEY_MASK
 
@@ -73,7 +72,6 @@ class _Share:
         return not copy.next_use and now - copy.touched > max(ABANDONED_SECONDS, 2 * self.gap)
 
 
-@laid_out()
 class Eviction:
     """Orders unused results. Takes from the user who keeps the most here for their weight, and
     from that user's session that keeps the most."""
@@ -127,9 +125,20 @@ class Eviction:
                 if (share := self._shares.get(key >> COUNTER_BITS)) and key in share.copies:
                     heappush(share.unwritten, (-_distance(copy), key))
 
-    @native
-    def discard(self, copy: Copy, /) -> None:
+    def discard(self, copy: Copy) -> None:
         """A copy is wanted again, or has been deleted."""
+        key = copy.key
+        if (share := self._shares.get(owner := key >> COUNTER_BITS)) is None:
+            return
+        if share.copies.get(key) is copy:
+            del share.copies[key]
+            share.written.pop(key, None)
+            share.others.pop(key, None)
+            share.size -= copy.size
+            if not share.copies:
+                del self._shares[owner]
+        elif copy.offset < 0 and copy.disk >= 0 and copy.number:
+            self._is_missed(share, copy)
 
     def _is_missed(self, share: _Share, copy: Copy) -> None:
         """It must be read back, so whatever has lain unused for longer had less right to stay."""

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
+from bisect import bisect_left, insort
 from itertools import product
 
 from slackwater.config.limits import KIB, MIB, PAGE
-from slackwater.core.state.native import laid_out, native
 
 MOST_PACKED = 4 * PAGE  # a larger result wastes at most a fifth of its pages
 PACK_ALIGNMENT = 64  # of the buffers inside a stored value
@@ -35,7 +35,6 @@ def pages_of(start: int, size: int) -> range:
     return range(start & -PAGE, start + size, PAGE)
 
 
-@laid_out()
 class _Gaps:
     """Free ranges, merged with their neighbours and taken best fit first."""
 
@@ -49,11 +48,22 @@ class _Gaps:
     def widest(self) -> int:
         return self._by_size[-1][0] if self._by_size else 0
 
-    @native
-    def add(self, start: int, size: int, /) -> None: ...
+    def add(self, start: int, size: int) -> None:
+        if (before := self._start_before.get(start)) is not None:
+            start, size = before, size + self._remove(before)
+        if start + size in self._size_at:
+            size += self._remove(start + size)
+        self._size_at[start], self._start_before[start + size] = size, start
+        insort(self._by_size, (size, start))
+        self.total += size
 
-    @native
-    def take(self, size: int, /) -> int | None: ...
+    def take(self, size: int) -> int | None:
+        if (at := bisect_left(self._by_size, (size, 0))) == len(self._by_size):
+            return None
+        start = self._by_size[at][1]
+        if rest := self._remove(start) - size:
+            self.add(start + size, rest)
+        return start
 
     def widest_few(self, count: int) -> list[tuple[int, int]]:
         """Their starts and ends."""
@@ -93,8 +103,12 @@ class _Gaps:
         cut = ((max(at, start), min(at + size, end)) for at, size in self._size_at.items())
         return [(first, last - first) for first, last in cut if first < last]
 
-    @native
-    def _remove(self, start: int, /) -> int: ...
+    def _remove(self, start: int) -> int:
+        size = self._size_at.pop(start)
+        del self._start_before[start + size]
+        del self._by_size[bisect_left(self._by_size, (size, start))]
+        self.total -= size
+        return size
 
 
 class Extents:

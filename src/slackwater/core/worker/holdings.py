@@ -6,7 +6,6 @@ from sys import getsizeof
 from typing import Any
 
 from slackwater.config.limits import KIB
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.disk import Disk
 from slackwater.core.worker.effects import Busy, Copy, Uncatalogue
 from slackwater.core.worker.eviction import Eviction
@@ -50,7 +49,6 @@ class Unclaimed(dict[Copy, None]):
         return None
 
 
-@laid_out()
 class Holdings:
     """Decides how long a copy lives.
 
@@ -84,9 +82,9 @@ class Holdings:
         self.disk = Disk(disk_limit, self.effects)
         self.last_number = 0
 
-    @native
-    def has(self, copy: Copy, /) -> bool:
+    def has(self, copy: Copy) -> bool:
         """False once it has been deleted or replaced."""
+        return self.copies.get(copy.key) is copy
 
     def shrink_tables(self) -> None:
         """A dict keeps the room of all that it once had."""
@@ -97,8 +95,12 @@ class Holdings:
                 table.clear()
                 table.update(entries)
 
-    @native
-    def insert(self, copy: Copy, /) -> None: ...
+    def insert(self, copy: Copy) -> None:
+        if (old := self.copies.get(copy.key)) is not None:
+            self._replace(old, copy)
+        self.copies[copy.key] = copy
+        self.stored += copy.size
+        self.ledger.charge(COPY_BOOKKEEPING + len(copy.data or b""))
 
     def _replace(self, old: Copy, copy: Copy) -> None:
         if old.checksum == copy.checksum:
@@ -149,20 +151,54 @@ class Holdings:
         copy.key, self.copies[key] = key, copy
         self.rest(copy, used=False)
 
-    @native
-    def number(self, copy: Copy, /) -> None:
+    def number(self, copy: Copy) -> None:
         """Names a copy as it goes on record. No two have the same number."""
+        if self.unclaimed:
+            self.unclaimed.discard(copy)
+        copy.number = self.last_number = self.last_number + 1
 
     def rest(self, copy: Copy, used: bool = True) -> None:
         """Puts a copy where it belongs once something has finished with it."""
-        self._rest(copy, used)
+        if copy.disk_damaged and not copy.pins:
+            self.free_disk(copy)
+        if copy.busy:
+            if copy.busy is Busy.LOCATING and not (copy.asked_for or copy.key in self.uses):
+                self.delete(copy)
+        elif copy.pins:
+            return
+        elif self.copies.get(copy.key) is not copy:
+            self.release(copy)
+        elif copy.key in self.uses:
+            return
+        elif copy.number:
+            if copy.offset >= 0:
+                if used:
+                    copy.touched = self.now
+                self.eviction.add(copy)
+        elif copy in self.unclaimed:
+            if copy.disk >= 0 and copy.offset >= 0:
+                self.unload(copy)
+            self.unclaimed.add(copy)
+        else:
+            self.delete(copy)
 
-    @native
-    def _rest(self, copy: Copy, used: bool, /) -> None: ...
-
-    @native
-    def delete(self, copy: Copy, /) -> None:
+    def delete(self, copy: Copy) -> None:
         """Takes a copy out of the index. Its space follows when nothing is using it."""
+        copy.number = 0
+        if was_held := self.copies.get(copy.key) is copy:
+            del self.copies[copy.key]
+            self.stored -= copy.size
+            if copy.displaced_from:
+                self._forget_alias(copy)
+            self.eviction.discard(copy)
+            if self.unclaimed:
+                self.unclaimed.discard(copy)
+            self.ledger.charge(-COPY_BOOKKEEPING - len(copy.data or b""))
+            self.losses += copy.key in self.uses
+        if copy.busy:
+            self._call_off(copy, was_held)
+        if not (copy.pins or copy.busy):
+            self.release(copy)
 
     def _call_off(self, deleted: Copy, was_held: bool) -> None:
         if was_held and deleted.busy >= Busy.LOCATING:
@@ -203,5 +239,9 @@ class Holdings:
             self.disk.free(copy.disk, copy.size)
         copy.disk, copy.disk_damaged = -1, False
 
-    @native
-    def release(self, copy: Copy, /) -> None: ...
+    def release(self, copy: Copy) -> None:
+        if copy.offset >= 0:
+            self.ledger.arena.free(copy.offset, copy.size)
+        if copy.disk >= 0 or copy.packed_size or copy.disk_damaged:
+            self.free_disk(copy)
+        copy.offset, copy.ready = -1, False

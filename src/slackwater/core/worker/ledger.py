@@ -5,12 +5,10 @@ from __future__ import annotations
 from math import inf
 
 from slackwater.config.limits import ARENA_SPAN, LEAST_HUGE, MIB
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.worker.effects import Effect, Punch
 from slackwater.core.worker.extents import MOST_PACKED, Extents, whole_pages
 
 
-@laid_out()
 class Ledger:
     """Divides a node's cap, and refuses what would pass it.
 
@@ -57,10 +55,12 @@ class Ledger:
 
     def charge(self, heap: int = 0, allowances: int = 0) -> None:
         """Adds what is in use already, which it is too late to refuse, or takes off what is not."""
-        self._charge(heap, allowances)
-
-    @native
-    def _charge(self, heap: int, allowances: int, /) -> None: ...
+        self.heap += heap
+        self.allowances += allowances
+        if heap + allowances > 0 and (warm := self.arena.warm):
+            taken = self.overhead + self.heap + self.allowances + self.arena.used
+            if taken + warm > self.cap or self.may_fragment:
+                self.settle()
 
     def reserve(self, heap: int = 0, allowances: int = 0) -> bool:
         """False, with nothing changed, if it does not fit."""

@@ -4,24 +4,19 @@ from __future__ import annotations
 
 from msgspec import Struct
 
-from slackwater.config.limits import INLINE_BYTES, KIB, PAGE
-from slackwater.core.state.native import native
+from slackwater.config.limits import ALWAYS_SHARED, CARD_BYTES, INLINE_BYTES, KIB, PAGE
 from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.extents import footprint, whole_pages
 from slackwater.core.worker.holdings import COPY_BOOKKEEPING
 from slackwater.core.worker.restarts import Reason
 from slackwater.core.worker.spilling import LEAST_COMING
 from slackwater.core.worker.store import Store
+from slackwater.protocol.live import LARGE_VALUE
 from slackwater.protocol.slots import Execute, Placed
 from slackwater.protocol.tasks import Input, Run
 
 SHARED_IF_HOT = 256 * KIB
 ORDER_BYTES, PLACED_BYTES = 512, 64  # at most, when encoded without the bytes that they carry
-
-
-@native
-def _not_in_memory(store: Store, inputs: list[Input], /) -> list[Input] | None:
-    """None if the store has another generation of one of them."""
 
 
 class Card(Struct, gc=False):
@@ -68,11 +63,24 @@ class Task(Struct, gc=False, eq=False):
     had_effect: bool = False  # in its present run, when its process was last heard from
 
     def __post_init__(self) -> None:
-        self._weigh()
-
-    @native
-    def _weigh(self) -> None:
         """Fills in `cold_bytes`, `reused` and `fits_card`."""
+        run = self.run
+        size = ORDER_BYTES + len(run.payload) + len(run.progress) + len(run.own_files)
+        is_plain = not (run.sets_up or run.bulk or run.outline or self.stepwise)
+        for each in run.inputs:
+            if each.data is not None:
+                size += PLACED_BYTES + len(each.data)
+                continue
+            size += PLACED_BYTES + (each.size if each.size <= INLINE_BYTES else 0)
+            if each.stays:
+                is_plain = False
+            if not each.hot:
+                self.cold_bytes += each.size
+            if (each.hot or each.single) and each.size >= LARGE_VALUE and not run.sets_up:
+                self.reused.append(each)
+        if run.logs:
+            size += sum(PLACED_BYTES + 4 * len(name) for name in run.logs)
+        self.fits_card = is_plain and size <= CARD_BYTES
 
     @property
     def ousted(self) -> int:
@@ -104,13 +112,19 @@ class Task(Struct, gc=False, eq=False):
             return []
         return [e for e in self.stored if e.key not in self.loaded] if self.loaded else self.stored
 
-    @native
-    def shares(self, wanted: Input, /) -> bool:
+    def shares(self, wanted: Input) -> bool:
         """Whether an input is mapped from the arena, and not copied."""
+        if self.copies_inputs or self.from_disk:
+            return False
+        return wanted.size >= (SHARED_IF_HOT if wanted.hot or self.is_crowded else ALWAYS_SHARED)
 
-    @native
     def expected_growth(self) -> int:
         """The memory that it is likely to need, on top of what its process holds."""
+        size = self.run.bulk + self.run.size_hint
+        for each in () if self.stepwise else self.stored:
+            if not self.shares(each):
+                size += each.size
+        return max(size, self.scratch)
 
     def output_size(self, most: int) -> int:
         """The space to set aside for its result, which saves asking for it later."""
@@ -135,11 +149,15 @@ class Task(Struct, gc=False, eq=False):
         Returns the bytes that are lacking for that (0 once they are on their way), or None if the
         store has another generation of one of them.
         """
-        if (awaited := _not_in_memory(store, inputs)) is None:
-            return None
-        absent, size = [], 0
-        for each in awaited:
-            if (copy := store.copies.get(each.key)) is None or copy.offset < 0:
+        awaited, absent, size = [], [], 0
+        for each in inputs:
+            if (copy := store.copies.get(each.key)) is not None:
+                if copy.checksum != each.checksum:
+                    return None
+                if copy.ready:
+                    continue
+            awaited.append(each)
+            if copy is None or copy.offset < 0:
                 absent.append(each)
                 size += footprint(each.size) + COPY_BOOKKEEPING
         if absent:
@@ -156,6 +174,9 @@ class Task(Struct, gc=False, eq=False):
         copies = (store.copies.get(e.key) for e in self.resident_inputs if e.size >= LEAST_COMING)
         return any(copy is None or copy.offset < 0 for copy in copies)
 
-    @native
-    def has_inputs(self, store: Store, /) -> bool:
+    def has_inputs(self, store: Store) -> bool:
         """Whether those that were last staged are all in memory."""
+        awaited = self.awaited
+        while awaited and store.copies[awaited[-1].key].ready:
+            awaited.pop()
+        return not awaited

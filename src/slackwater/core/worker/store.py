@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 
-from slackwater.core.state.native import native
 from slackwater.core.worker.effects import Busy, Copy, Fetch, Fill, Read
 from slackwater.core.worker.extents import MOST_PACKED
 from slackwater.core.worker.spilling import LEAST_COMING, Spilling
@@ -44,7 +43,7 @@ class Store(Spilling):
         else:
             self._growth = min(self._growth + copy.size, ledger.cap // GROWTH_SHARE)
         self.number(copy)
-        self._rest(copy, True)
+        self.rest(copy)
 
     def pack(self, copy: Copy) -> bool:
         """Moves a small result from the heap or its own pages to shared ones, if there is room."""
@@ -58,18 +57,35 @@ class Store(Spilling):
         copy.offset, copy.data = offset, None
         return True
 
-    @native
-    def use(self, wanted: Input, /) -> bool:
+    def use(self, wanted: Input) -> bool:
         """Notes a task's need of an input. False if another generation of it is on record."""
+        self.uses[wanted.key] = self.uses.get(wanted.key, 0) + 1
+        if (copy := self.copies.get(wanted.key)) is None:
+            return True
+        if copy.checksum != wanted.checksum:
+            if copy.number:
+                return False
+            self.make_way(copy)
+            return True
+        self.eviction.discard(copy)
+        copy.hot |= wanted.hot
+        copy.is_new = False
+        if not (copy.number or copy.assembled) and copy.busy < Busy.LOCATING:
+            self.announce(copy)  # it was struck from the record, but is needed again before it went
+        return True
 
-    @native
-    def unuse(self, key: int, /) -> None: ...
+    def unuse(self, key: int) -> None:
+        if others := self.uses[key] - 1:
+            self.uses[key] = others
+            return
+        del self.uses[key]
+        if (copy := self.copies.get(key)) is not None:
+            self.rest(copy)
 
     def unpin(self, copy: Copy, used: bool = True) -> None:
-        self._unpin(copy, used)
-
-    @native
-    def _unpin(self, copy: Copy, used: bool, /) -> None: ...
+        copy.pins -= 1
+        if not copy.pins:
+            self.rest(copy, used)
 
     def bring(self, key: int, size: int, checksum: int, hot: bool, beside: bool = False) -> Copy:
         """Starts loading or fetching a result. The caller has checked that there is room.
@@ -240,9 +256,22 @@ class Store(Spilling):
             self.outbox.append(link.Inherited(copy.key, copy.checksum))
         self.rest(copy)
 
-    @native
-    def free(self, key: int, number: int, /) -> None:
+    def free(self, key: int, number: int) -> None:
         """Only the very copy that the scheduler struck: a later one has another number."""
+        copy = self.copies.get(key)
+        if key in self.displaced:
+            copy = next((each for each in self.displaced[key] if each.number == number), copy)
+        if copy is None or copy.number != number:
+            return
+        copy.number = 0
+        if copy.busy is Busy.OFFERED:
+            self.end_offer(copy)
+        if copy.recorded_by:
+            self.eviction.discard(copy)
+            self.unclaimed.add(copy)
+        self.rest(copy)
+        if key in self.displaced:
+            self.reinstate(key)
 
     def keep(self, key: int) -> None:
         if (copy := self.copies.get(key)) is not None and copy.busy is Busy.OFFERED:

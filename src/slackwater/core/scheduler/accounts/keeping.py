@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections import Counter, deque
 from collections.abc import Callable, Generator
+from copy import copy
 from functools import partial
 from itertools import islice, takewhile
 
@@ -15,7 +16,6 @@ from slackwater.core.scheduler.accounts.reading import add_up, report_of
 from slackwater.core.scheduler.serving.quota import Quota
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.job_search import search
-from slackwater.core.state.native import native
 from slackwater.core.state.records import Job, Session, Worker
 from slackwater.core.state.stored import Shelf, StoredAccount
 from slackwater.protocol import questions
@@ -71,8 +71,20 @@ class Accounts:
         """Whether any job was, at the last look."""
         return bool(self._running)
 
-    @native
-    def spent(self, worker: Worker, spent: Spent, /) -> None: ...
+    def spent(self, worker: Worker, spent: Spent) -> None:
+        now = self._cluster.now
+        for each in spent.groups:
+            began, ended = now - each.began, now - each.ended
+            if (total := self._unbooked.get(each.group)) is None:
+                total = self._unbooked[each.group] = copy(each)
+                total.began, total.ended = began, ended
+                continue
+            total.began, total.ended = min(total.began, began), max(total.ended, ended)
+            total.running += each.running
+            total.memory += each.memory
+            total.disk += each.disk
+            total.copies += each.copies
+            total.starting += each.starting
 
     def tick(self) -> None:
         self._resume()

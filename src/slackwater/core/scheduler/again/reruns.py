@@ -8,7 +8,6 @@ from contextlib import contextmanager
 
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts, Remaking, process_mark
-from slackwater.core.state.native import laid_out
 from slackwater.core.state.records import FAILED, MISSING, Result, Task, Wait, Worker
 
 REST_SECONDS_A_TASK = 2e-5  # between looks at what follows from unfinished runs
@@ -18,7 +17,6 @@ def _sent_to(process: int) -> int:
     return Remaking.SENT - 1 + process_mark(process)
 
 
-@laid_out()
 class Reruns:
     """A task whose result was too large to keep may write its files again when that is lost. They
     are whole only when a run has got to its end, so until then the original is on record but not
@@ -33,7 +31,6 @@ class Reruns:
         self._cluster = cluster
         self._facts = Facts(cluster)
         self._is_restoring = False
-        # The table takes a task out of `_sent` and `_originals` as it finishes or is forgotten.
         self._sent: Counter[Task] = Counter()  # runs since it last finished, that may have begun
         self._behind: tuple[float, set[Task]] | None = None  # as of when
         self._next_look = 0.0
@@ -91,7 +88,13 @@ class Reruns:
         self._note(task, Remaking.NEEDED)
 
     def finished(self, task: Task) -> None:
-        self._note(task, Remaking.OVER)
+        if self._cluster.remaking:
+            self._note(task, Remaking.OVER)
+        self.forget(task)
+
+    def forget(self, task: Task) -> None:
+        self._sent.pop(task, None)
+        self._originals.pop(task, None)
 
     def is_unfinished(self, task: Task) -> bool:
         return task in self._sent

@@ -13,7 +13,6 @@ from slackwater.core.scheduler.tuning import (
 )
 from slackwater.core.state.attempts import ON_END, ON_LEAVING, STOPPED, STRAY
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
 from slackwater.core.state.records import Attempt, Job, Session, Task, Wait, Worker
 from slackwater.core.state.stored import GIVEN_UP, Shelf
 from slackwater.protocol.base import Cause
@@ -119,14 +118,17 @@ class Strays:
         """By an earlier scheduler."""
         return name in self._given_up_earlier
 
-    @native
-    def reported(self, worker: Worker, key: int, number: int, /) -> Task | None:
+    def reported(self, worker: Worker, key: int, number: int) -> Task | None:
         """A run has ended. Returns its task, unless that had moved on."""
-
-    def _stray_reported(self, worker: Worker, key: int) -> None:
-        if (attempt := worker.strays.get(key)) is not None:
+        attempt = worker.runs.get(key)
+        if attempt is not None and number in (attempt.number, 0):
             attempt.stage = ON_END[attempt.stage]
+            worker.runs.pop(key)
+            return attempt.task
+        if (stray := worker.strays.get(key)) is not None:
+            stray.stage = ON_END[stray.stage]
             self._end(worker, key)
+        return None
 
     def left(self, worker: Worker) -> None:
         """Its tasks have just been taken from it."""

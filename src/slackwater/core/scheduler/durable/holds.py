@@ -7,10 +7,10 @@ from collections.abc import Collection, Sequence
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable.wants import Wants
 from slackwater.core.scheduler.engine import Engine
+from slackwater.core.scheduler.running.transitions import is_worth_shelving
 from slackwater.core.scheduler.serving.quota import LITERAL
 from slackwater.core.state import facts
 from slackwater.core.state.facts import Fact
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Job, Result, Session
 from slackwater.core.state.stored import StoredWants
 from slackwater.core.state.users import User
@@ -20,7 +20,6 @@ _HOLDS = {Fact.HELD, Fact.WANTED, Fact.RELEASED, Fact.DETACHED, Fact.CONTAINS}
 _APPLIED_HERE = {*_HOLDS, Fact.SAVED}
 
 
-@laid_out()
 class Holds:
     """Applies facts. It is the only writer of a session's `held` and `wanted`."""
 
@@ -66,9 +65,14 @@ class Holds:
             del self.detached[result.key]
             self._lifecycle.let_go(result)
 
-    @native
-    def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]], /) -> None:
+    def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
         """Each is a fact, a key and a value. Those about forgotten results are passed over."""
+        cluster = self._cluster
+        for fact, key, value in rows:
+            if (result := cluster.result(key)) is not None:
+                self.apply(result, fact, value)
+                if fact == Fact.KEPT and is_worth_shelving(cluster, result):
+                    result.data = None
 
     def session(self, number: int) -> Session:
         """A session's own row is rewritten with each change, so others may mention it first."""
@@ -83,8 +87,10 @@ class Holds:
         else:
             self.commit(result, Fact.WANTED, session.number)
 
-    @native
-    def release(self, session: Session, result: Result, /) -> None: ...
+    def release(self, session: Session, result: Result) -> None:
+        if not self._wants.is_only_here(session.number, result):
+            self._cluster.history.fact(result, Fact.RELEASED, session.number)
+        self._let_go(session, result)
 
     def read_wants(self, name: int, stored: StoredWants | None) -> None:
         former = self._wants.stored(name)
@@ -105,12 +111,20 @@ class Holds:
         self._wants.add(session.number, result, is_held)
         self._lifecycle.activate(result)
 
-    @native
-    def hold(self, session: Session, result: Result, wanted: bool, /) -> None: ...
+    def hold(self, session: Session, result: Result, wanted: bool) -> None:
+        if (key := result.key) in session.held:
+            self._wants.held_again(session.number, result)
+        else:
+            session.held[key] = result
+            self._lifecycle.hold(result)
+        if wanted:
+            session.wanted[key] = result
+            self._delivery.report_end(session, result)
 
-    @native
-    def hold_all(self, session: Session, keys: list[int], wanted: bool, /) -> None:
+    def hold_all(self, session: Session, keys: list[int], wanted: bool) -> None:
         """Those that are known."""
+        for result in self._cluster.results(keys):
+            self.hold(session, result, wanted)
 
     def hold_for_row(self, shelf: int, name: int, keys: Sequence[int]) -> None:
         """A dataset, item or receipt holds these, in place of any that it held."""
@@ -169,5 +183,12 @@ class Holds:
         for result in [each for each in self.detached.values() if each.checksum]:
             self._ended(result)
 
-    @native
-    def _let_go(self, session: Session, result: Result, /) -> None: ...
+    def _let_go(self, session: Session, result: Result) -> None:
+        if session.held.take(key := result.key) is None:
+            return
+        session.wanted.take(key)
+        self._wants.remove(session.number, result)
+        if key in self._cluster.guest_copies:
+            self._cluster.end_guest_copies(key, session.number)
+        self._lifecycle.linger(result)
+        self._lifecycle.let_go(result)

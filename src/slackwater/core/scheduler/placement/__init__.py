@@ -16,7 +16,8 @@ A rule stays only while a scenario of benchmarks/placement.py is worse without i
 that scenario in brackets, and journal/placement.md has the figures.
 """
 
-from slackwater.core.scheduler.placement.dispatch import Assignment, Placement
+from slackwater.core.scheduler.placement.dispatch import Placement
+from slackwater.core.scheduler.placement.filling import Assignment
 from slackwater.core.scheduler.placement.pools import Placements
 
 __all__ = ["Assignment", "Placement", "Placements"]

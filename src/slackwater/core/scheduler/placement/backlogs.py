@@ -13,7 +13,6 @@ from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.shares import Party, Share
 from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Task, Worker
 
 
@@ -35,15 +34,9 @@ class Backlog:
 
     @property
     def queued_and_sent(self) -> int:
-        return (
-            self._queued_and_sent()
-        )  # from Python 3.14, a slotted dataclass's property must be Python
-
-    @native
-    def _queued_and_sent(self) -> int: ...
+        return len(self.worker.assigned) + sum(map(len, self.queues.values()))
 
 
-@laid_out()
 class Backlogs(dict[Worker, Backlog]):
     """Every worker's backlog, made when it is first asked for."""
 
@@ -62,8 +55,12 @@ class Backlogs(dict[Worker, Backlog]):
         self._rotation.append(worker)
         return backlog
 
-    @native
-    def add(self, task: Task, share: Share, worker: Worker, /) -> None: ...
+    def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
+        queues = self[worker].queues
+        if (queue := queues.get(share)) is None:
+            queue = queues[share] = Queue(worker)
+        queue.push(task, hurried)
+        self.changed[worker] = self.long[worker] = None
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues

@@ -1,4 +1,4 @@
-"""Takes ready tasks into the queues, and fills workers' windows from them."""
+"""Takes ready tasks into the queues, and has workers' windows filled from them."""
 
 from __future__ import annotations
 
@@ -8,15 +8,15 @@ from itertools import islice
 from typing import Literal
 
 from slackwater.core.scheduler.placement import locality, tuning
-from slackwater.core.scheduler.placement.awards import Awards
-from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
+from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids, may_move, preferred, tied_to
 from slackwater.core.scheduler.placement.estimate import ending, longest_unbroken
 from slackwater.core.scheduler.placement.express import Express
-from slackwater.core.scheduler.placement.following import partners
+from slackwater.core.scheduler.placement.filling import Assignment, Filling
+from slackwater.core.scheduler.placement.following import follows_input
 from slackwater.core.scheduler.placement.lanes import Lane, Lanes
 from slackwater.core.scheduler.placement.levelling import Levelling
-from slackwater.core.scheduler.placement.pacing import Pacing, is_large
+from slackwater.core.scheduler.placement.pacing import is_large
 from slackwater.core.scheduler.placement.queues import Queue
 from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares
@@ -24,24 +24,19 @@ from slackwater.core.scheduler.placement.stealing import Stealing
 from slackwater.core.scheduler.placement.teams import Teams, has_team
 from slackwater.core.scheduler.placement.tuning import (
     BURSTING_JOB,
+    FILLING,
     MOST_BURST,
     MOST_URGENT_SECONDS,
     SAMPLE,
-    STUCK_TIMES,
-    TRIFLING,
 )
 from slackwater.core.scheduler.placement.turns import Turns
 from slackwater.core.scheduler.placement.windows import size_windows
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.core.state.users import User
 
-Assignment = tuple[Task, Worker, bool]  # true if the task jumps that worker's own queue
 
-
-@laid_out()
 class Placement:
     """Owns where every queued or running task is: `Task.worker`, `Worker.assigned` and the queues.
 
@@ -53,9 +48,8 @@ class Placement:
     def __init__(self, cluster: Cluster, by_memory: bool) -> None:
         self._cluster = cluster
         self._by_memory = by_memory
-        self._new: list[Task] = []
+        self.new: list[Task] = []  # that have yet to be routed
         self._parked: list[Task] = []
-        self._assignments: list[Assignment] = []
         self._backlogs = Backlogs(cluster)
         self.pool = self._backlogs.pool
         self._shares = Shares(self.pool)
@@ -63,12 +57,12 @@ class Placement:
         self._lanes = Lanes(cluster, self._shares, self._backlogs, self._teams)
         self._settling = Settling(cluster, self._shares, self._lanes, self._backlogs)
         self._stealing = Stealing(cluster, self._backlogs)
-        self.awards = Awards(
-            cluster, self._shares, self._lanes, self._backlogs, self._stealing, self._serve_tenant
+        self._filling = filling = Filling(
+            cluster, self._shares, self._backlogs, self._lanes, self._settling, self._stealing
         )
+        self.awards, self.pacing, self.remove = filling.awards, filling.pacing, filling.leave_window
         self._levelling = Levelling(cluster, self._shares, self._lanes, self._backlogs)
         self._express = Express(cluster, self._shares, self._backlogs)
-        self.pacing = Pacing(cluster)
         self.turns = Turns()
         size_windows(cluster)
         self._stirred = False  # some worker was filled in this policy cycle
@@ -76,7 +70,7 @@ class Placement:
     @property
     def busy(self) -> bool:
         """Whether `assignments` has more to do, even if nothing else happens."""
-        return bool(self._new or self._backlogs.changed or self.turns)
+        return bool(self.new or self._backlogs.changed or self.turns)
 
     @property
     def idle_workers(self) -> int:
@@ -90,7 +84,7 @@ class Placement:
         """About how many tasks are queued or running. Cancelled ones may still be counted."""
         lanes = (len(lane) for own in self._lanes.values() for lane in own.values() if lane.first())
         backlogs = (each.queued_and_sent for each in self._backlogs.values() if each.worker.alive)
-        return len(self._new) + len(self._parked) + sum(lanes) + sum(backlogs)
+        return len(self.new) + len(self._parked) + sum(lanes) + sum(backlogs)
 
     def count_untied(self) -> Counter[User]:
         """Those of each user that are running, or that wait and could go to another worker."""
@@ -120,29 +114,26 @@ class Placement:
     def unplaced(self) -> list[Task]:
         """The queued tasks that wait for no worker in particular, as all do while there is none."""
         lanes = (lane for own in self._lanes.values() for lane in own.values())
-        found = [*self._new, *self._parked, *(task for lane in lanes for task in lane.tasks())]
+        found = [*self.new, *self._parked, *(task for lane in lanes for task in lane.tasks())]
         return [task for task in dict.fromkeys(found) if task.state == QUEUED and not task.worker]
 
     def home(self, task: Task) -> Worker | None:
         return locality.home(task, self._backlogs)
 
     def add(self, tasks: list[Task]) -> None:
-        self._new += tasks
+        self.new += tasks
 
     def adopt(self, task: Task, worker: Worker) -> None:
         """Puts a task straight into a window: it runs there already, or has reserved the worker."""
-        self._enter_window(task, self._shares.of(task), self._backlogs[worker].worker)
+        self._filling.enter_window(task, self._shares.of(task), self._backlogs[worker].worker)
         if has_team(task):
             self._stealing.jobs_with_teams[task.group.job] = None
-
-    @native
-    def remove(self, task: Task, /) -> None: ...
 
     def opened(self, worker: Worker) -> None:
         self.pool.count(worker)
         self._backlogs.changed[worker] = None
         self._teams.reset()
-        self._new += dict.fromkeys(self._parked)
+        self.new += dict.fromkeys(self._parked)
         self._parked = []
 
     def closed(self, worker: Worker) -> list[Task]:
@@ -162,8 +153,8 @@ class Placement:
     def assignments(self, behind: bool = False) -> list[Assignment]:
         """The tasks to send now. `behind` means that the scheduler has reports waiting."""
         backlogs, lanes = self._backlogs, self._lanes
-        if self._new:
-            new, self._new = self._new, []
+        if self.new:
+            new, self.new = self.new, []
             locality.mark_wanted_at_once(self._cluster, new)
             self.awards.foresee(new)
             self._route_all(new)
@@ -171,13 +162,13 @@ class Placement:
         workers = self.turns.admit(workers, self._cluster.now, behind)
         workers.update(dict.fromkeys(self.pacing.woken()))
         # Every free slot is filled before any window, so that no task queues beside an idle worker.
-        self._fill_slots(workers)
+        self._filling.fill_slots(workers)
         if not lanes.grown or self._offer_grown(workers, behind):
-            self._fill_windows(workers)
+            self._filling.fill_windows(workers)
         else:
             backlogs.changed.update(workers)
         self._stirred |= bool(workers)
-        assignments, self._assignments = self._assignments, []
+        assignments, self._filling.assignments = self._filling.assignments, []
         if self.turns or len(workers) > 1:
             self.turns.served(len(workers), len(assignments), self._cluster)
         if self._cluster.avoided:
@@ -200,7 +191,7 @@ class Placement:
             self._backlogs.changed[worker] = None
         self._stealing.relieve_stuck()
         self._stealing.relieve_receivers()
-        self._new += self._stealing.relieve_teams()
+        self.new += self._stealing.relieve_teams()
         self._lanes.tick()
         self._teams.reset()
         self._backlogs.tick()
@@ -213,17 +204,55 @@ class Placement:
         if self._shares.any_nested:
             self._backlogs.changed.update(dict.fromkeys(self._backlogs))
 
-    @native
-    def _route_all(self, tasks: list[Task], /) -> None:
-        """Puts each in the backlog of its thief, of a `_wished` worker, of its home or of a member
-        of its team, unless it `_goes_ahead`. One just like the last follows that into its lane."""
+    def _route_all(self, tasks: list[Task]) -> None:
+        """A task that is just like the last follows that into its lane."""
+        any_diverted = bool(self._cluster.steered or self._stealing.recalled)
+        lane, last = None, tasks[0]
+        for task in tasks:
+            if task.state != QUEUED or task.worker is not None:
+                continue
+            if lane is not None and not any_diverted and _are_alike(task, last):
+                lane.push(task, False)
+            else:
+                lane, last = self._route(task, len(tasks) == 1), task
+
+    def _route(self, task: Task, is_alone: bool) -> Lane | None:
+        """Puts it in the backlog of its thief, of a `_wished` worker, of its home or of a member of
+        its team, unless it `_goes_ahead`. Any other goes to a lane, which may be returned."""
+        cluster, backlogs, stealing = self._cluster, self._backlogs, self._stealing
+        share, options, worker = self._shares.of(task), task.options, None
+        if in_team := options is not None and options.team is not None:
+            stealing.jobs_with_teams[task.group.job] = None
+        if task.key in stealing.recalled and (thief := stealing.thief_of(task)):
+            backlogs.add(task, share, thief)
+            return None
+        if options is not None and options.priority:
+            share.has_priorities = True
+        if (options is not None and options.workers) or task.key in cluster.steered:
+            if (wished := self._wished(task, share)) is True:
+                return None
+            worker = wished
+        if worker is None:
+            worker = locality.home(task, backlogs)
+            if worker is None and in_team:
+                worker = self._teams.member_for(task)
+            elif worker and backlogs.idle and self._by_memory and worker.load > FILLING:
+                worker = locality.emptier(cluster, task, worker, backlogs)
+        is_urgent = options is not None and options.urgent
+        is_due = is_urgent or self._shares.is_owed_a_turn(share, task)
+        if is_due and self._goes_ahead(task, share, worker):
+            return None
+        if worker is None:
+            return self._add_homeless(task, share, is_alone)
+        backlogs.add(task, share, worker, follows_input(task, worker))
+        return None
 
     def _wished(self, task: Task, share: Share) -> Worker | Literal[True] | None:
         """For a task that names workers, or was steered to some. True if it is dealt with."""
         cluster, backlogs, options = self._cluster, self._backlogs, task.options
         wished = preferred(cluster, task)
         if wished and options and options.sets_up:  # it takes no slot, so nothing holds it up
-            self._assign(task, share, backlogs[wished[0]], urgent=True)
+            self._filling.assign(task, share, backlogs[wished[0]], urgent=True)
             return True
         is_steered = task.key in cluster.steered
         waited_for = (w for w in wished if w.open or (is_steered and w.worth_waiting_for))
@@ -270,7 +299,7 @@ class Placement:
         backlogs[worker].put_ahead(task, self._cluster.now)
         if len(worker.assigned) >= worker.slots:  # so that an idle worker may yet take it
             backlogs.long[worker] = None
-        self._assign(task, share, backlogs[worker], urgent=True)
+        self._filling.assign(task, share, backlogs[worker], urgent=True)
         return True
 
     def _add_homeless(self, task: Task, share: Share, is_alone: bool) -> Lane | None:
@@ -279,7 +308,7 @@ class Placement:
         is_plain = is_alone and not (task.deps or self._lanes or self._shares.contested)
         if is_plain and (taker := next(iter(backlogs.idle), None)) and not is_large(task, taker):
             # As its lane would, in half the time: journal/one-task.md.
-            self._assign(task, share, backlogs[taker], urgent=False)
+            self._filling.assign(task, share, backlogs[taker], urgent=False)
             backlogs.put_last(taker)
             return None
         lane = self._lanes.add(task, share)
@@ -301,11 +330,11 @@ class Placement:
     def _offer_grown(self, takers: dict[Worker, None], behind: bool) -> bool:
         """Adds to `takers`. False if some lanes are left for the next turn."""
         slots = tuning.SENT_WHEN_BEHIND if behind else tuning.SLOTS_AT_ONCE
-        lanes, most = self._lanes, len(self._assignments) + slots
+        lanes, most = self._lanes, len(self._filling.assignments) + slots
         grown, lanes.grown = lanes.grown, {}
         is_done = True
         for lane in grown if self._backlogs.idle else ():
-            if is_done := len(self._assignments) < most:
+            if is_done := len(self._filling.assignments) < most:
                 takers.update(dict.fromkeys(self._offer(lane)))
             else:
                 lanes.grown[lane] = None
@@ -328,69 +357,11 @@ class Placement:
             if worker is None or not (is_holder or self._lanes.is_worth_joining(lane, worker)):
                 break
             self._lanes.take_run(lane, worker)
-            self._fill_from_backlog(worker)
+            self._filling.fill_from_backlog(worker)
             backlogs.put_last(worker)
             takers.append(worker)
         return takers
 
-    @native
-    def _fill_slots(self, workers: dict[Worker, None], /) -> None:
-        """Lists as idle those that are left with a free one."""
 
-    @native
-    def _fill_from_backlog(self, worker: Worker, /) -> None:
-        """Its free slots."""
-
-    @native
-    def _serve_tenant(self, backlog: Backlog, from_lanes: bool, /) -> bool | None:
-        """Fills one free slot. False if the worker must wait, and None if there is no task."""
-
-    @native
-    def _fill_windows(self, workers: dict[Worker, None], /) -> None:
-        """A slow worker asks for `_relief` before it takes a task, and a full one asks `Pacing`."""
-
-    def _hurry_partners(self, task: Task, worker: Worker, queue: Queue) -> None:
-        for root in partners(task, worker):
-            queue.push(root, True)
-
-    def _relief(self, task: Task, share: Share, slow: Worker, last: Worker | None) -> Worker | None:
-        """A worker to take a slow one's task, and its neighbours while that pays. [slow-tasks]"""
-        # Kept bytes leave only by stealing, which books the links, unless it is all but stopped
-        # or they take next to no time beside what the task would lose here.
-        times = slow.slow.tasks if slow.slow else 1.0
-        copying = sum(dep.size for dep in task.deps if not dep.hot) / self._cluster.network_rate
-        is_dear = (times - 1) * task.group.seconds <= TRIFLING * copying
-        stays = times < STUCK_TIMES and is_dear and task.key not in slow.held  # unless it is remade
-        if stays and locality.home(task, self._backlogs) is slow:
-            return None
-        backlogs, waiting = self._backlogs, sum(map(len, self._lanes.get(share, {}).values()))
-        same = last and backlogs.sooner_than(slow, task, waiting, [last])
-        return same or backlogs.sooner_than(slow, task, waiting, backlogs.sample())
-
-    def _fill_nested(self, worker: Worker) -> None:
-        """Sends tasks that other tasks wait for past a window that is full of shallower ones.
-
-        Those may be unable to start until a waiting task ends, which would be a deadlock.
-        """
-        backlog, lanes = self._backlogs[worker], self._lanes
-        while candidates := self.awards.may_pass([*backlog.queues, *lanes.deepest()], worker):
-            share = max(candidates, key=lambda each: each.depth)
-            as_deep = sum(self._shares.of(t).depth >= share.depth for t in worker.assigned.values())
-            if as_deep >= worker.slots or as_deep == len(worker.assigned):
-                return
-            if (queue := backlog.queues.get(share)) is None:
-                lanes.take_run(next(iter(lanes[share].values())), worker)
-            elif (task := queue.first()) is None:
-                del backlog.queues[share]
-            else:
-                queue.drop_first()
-                self._assign(task, share, backlog, urgent=False)
-
-    def _assign(self, task: Task, share: Share, backlog: Backlog, urgent: bool) -> None:
-        self._enter_window(task, share, backlog.worker)
-        if urgent:
-            share.user.urgent.add(task.key)
-        self._assignments.append((task, backlog.worker, urgent))
-
-    @native
-    def _enter_window(self, task: Task, share: Share, worker: Worker, /) -> None: ...
+def _are_alike(task: Task, other: Task) -> bool:
+    return task.group is other.group and task.deps == other.deps and task.options == other.options

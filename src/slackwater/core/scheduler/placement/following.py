@@ -9,25 +9,31 @@ from __future__ import annotations
 
 from slackwater.core.scheduler.placement.estimate import memory_growth
 from slackwater.core.scheduler.placement.pacing import is_large
-from slackwater.core.scheduler.placement.tuning import FILLING, SAMPLE, SMALL_PART
-from slackwater.core.state.native import native
+from slackwater.core.scheduler.placement.tuning import FEW_USERS, FILLING, SAMPLE, SMALL_PART
 from slackwater.core.state.records import QUEUED, WAITING, Task, Worker
 
 
 def follows_input(task: Task, worker: Worker) -> bool:
     """Whether a ready task should go first, before its input is spilled. [persist-and-mean]"""
+    if worker.load <= FILLING:
+        return False
     for dep in task.deps[:SAMPLE]:
         is_fresh = dep.group.job is not task.group.job and dep.group.active and not dep.hot
         if is_fresh and dep.key in worker.held and dep.key not in worker.on_disk:
             adds_little = memory_growth(task, worker) <= SMALL_PART * dep.size
             is_untried = not task.group.report.tasks
-            return (adds_little or is_untried or task.result.holds > 0) and worker.load > FILLING
+            return adds_little or is_untried or task.result.holds > 0
     return False
 
 
-@native
-def follower(task: Task, /) -> Task | None:
+def follower(task: Task) -> Task | None:
     """The task of a later job that will let this one's result go, if it waits for no barrier."""
+    if task.result.holds or not (users := task.result.dependents):
+        return None
+    user = users[-1]
+    if user.group.job is task.group.job or user.degree > SAMPLE:
+        return None
+    return None if any(not dep.ready and dep.refs > FEW_USERS for dep in user.deps) else user
 
 
 def partners(task: Task, worker: Worker) -> list[Task]:

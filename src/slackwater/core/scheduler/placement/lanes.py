@@ -13,19 +13,20 @@ from slackwater.config.limits import LONGEST_RUN
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.constraints import avoids
 from slackwater.core.scheduler.placement.estimate import ending, missing_bytes
+from slackwater.core.scheduler.placement.pacing import last_use
 from slackwater.core.scheduler.placement.queues import Queue, priority, rank
 from slackwater.core.scheduler.placement.shares import Share, Shares, UserShare
 from slackwater.core.scheduler.placement.teams import Teams, group_made, has_team
 from slackwater.core.scheduler.placement.tuning import (
     CROWDED_RUN_SECONDS,
     LANE_INPUT,
+    LEAST_WAITING,
     MOST_LANES_SEARCHED,
     RUN_ROOM,
     SAMPLE,
     TASKS_A_ROOT,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Task, Worker
 
 
@@ -53,7 +54,6 @@ class Lane(Queue):
         return self.dealt + len(self) + unsent // TASKS_A_ROOT
 
 
-@laid_out()
 class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     """Every lane, by client. Tasks leave one only for a worker's backlog."""
 
@@ -96,6 +96,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
     def deepest(self) -> list[Share]:
         """One of the clients that are nested deepest in other tasks."""
         return list(islice(self._nested[max(self._nested)], 1)) if self else []
+
+    def has_others_than(self, share: Share) -> bool:
+        return len(self) > (share in self)
 
     def in_turn(self) -> list[Share]:
         return self._in_turn or self.next_in_turn()
@@ -161,9 +164,14 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         rivals = (w for w in alike if w.open and not avoids(cluster, head, w))
         return all(ending(cluster, head, w, len(w.assigned) + part) >= here for w in rivals)
 
-    @native
-    def first_step(self, share: Share, /) -> Task | None:
+    def first_step(self, share: Share) -> Task | None:
         """The first task that takes no large input, if it follows on from others."""
+        lane = self[share].get(()) if share in self else None
+        if lane is not None and (task := lane.first()) is not None:
+            for dep in task.deps:
+                if not dep.hot:
+                    return task
+        return None
 
     def take_earlier_step(self, own: Task, share: Share, worker: Worker) -> bool:
         """Takes a task of tiny inputs that precedes a worker's own. [prefix-scan]
@@ -219,14 +227,28 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         if len(turns) > SAMPLE and share.user.sent + 1 >= self._shares.slots_due(share.user):
             turns[share.user] = turns.pop(share.user)
 
-    @native
-    def _deal(self, lane: Lane, worker: Worker, most: int, budget: int, /) -> int:
+    def _deal(self, lane: Lane, worker: Worker, most: int, budget: int) -> int:
         """Gives a worker at least one task from the front of a lane. Returns how many.
 
         Results that are soon used may add up to `budget` bytes, if that is not 0, so that all
         workers stay near the same place in the graph and none piles up results that can't be used
         yet. Inputs of one task stay together whatever their size, as they must meet. [anomalies]
         """
+        count = made = previous_use = 0
+        while count < most and (task := lane.first()) is not None:
+            if group_made(task):
+                break
+            use = last_use(task.result)
+            # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
+            if use and (use < task.group.last_key or use == previous_use):
+                made += task.group.size or budget // LEAST_WAITING
+                if 0 < budget < made and count >= LEAST_WAITING and use != previous_use:
+                    break
+            previous_use = use
+            lane.drop_first()
+            self._backlogs.add(task, lane.share, worker)
+            count += 1
+        return count
 
     def _close(self, lane: Lane) -> None:
         share = lane.share

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from slackwater.core.scheduler.placement.constraints import eligible
-from slackwater.core.scheduler.placement.dispatch import Assignment
+from slackwater.core.scheduler.placement.filling import Assignment
 from slackwater.core.scheduler.placement.pools import Placements
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker

@@ -13,16 +13,17 @@ from itertools import islice
 from slackwater.core.scheduler.placement.backlogs import Backlogs
 from slackwater.core.scheduler.placement.estimate import memory_growth, missing_bytes
 from slackwater.core.scheduler.placement.tuning import (
+    CROSSING_USES,
     FILLING,
     HOT_HOLDERS,
     HOT_USES,
     HOT_USES_A_SIBLING,
+    NEGLIGIBLE_INPUT,
     SAMPLE,
     SAMPLED_INPUTS,
     SMALL_PART,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task, Worker
 
 
@@ -38,14 +39,33 @@ def mark_much_used(cluster: Cluster, results: Iterable[Result]) -> None:
 
 def mark_wanted_at_once(cluster: Cluster, ready: list[Task]) -> None:
     if len(ready) >= HOT_USES:
-        for result, count in Counter(_cold_and_shared(ready)).items():
+        shared = [e for task in ready for e in task.deps if e.refs >= HOT_USES and not e.hot]
+        for result, count in Counter(shared).items():
             if count >= HOT_USES and not _is_split(result):
                 cluster.mark_hot(result)
 
 
-@native
-def home(task: Task, backlogs: Backlogs, /) -> Worker | None:
+def home(task: Task, backlogs: Backlogs) -> Worker | None:
     """The worker that holds most of a task's inputs, or None if any will do. [nightly]"""
+    largest = worker = None  # the latter has the only copies of them all
+    for dep in task.deps:
+        if dep.hot or not dep.holder_count:
+            continue
+        if largest is None:
+            largest, worker = dep, dep.only_holder
+            continue
+        if dep.size > largest.size:
+            largest = dep
+        if dep.only_holder is not worker:
+            worker = None
+    if largest is None or largest.size <= NEGLIGIBLE_INPUT:
+        return None
+    if largest.uses >= CROSSING_USES and _is_crossing(task, largest):
+        return None
+    worker = worker or _holder_of_most(task, largest, backlogs)
+    if worker is None or worker.environment != task.group.session.environment:
+        return None
+    return worker if (worker.open and worker.slow is None) or worker.keeps_backlog else None
 
 
 def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -> Worker:
@@ -59,11 +79,6 @@ def emptier(cluster: Cluster, task: Task, filling: Worker, backlogs: Backlogs) -
     cluster.note("place", task, emptiest, f"{filling.name} is filling up")
     del backlogs.idle[emptiest]
     return emptiest
-
-
-@native
-def _cold_and_shared(tasks: list[Task], /) -> list[Result]:
-    """Each one's inputs that are not hot, and that HOT_USES need."""
 
 
 def _is_split(result: Result) -> bool:

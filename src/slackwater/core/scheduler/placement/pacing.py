@@ -29,13 +29,16 @@ from slackwater.core.scheduler.placement.tuning import (
     UNCHECKED,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import Result, Session, Task, Worker
 
 
-@native
-def last_use(result: Result, /) -> int:
+def last_use(result: Result) -> int:
     """The key of a result's last user, or 0 if it is kept for users that are not yet known."""
+    while not result.holds and (users := result.dependents):
+        if (exchange := users[-1].exchange) is None:
+            return users[-1].key
+        result = exchange.results[-1]  # it reads its blocks until that has been used
+    return 0
 
 
 def is_large(task: Task, worker: Worker) -> bool:
@@ -51,7 +54,6 @@ class _Wait:
     since: float  # when the wait began, or work up to `awaited` was last seen to go on
 
 
-@laid_out()
 class Pacing:
     """Knows which workers are waiting for memory to be freed, and whether that is in vain."""
 

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-from slackwater.core.state.native import laid_out
 from slackwater.core.state.records import Worker
 
 
-@laid_out()
 class Pool:
     """To a Placement, this is the whole cluster."""
 

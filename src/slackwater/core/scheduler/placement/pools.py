@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from collections import Counter
 
-from slackwater.core.scheduler.placement.dispatch import Assignment, Placement
+from slackwater.core.scheduler.placement.dispatch import Placement
+from slackwater.core.scheduler.placement.filling import Assignment
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Session, Task, Worker
 

@@ -1,10 +1,11 @@
+# mypy: disable-error-code="empty-body"
 """The one queue of tasks: in backlogs and lanes, and for resources or room."""
 
 from __future__ import annotations
 
 from typing import Any
 
-from slackwater.core.state.native import native, native_type
+from slackwater.core.state.native import native_type
 from slackwater.core.state.records import QUEUED, Task, Worker
 from slackwater.protocol.base import KEY_MASK
 
@@ -29,27 +30,25 @@ class Queue:
     def __init__(self, worker: Worker | None, state: int = QUEUED) -> None:
         self._state = state
         self._worker = worker
+        self._window = None if worker is None else worker.assigned  # a task in that has left
 
     def __len__(self) -> int: ...
 
-    @native
     def push(self, task: Task, hurried: bool, /) -> None:
         """A hurried one goes before the others of its priority."""
 
-    @native
     def first(self) -> Task | None: ...
 
-    @native
+    def is_first_hurried(self) -> bool: ...
+
     def drop_first(self) -> None: ...
 
     def tasks(self) -> list[Task]:
         return self.last(len(self))[::-1]
 
-    @native
     def last(self, count: int, /) -> list[Task]:
         """Up to `count` tasks, the last first. Those that are pushed elsewhere have left."""
 
-    @native
     def trim(self) -> None:
         """Forgets entries at the end whose tasks have left."""
 

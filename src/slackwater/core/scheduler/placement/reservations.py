@@ -28,7 +28,6 @@ from slackwater.core.scheduler.placement.places import Places
 from slackwater.core.scheduler.placement.queues import Queue, drop_empty, priority
 from slackwater.core.scheduler.tuning import RESERVED_A_SLOT, WORKERS_COMPARED
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out
 from slackwater.core.state.notes import note_parked
 from slackwater.core.state.records import RESERVING, Task, Worker
 from slackwater.core.state.users import User
@@ -56,7 +55,6 @@ def _offer(worker: Worker) -> tuple[str, str]:
     return worker.environment, str(worker.resources)
 
 
-@laid_out()
 class Reservations:
     """Sends a worker only tasks that fit its resources together, so it need not count them.
 

@@ -12,12 +12,14 @@ from math import inf
 from slackwater.core.scheduler.placement.pool import Pool
 from slackwater.core.scheduler.placement.tuning import (
     BRIEF_TASK,
+    BURSTING_JOB,
     CHAIN_STEPS,
+    LEAST_BURST,
     MANY_SLOTS,
+    MOST_BURST,
     SHORT_TASK,
     SOON_FREE,
 )
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import UNKNOWN_SECONDS, Session, Task, Worker
 from slackwater.core.state.users import User
 
@@ -42,7 +44,6 @@ class Party:
     refused: dict[Worker, None] = field(default_factory=dict)  # had a slot that it might not take
 
 
-@laid_out("weight", "sent", "clients", "idle_since")
 @dataclass(slots=True, eq=False)
 class UserShare:
     """One user's use of the slots."""
@@ -60,7 +61,6 @@ class UserShare:
     urgent: set[int] = field(default_factory=set)  # the keys of those that went ahead of others
 
 
-@laid_out("sent")
 @dataclass(slots=True, eq=False)
 class Share:
     """One client's use of the slots, at one depth of tasks that submit tasks."""
@@ -71,7 +71,13 @@ class Share:
     has_priorities: bool = False  # so its keys alone don't give the order of its tasks
 
 
-@laid_out()
+def usage(share: Share) -> tuple[float, int, int, int]:
+    """The least is served first: the user with least for their weight, or that which has longest
+    had nothing. Then the deepest client, and then that with least."""
+    user = share.user
+    return user.sent / user.weight, 0 if user.sent else user.idle_since, -share.depth, share.sent
+
+
 class Shares:
     """Counts the tasks that each client and user has out at workers."""
 
@@ -164,14 +170,18 @@ class Shares:
         self.heaviest = max((user.weight for user in counts), default=0.0)
         return counts
 
-    def count_client(self, share: Share, change: int) -> None:
-        """Its first task has gone out, or its last has come back. The table counts the tasks."""
+    def count_out(self, share: Share, change: int) -> None:
+        """One of a client's tasks has gone out to a worker (1), or come back (-1)."""
         user = share.user
-        self.active += change
-        user.clients += change
-        if user.clients == (change > 0):
-            self._weight += change * user.weight
-            user.idle_since = next(self._order)
+        self.sent += change
+        user.sent += change
+        share.sent += change
+        if share.sent == (change > 0):  # its first, or its last
+            self.active += change
+            user.clients += change
+            if user.clients == (change > 0):
+                self._weight += change * user.weight
+                user.idle_since = next(self._order)
 
     def waiting(self) -> list[Share]:
         """The clients that have ready tasks beyond those that are out."""
@@ -181,8 +191,23 @@ class Shares:
             if sum(job.runnable for job in session.jobs.values()) > share.sent
         ]
 
-    @native
-    def slots_due(self, user: UserShare, /) -> float: ...
+    def slots_due(self, user: UserShare) -> float:
+        of_all = self._weight if user.clients else self._weight + user.weight
+        return self._pool.slots * user.weight / max(of_all, user.weight)
+
+    def is_owed_a_turn(self, share: Share, task: Task) -> bool:
+        """Whether a client has less than its share, so that its task should go first. [small-job]
+
+        What one user may have out urgently is bounded, however many clients that user opens.
+        """
+        if self.active == (share.sent > 0):  # no other has any out
+            return False
+        user, burst = share.user, 0
+        if task.group.job.active <= BURSTING_JOB:
+            burst = min(max(self._pool.slots, LEAST_BURST), MOST_BURST)
+        slots, clients = max(self.slots_due(user), 1.0), max(user.clients + (not share.sent), 1)
+        is_below = share.sent < (slots + burst) / clients
+        return is_below and len(user.urgent) < slots + burst // clients
 
     def tick(self, now: float) -> None:
         """Forgets the clients that have no tasks left, and takes up changes of settings."""

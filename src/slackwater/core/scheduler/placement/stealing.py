@@ -27,13 +27,11 @@ from slackwater.core.scheduler.placement.tuning import (
     VICTIMS_TRIED,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out
 from slackwater.core.state.records import Job, Result, Task, Worker
 
 _Victims = list[tuple[float, int, Worker]]  # a heap, with the most tasks for each slot first
 
 
-@laid_out()
 class Stealing:
     """Moves tasks between backlogs, and recalls those that were sent but have not started."""
 

@@ -20,7 +20,6 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
 from slackwater.core.state.records import (
     FAILED,
     IDLE,
@@ -73,7 +72,7 @@ class Claims:
         if self._cluster.recovering:
             self._postponed.append((worker, held))
         else:
-            self._judge_all([worker], [held], True)
+            self._judge(worker, held, True)
 
     def inventory(self, worker: Worker, copies: list[link.Held], running: list[int]) -> Chore:
         """In the order of keys, so that each is checked against inputs that are already known."""
@@ -84,7 +83,8 @@ class Claims:
         with self._states.reruns.older_than_runs(worker, set(running)):
             for piece in consume(copies):
                 yield from self._states.chores.spend(len(piece))
-                self._judge_all([worker] * len(piece), piece, True)
+                for held in piece:
+                    self._judge(worker, held, True)
                 self.saving.found(each.key for each in piece)
 
     def runs(self, worker: Worker, keys: dict[int, int], seceded: list[int]) -> None:
@@ -214,19 +214,15 @@ class Claims:
     def unrecorded(self) -> Generator[None, None, list[link.Made]]:
         """While recovering: the copies whose checksums are not on record."""
         made: list[link.Made] = []
+        find = self._cluster.tasks.get
         for claims in pieces(self._postponed):
             yield from self._states.chores.spend(len(claims))
             made += [
                 (held.key, held.checksum, held.basis, held.meaning)
-                for worker, held in self._without_checksums(claims)
-                if worker.alive
+                for worker, held in claims
+                if worker.alive and not ((task := find(held.key)) and task.result.checksum)
             ]
         return made
-
-    @native
-    def _without_checksums(
-        self, claims: list[tuple[Worker, link.Held]], /
-    ) -> list[tuple[Worker, link.Held]]: ...
 
     def running(self) -> set[int]:
         """While recovering: the keys that workers have come back with."""
@@ -256,7 +252,8 @@ class Claims:
             for claims in map(near.pop, sorted(near)):
                 yield from spend(len(claims))
                 claims.sort(key=lambda claim: claim[1].key)
-                self._judge_all([each[0] for each in claims], [each[1] for each in claims], False)
+                for worker, held in claims:
+                    self._judge(worker, held, False)
                 # Any that a user holds may have lost a copy unseen.
                 found = cluster.results([held.key for _, held in claims])
                 cluster.weakened |= {each.key: each for each in found if each.holds}
@@ -318,10 +315,6 @@ class Claims:
 
     def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
         return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
-
-    @native
-    def _judge_all(self, workers: list[Worker], copies: list[link.Held], needs_known: bool) -> None:
-        """Records those that leave nothing to decide, and has `_judge` take the rest, in order."""
 
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster

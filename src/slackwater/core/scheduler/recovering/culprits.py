@@ -36,8 +36,8 @@ def culprit_of(error: BaseException) -> str | None:
     """The request that was being taken, or else the job of the task or other record in hand, or
     else the worker that was being heard."""
     request = job = near = worker = None
-    frames = [list(frame.f_locals.values()) for frame, _ in walk_tb(error.__traceback__)]
-    for values in (*frames, getattr(error, "in_hand", [])):  # innermost last, then the table's
+    for frame, _ in walk_tb(error.__traceback__):  # innermost last
+        values = list(frame.f_locals.values())
         session = next((each for each in values if isinstance(each, Session)), None)
         for value in values:
             if session and isinstance(value, Request):

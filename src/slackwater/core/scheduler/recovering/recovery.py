@@ -27,7 +27,6 @@ from slackwater.core.scheduler.tuning import (
     RESEND_SECONDS,
 )
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
 from slackwater.core.state.records import Result, Task
 from slackwater.core.state.specs import Specs
 from slackwater.protocol import workers as link
@@ -236,12 +235,24 @@ class Recovery:
                 self._generations.learn_exchange(task)
 
 
-@native
-def _marked(tasks: list[Task], /) -> list[Task]:
+def _marked(tasks: list[Task]) -> list[Task]:
     """Those that have an error or an effect, are held or watched, or are exchanges. Only they have
     a state to restore, and one pass finds them for every step."""
+    return [
+        task
+        for task in tasks
+        if (result := task.result).holds or result.refs or result.watched or _is_troubled(task)
+    ]
 
 
-@native
-def _odd(tasks: list[Task], /) -> list[Task]:
+def _odd(tasks: list[Task]) -> list[Task]:
     """All but the plain tasks that have no error or effect, and that only their holds need."""
+    return [
+        task
+        for task in tasks
+        if (result := task.result).literal or result.refs != result.holds or _is_troubled(task)
+    ]
+
+
+def _is_troubled(task: Task) -> bool:
+    return bool(task.has_effect or task.failure or task.exchange or task.result.cancelled)

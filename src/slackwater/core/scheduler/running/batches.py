@@ -16,8 +16,7 @@ from slackwater.core.scheduler.running.forgetting import Forgetting
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Fact, Facts
-from slackwater.core.state.native import native
-from slackwater.core.state.notes import note_reads
+from slackwater.core.state.notes import MUCH_READ, note_reads
 from slackwater.core.state.records import (
     Batch,
     Exchange,
@@ -29,13 +28,18 @@ from slackwater.core.state.records import (
     further_result,
     make_task,
 )
-from slackwater.core.state.specs import Specs
+from slackwater.core.state.specs import Specs, make_tasks
 from slackwater.core.state.users import number_of
 from slackwater.protocol.base import session_of
 from slackwater.protocol.clients import Options, Submit, TaskSpec
 from slackwater.protocol.views import GroupReport
 
 MOST_GROUPS = 1_000  # of one job; tasks with further names share one group
+
+
+def _shared_inputs(tasks: list[Task]) -> dict[Result, None]:
+    many = min(HOT_USES, MUCH_READ)
+    return {e: None for task in tasks for e in task.deps if e.reads >= many or e.uses >= many}
 
 
 class Batches:
@@ -64,9 +68,10 @@ class Batches:
         submit, batch.keys = specs.submit, specs.keys
         job, batch.user = self._job(session, submit), session.principal
         groups = [self._group(job, name) for name in submit.groups]
-        tasks, orphans, shared = list[Task](), list[Task](), dict[Result, None]()
+        tasks, orphans = list[Task](), list[Task]()
         with self.containing(batch):
-            tasks, orphans, shared = self._insert(job, groups, specs, batch)
+            tasks, orphans = self._insert(job, groups, specs, batch)
+        shared = _shared_inputs(tasks)
         if batch.fault:
             tasks = [self._stand_in(spec, groups[spec.group], batch) for spec in specs.decoded()]
         batch.live += len(tasks)
@@ -108,15 +113,38 @@ class Batches:
             self._set_up(task, spec)
         return task
 
-    @native
     def _insert(
-        self, job: Job, groups: list[Group], specs: Specs, batch: Batch, /
-    ) -> tuple[list[Task], list[Task], dict[Result, None]]:
-        """Makes idle tasks. Returns them, their orphans, and the inputs that several tasks take.
+        self, job: Job, groups: list[Group], specs: Specs, batch: Batch
+    ) -> tuple[list[Task], list[Task]]:
+        """Makes idle tasks. Returns them, and their orphans.
 
         An orphan names a forgotten input. After a restart that is also so of a task that was
         saved, until the fact that says so is read.
         """
+        known, further = self._cluster.tasks, self._cluster.further_results
+        tasks, orphans, patterns = list[Task](), list[Task](), dict[Group, bytes]()
+        options, steps = None, 0
+        for piece, spec in specs.pieces():
+            if spec is not None and spec.options is not None:
+                options = spec.options
+            made, lacking = make_tasks(piece, options, groups, batch, known, further, patterns)
+            tasks += made
+            orphans += lacking
+            for task in made:  # first, so that whatever is listed is counted even after a fault
+                group = task.group
+                group.live += 1
+                if task.key > group.last_key:
+                    group.last_key = task.key
+                steps += task.steps
+            if spec is not None:
+                made[0].result.literal = spec.literal is not None
+                self._set_up(made[0], spec)
+            if options is not None and (options.gang or options.parent):
+                for task in made:
+                    if task.options is not None:
+                        self._relate(task, options)
+        job.received += steps
+        return tasks, orphans
 
     def _set_up(self, task: Task, spec: TaskSpec) -> None:
         """The rest of making an exchange or a literal."""

@@ -5,14 +5,13 @@ from __future__ import annotations
 from collections import deque
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.chores import Chore, consume
+from slackwater.core.scheduler.chores import Chore, consume, some_of
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
-from slackwater.core.state.records import Result, Task
+from slackwater.core.state.facts import Facts
+from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
 
 
-@laid_out()
 class Forgetting:
     """A task goes when its results have no holds and no dependents left, and no other result has
     a future for one of them in its value.
@@ -24,6 +23,7 @@ class Forgetting:
     def __init__(self, cluster: Cluster, states: Transitions) -> None:
         self._cluster = cluster
         self._states = states
+        self._facts = Facts(cluster)
         self.candidates: deque[Task] = deque()  # that may have lost their last reference
         self.contents: dict[Result, dict[Result, None]] = {}  # the futures in each result
         self._compacting: set[Result] = set()
@@ -34,8 +34,38 @@ class Forgetting:
         """It keeps to the disk's pace, or others' results would wait behind large deletions."""
         return bool(self.candidates) and self._cluster.history.takes_deletions
 
-    @native
-    def advance(self) -> None: ...
+    def advance(self) -> None:
+        history = self._cluster.history
+        for task in some_of(self.candidates):
+            if task.state in (RUNNING, FORGOTTEN) or task.referenced:
+                continue
+            self._forget(task)
+            if not task.batch.live:
+                history.emptied(task.batch)
+                if not history.takes_deletions:
+                    return
+
+    def _forget(self, task: Task) -> None:
+        result = task.result
+        if result.holder_count:
+            self._cluster.strike_all(result)
+        if task.active or (task.exchange is not None and result.ready):
+            self._states.idle(task)
+        if task.degree:
+            if self._was_seen(task) and not task.is_incidental:
+                for dep in task.deps:
+                    self._facts.deliver(dep)
+            self.cut(task)
+        self._remove(task)
+
+    def _was_seen(self, task: Task) -> bool:
+        """Whether it is marked, or a user saw its result or was told that it finished."""
+        if task.exchange is not None:
+            return any(each.delivered for each in task.results)
+        result = task.result
+        if result.delivered or task.has_effect:
+            return True
+        return result.watched and (result.checksum != 0 or task in self._may_have_run)
 
     def mention(self, container: Result, result: Result) -> None:
         contents = self.contents.setdefault(container, {})
@@ -43,9 +73,11 @@ class Forgetting:
             contents[result] = None
             result.mentions += 1
 
-    @native
-    def restarted(self, marked: list[Task], /) -> None:
+    def restarted(self, marked: list[Task]) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
+        for task in marked:
+            if task.result.watched and not task.made and all(dep.checksum for dep in task.deps):
+                self._may_have_run.add(task)
 
     def drop(self, tasks: list[Task]) -> list[Task]:
         """Forgets tasks that the journal no longer has, while recovering.
@@ -66,25 +98,40 @@ class Forgetting:
             self._remove(task)
         return orphans
 
-    @native
-    def cut(self, task: Task, /) -> None:
+    def cut(self, task: Task) -> None:
         """Takes a task's inputs from it. Their lists of dependents are compacted only lazily."""
+        deps = task.deps
+        task.clear_deps()  # first, as that is how a compaction knows it
+        for dep in deps:
+            dep.children = children = dep.children - 1
+            if not children:
+                self._throw_away(dep.take_dependents())
+                if not (dep.refs or self._cluster.recovering):
+                    self.candidates.append(dep.task)
+            elif isinstance(listed := dep.dependents, list) and len(listed) > 16 * children + 64:
+                self._states.chores.start(self._compact(dep, listed))
 
-    @native
-    def drop_waiters(self, result: Result, /) -> None: ...
+    def drop_waiters(self, result: Result) -> None:
+        self._throw_away(result.take_waiters())
 
-    @native
-    def _remove(self, task: Task, /) -> None: ...
+    def _remove(self, task: Task) -> None:
+        self._states.forget(task)
+        if task.result.literal:
+            self._cluster.history.dead_literals.append(task.key)
+        self._may_have_run.discard(task)
+        for result in task.results:
+            if result.waiters is not None:
+                self.drop_waiters(result)
+            result.watchers = None
+        if task.result in self.contents:
+            self._end_mentions(task.result)
+        self._cluster.remove(task)
 
     def _end_mentions(self, container: Result) -> None:
         for result in self.contents.pop(container):
             result.mentions -= 1
             if not (result.refs or self._cluster.recovering):
                 self.candidates.append(result.task)
-
-    def _start_compacting(self, result: Result) -> None:
-        assert isinstance(result.dependents, list)
-        self._states.chores.start(self._compact(result, result.dependents))
 
     def _compact(self, result: Result, dependents: list[Task]) -> Chore:
         """Drops the forgotten and the saved from a list of dependents, which may grow meanwhile."""

@@ -17,7 +17,6 @@ from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.forgetting import Forgetting
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -52,7 +51,17 @@ def _wanted_users(failed: list[Result]) -> set[Task]:
     return wanted
 
 
-@laid_out()
+def _awaited_input(task: Task) -> Result | None:
+    """Its last input that is not ready. Those after that one are not looked at again."""
+    deps = task.deps
+    for at in reversed(range(min(task.unchecked, len(deps)))):
+        if not deps[at].ready:
+            task.unchecked = at + 1
+            return deps[at]
+    task.unchecked = 0
+    return None
+
+
 class Lifecycle:
     """Keeps this true, once it `is_settled`: a task is active or finished if and only if
     one of its results is needed, by a hold or by an active task.
@@ -147,23 +156,34 @@ class Lifecycle:
         if not self.letting_go:
             self._cancelled.clear()
 
-    @native
-    def hold(self, result: Result, /) -> None:
+    def hold(self, result: Result) -> None:
         """Keeps a result's record and, unless it was cancelled, needs it. Call `activate` next."""
+        result.holds += 1
+        if result.cancelled is None:
+            result.refs += 1
 
-    @native
-    def let_go(self, result: Result, /) -> None: ...
+    def let_go(self, result: Result) -> None:
+        result.holds -= 1
+        if result.cancelled is None:
+            result.refs -= 1
+        if not (result.refs or self._cluster.recovering):
+            self._states.unneeded.append(result)
 
-    @native
-    def linger(self, result: Result, /) -> None:
+    def linger(self, result: Result) -> None:
         """A user gives this up. Its copies stay until the next write, which says so, is on disk.
 
         A restart before that finds it held, and knows nothing of the last tasks that took it.
         """
-
-    def _begin_lingering(self, write: int) -> list[Result]:
-        self._cluster.history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
-        return self._lingering.setdefault(write, [])
+        if not result.checksum or result.literal:
+            return
+        history, lingering = self._cluster.history, self._cluster.lingering
+        if result not in lingering:
+            result.mentions += 1
+        lingering[result] = write = history.taken + 1
+        if write not in self._lingering:
+            self._lingering[write] = []
+            history.after_disk(lambda: self.chores.start(self._end_lingering(write)))
+        self._lingering[write].append(result)
 
     def _end_lingering(self, write: int) -> Chore:
         cluster = self._cluster
@@ -225,13 +245,20 @@ class Lifecycle:
             self._states.finish(task)
         self._forgetting.cut(task)
 
-    @native
-    def added(self, tasks: list[Task], /) -> None:
+    def added(self, tasks: list[Task]) -> None:
         """Takes new tasks, once their holds are in place, in the order of their keys."""
+        if self._cluster.recovering:
+            return
+        results = [task.result for task in tasks]
+        for task in tasks:
+            if task.state == IDLE and task.needed:
+                self._activate(task)
+        self._states.unneeded.extend([each for each in results if not each.refs])
 
-    @native
-    def activate(self, result: Result, /) -> None:
+    def activate(self, result: Result) -> None:
         """Has a needed result made, and whichever of its ancestors that takes."""
+        if (task := result.task).state == IDLE and task.needed and not self._cluster.recovering:
+            self._activate(task)
 
     def restore(self, marked: list[Task]) -> None:
         """Sets the states that follow from the facts read back after a restart."""
@@ -314,12 +341,46 @@ class Lifecycle:
             self._failures.cancel(result, failure)
             self._states.unneeded.append(result)
 
-    @native
-    def _activate_all(self, stack: list[Task], /) -> None: ...
+    def _activate(self, task: Task) -> None:
+        ancestors: list[Task] = []
+        self._states.wait(task, ancestors)
+        self._activate_all(ancestors)
+        self._states.wanted += ancestors  # those that this turn has no time for
 
-    @native
-    def _check(self, unchecked: deque[Task], /) -> None:
+    def _activate_all(self, stack: list[Task]) -> None:
+        wait = self._states.wait
+        while stack and self._ancestors_left > 0:
+            task = stack.pop()
+            self._ancestors_left -= 1
+            if task.state == IDLE and task.needed:
+                self._ancestors_left -= task.degree
+                wait(task, stack)
+
+    def _check(self, unchecked: deque[Task]) -> None:
         """Moves on the waiting tasks whose inputs are all ready."""
+        cluster, ready = self._cluster, []
+        for task in some_of(unchecked):
+            if task.state != WAITING:
+                continue
+            awaited = _awaited_input(task)
+            if task.batch.fault is not None:
+                self._refuse(task)
+            elif awaited is not None:
+                if (failure := awaited.task.failure) is not None:
+                    self._failures.inherit(task, failure)
+                else:
+                    awaited.add_waiter(task)
+            elif task.batch.stored_in > cluster.history.written:
+                self._await_journal(task)
+            elif task.exchange is not None:
+                self._start_exchange(task, unchecked)
+            elif (task.options is not None or cluster.any_stays) and task.reserves:
+                self._reserve(task)
+            else:
+                ready.append(task)
+        for task in ready:
+            if task.state == WAITING:  # it may be listed twice, or have failed meanwhile
+                self._states.queue(task)
 
     def _await_journal(self, task: Task) -> None:
         """No task starts before it is on record, or a restart could not tell that it had run."""
@@ -379,18 +440,32 @@ class Lifecycle:
                 states.idle(task)
                 states.unneeded.append(task.result)
 
-    @native
     def _release_some(self) -> None:
-        """Strikes the copies of unneeded results that don't linger, and makes their tasks idle.
-
-        One that is not simply ready on its holders goes to `_release`.
-        """
-
-    def _let_contents_go(self, container: Result) -> None:
-        for each in self._holding.pop(container):
-            self.let_go(each)
+        """Strikes the copies of unneeded results that don't linger, and makes their tasks idle."""
+        cluster, states, inputs = self._cluster, self._states, 0
+        unneeded, candidates = states.unneeded, self._forgetting.candidates
+        for _ in range(chores.TASKS_AT_ONCE):
+            if not unneeded or inputs >= chores.INPUTS_AT_ONCE:
+                return
+            result = unneeded.popleft()
+            if result.refs or (result.ready and result in cluster.lingering):
+                continue
+            task = result.task
+            for each in self._holding.pop(result, ()):
+                self.let_go(each)
+            if result.ready and result.holder_count and not result.literal:
+                cluster.strike_all(result)
+                states.release(task)
+                if not result.children:
+                    candidates.append(task)
+            else:
+                state = task.state
+                self._release(result)
+                if task.state != state:  # an exchange lets its inputs go with its last result
+                    inputs += task.degree
 
     def _release(self, result: Result) -> None:
+        """For one that is not simply ready on its holders."""
         task = result.task
         if result.waiters:
             self._forgetting.drop_waiters(result)

@@ -31,8 +31,7 @@ from slackwater.core.scheduler.tuning import (
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun, Fact, Facts
 from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.native import native
-from slackwater.core.state.records import Result, Session
+from slackwater.core.state.records import FORGOTTEN, Result, Session
 from slackwater.core.state.users import User
 
 
@@ -71,7 +70,7 @@ class _Survey:
         self.bundles.append(bundle)
         while stack:
             before = self.steps // chores.TASKS_AT_ONCE
-            steps, cost, met = _walk_some(stack, self.visited, bundle, TASK_BYTES)
+            steps, cost, met = self._walk_some(stack, bundle)
             self.steps += steps
             bundle.cost += cost
             for earlier in met:
@@ -79,6 +78,25 @@ class _Survey:
                     bundle = bundle.merge(earlier.whole())
             if self.steps // chores.TASKS_AT_ONCE > before:
                 yield
+
+    def _walk_some(
+        self, stack: list[Result], bundle: _Bundle
+    ) -> tuple[int, int, dict[_Bundle, None]]:
+        """One slice. Returns its steps, the cost of the tasks first seen, and others' bundles."""
+        steps, cost, met = 0, 0, dict[_Bundle, None]()
+        while stack and steps < chores.TASKS_AT_ONCE:
+            steps += 1
+            result = stack.pop()
+            task = result.task
+            if result.refs or result.holds or task.state == FORGOTTEN:
+                continue  # it stays anyway
+            if (earlier := self.visited.get(task.key)) is not None:
+                met[earlier] = None
+            else:
+                self.visited[task.key] = bundle
+                cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                stack += task.deps
+        return steps, cost, met
 
     def worth_saving(self, least: int) -> list[Result]:
         return [
@@ -88,13 +106,6 @@ class _Survey:
             if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
             for result in each.results
         ]
-
-
-@native
-def _walk_some(
-    stack: list[Result], visited: KeyMap[_Bundle], bundle: _Bundle, task_bytes: int, /
-) -> tuple[int, int, dict[_Bundle, None]]:
-    """One slice. Returns its steps, the cost of the tasks first seen, and the others' bundles."""
 
 
 class Saving:

@@ -21,6 +21,7 @@ from collections import deque
 from typing import Protocol
 
 from slackwater.core.replicas.transfers import Transfers
+from slackwater.core.scheduler import chores, tuning
 from slackwater.core.scheduler.again.once import Once
 from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
@@ -30,7 +31,6 @@ from slackwater.core.scheduler.placement.reservations import Reservations
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.attempts import SENT
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import laid_out, native
 from slackwater.core.state.records import (
     DONE,
     FAILED,
@@ -42,6 +42,7 @@ from slackwater.core.state.records import (
     RESERVING,
     RUNNING,
     WAITING,
+    Attempt,
     Result,
     Task,
     Worker,
@@ -76,12 +77,11 @@ class Exchanges(Protocol):
         """It is no longer running or finished."""
 
 
-@laid_out()
 class Transitions:
     """One method for each arrow's end. Each moves one task and does all that the move entails.
 
     Nothing here cascades. What a move means for other tasks is left in the queues, which
-    `Lifecycle` works off. Its native loops also queue, release and forget tasks: see transitions.c.
+    `Lifecycle` works off.
     """
 
     exchanges: Exchanges
@@ -113,9 +113,30 @@ class Transitions:
         self.unneeded: deque[Result] = deque()  # results that may have lost their last reference
         self.called_off: deque[Task] = deque()  # the same, through a cancellation
 
-    @native
-    def wait(self, task: Task, idle_inputs: list[Task], /) -> None:
+    def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
+        if task.result.kept:
+            return self.finish(task)
+        _move(task, WAITING)
+        _activate(task)
+        if made := task.made:
+            self.reruns.needed(task)
+        task.unchecked = task.degree
+        awaited, is_doomed = None, False
+        for dep in task.deps:
+            dep.refs += 1
+            if dep.cancelled is not None and not made:
+                is_doomed = True
+            elif not dep.ready:
+                awaited = dep
+                if dep.task.state == IDLE:
+                    idle_inputs.append(dep.task)
+        if is_doomed:
+            self.doomed.append(task)
+        elif awaited is not None and awaited.task.state != FAILED:
+            awaited.add_waiter(task)
+        else:
+            self._check_later(task)
 
     def wait_again(self, task: Task) -> None:
         """A task that keeps its inputs starts over, by having them checked."""
@@ -130,6 +151,17 @@ class Transitions:
         if task.state == WAITING:
             task.unchecked = len(task.deps)
             self.unchecked.append(task)
+
+    def _check_later(self, task: Task) -> None:
+        is_crowd = len(self.unchecked) > CROWD and task.group.job.active > SMALL_JOB
+        (self.crowd if is_crowd else self.unchecked).append(task)
+
+    def queue(self, task: Task) -> None:
+        """Its inputs are ready, and it needs only a slot."""
+        _move(task, QUEUED)
+        group = task.group
+        group.job.runnable += 1
+        self._placement[group.session.environment].new.append(task)
 
     def reserve(self, task: Task) -> None:
         _move(task, RESERVING)
@@ -147,9 +179,15 @@ class Transitions:
         task.group.job.runnable -= RESERVING <= task.state <= RUNNING
         _move(task, state)
 
-    @native
-    def run(self, task: Task, number: int, stage: int, /) -> None:
+    def run(self, task: Task, number: int, stage: int) -> None:
         """Puts a run on record, on the worker that its task has been assigned to."""
+        worker = task.worker
+        assert worker is not None
+        _move(task, RUNNING)
+        task.sent_to = worker.process
+        worker.runs[task.key] = Attempt(number, stage, task)
+        if task.made:
+            self.reruns.sent(task)
 
     def run_exchange(self, task: Task) -> None:
         _move(task, RUNNING)
@@ -176,14 +214,42 @@ class Transitions:
         if task.state == RUNNING and task.worker is not None:
             self._cluster.recall(task.worker, [task.key], stop, deserted=deserted)
 
-    @native
-    def finish(self, task: Task, /) -> None:
+    def finish(self, task: Task) -> None:
         """Its results become ready. The caller has put their sizes and copies on record."""
+        cluster = self._cluster
+        self.reruns.finished(task)
+        if cluster.begun:
+            self.once.clear(task)
+        if IDLE < task.state < DONE:
+            self._deactivate(task)
+            if task.exchange is None:
+                self._leave_worker(task)
+                self._let_inputs_go(task)
+        _move(task, DONE)
+        for result in task.results:
+            result.ready = True
+            if waiters := result.take_waiters():
+                self._wake(waiters)
+            if result.watchers is not None:
+                self.notify(result)
+            if not (result.refs or cluster.recovering):
+                self.unneeded.append(result)
 
     def idle(self, task: Task) -> None:
         """Any copies of its result stay on record until the caller strikes them."""
         self._end(task)
         _move(task, IDLE)
+
+    def release(self, task: Task) -> None:
+        """The usual case of `idle`: it is finished, and its one result is no longer needed."""
+        _move(task, IDLE)
+        self._withdraw(task.result)
+
+    def forget(self, task: Task) -> None:
+        if task.state == DONE:  # only a literal is still finished
+            self._leave(task)
+        self.reruns.forget(task)
+        _move(task, FORGOTTEN)
 
     def fail(self, task: Task) -> None:
         """The caller has recorded the failure."""
@@ -200,9 +266,11 @@ class Transitions:
             inputs = (dep.task for dep in task.deps if not dep.watched)
             self.called_off.extend(e for e in inputs if e.group.job is job and e.keeps_inputs)
 
-    @native
-    def notify(self, result: Result, /) -> None:
+    def notify(self, result: Result) -> None:
         """Tells a result's watchers, once, that it is ready or never will be."""
+        watchers, result.watchers = result.watchers, None
+        for watcher in watchers or ():
+            watcher(result)
 
     def _end(self, task: Task) -> None:
         self._leave(task)
@@ -227,30 +295,71 @@ class Transitions:
                     del self._exchanges_of[dep]
             self.exchanges.end(task)
 
-    @native
-    def _leave_worker(self, task: Task, /) -> None: ...
+    def _leave_worker(self, task: Task) -> None:
+        if (worker := task.worker) is None:
+            return
+        if task.key in worker.runs and not self.strays.leave(worker, task):
+            self.once.clear(task)
+        if worker.seceded:
+            worker.seceded.pop(task.key, None)
+        if self._reservations.booked:
+            self._reservations.release(task)
+        self._placement[worker.environment].remove(task)
 
-    @native
-    def _withdraw(self, result: Result, /) -> None: ...
+    def _withdraw(self, result: Result) -> None:
+        result.ready = False
+        if not result.kept:
+            result.data = None
+        elif (data := result.data) is not None and is_worth_shelving(self._cluster, result):
+            self._cluster.history.to_shelve.append((result, data))
+        self.transfers.gone(result)
+        if result in self._exchanges_of:
+            for exchange in list(self._exchanges_of[result]):
+                self.wait_again(exchange)
 
-    @native
-    def _let_inputs_go(self, task: Task, /) -> None: ...
+    def _let_inputs_go(self, task: Task) -> None:
+        for dep in task.deps:
+            dep.refs -= 1
+            if not dep.refs:
+                self.unneeded.append(dep)
 
-    @native
-    def _deactivate(self, task: Task, /) -> None: ...
+    def _deactivate(self, task: Task) -> None:
+        group = task.group
+        job = group.job
+        group.active -= 1
+        job.active -= 1
+        if task.state >= RESERVING:
+            job.runnable -= 1
+        if not (job.active or job.is_redoing):
+            job.ended = self._cluster.now
 
-    def _lose_block(self, block: Result) -> None:
-        for exchange in list(self._exchanges_of[block]):
-            self.wait_again(exchange)
-
-    def _wake_crowd(self, waiters: list[Task]) -> None:
-        self.chores.start(map(self.crowd.extend, consume(waiters)))
-
-
-@native
-def _activate(task: Task, /) -> None: ...
+    def _wake(self, waiters: list[Task]) -> None:
+        if len(waiters) > chores.TASKS_AT_ONCE:
+            self.chores.start(map(self.crowd.extend, consume(waiters)))
+        elif len(waiters) > SMALL_JOB:
+            for task in waiters:
+                self._check_later(task)
+        else:
+            self.unchecked.extend(waiters)
 
 
-@native
-def _move(task: Task, state: int, /) -> None:
+def is_worth_shelving(cluster: Cluster, result: Result) -> bool:
+    """Whether a kept result's bytes should stay only in the journal."""
+    is_idle = result.size >= tuning.LEAST_SHELVED_BYTES and not result.holds
+    return is_idle and len(cluster.tasks) > tuning.SHELVING_TASKS
+
+
+def _activate(task: Task) -> None:
+    group = task.group
+    job = group.job
+    has_ended = job.is_redoing if job.active else job.finished >= job.received
+    job.is_redoing = has_ended and task.made
+    group.active += 1
+    job.active += 1
+
+
+def _move(task: Task, state: int) -> None:
     """Every change of state is this. One that is not ALLOWED is a KeyError."""
+    if state not in ALLOWED[task.state]:
+        raise KeyError(f"{task!r} can't go to state {state}")
+    task.state = state

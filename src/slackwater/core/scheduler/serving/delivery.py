@@ -17,7 +17,6 @@ from slackwater.core.scheduler.serving.bad_news import BadNews
 from slackwater.core.scheduler.serving.good_news import GoodNews, News
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
-from slackwater.core.state.native import native
 from slackwater.core.state.records import FAILED, Job, Result, Session
 from slackwater.protocol import clients as link
 from slackwater.protocol.base import Cause, Failure, basis_of
@@ -87,9 +86,11 @@ class Delivery:
         self._reporters.pop(session, None)
         self._open.pop(session, None)
 
-    @native
-    def report_end(self, session: Session, result: Result, /) -> None:
+    def report_end(self, session: Session, result: Result) -> None:
         """Tells a client when a result is ready or has failed. Also called on a restart."""
+        result.watched = True
+        if (reporter := self._reporters.get(session)) is not None:
+            self._lifecycle.watch(result, reporter)
 
     def take_back(self, session: Session, answer: link.Unseen) -> None:
         for result in self._cluster.results(answer.keys):

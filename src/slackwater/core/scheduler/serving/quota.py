@@ -7,9 +7,9 @@ and yet there is always room for the next one, however many there are.
 from __future__ import annotations
 
 from slackwater.config.limits import KIB, MIB
+from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.tuning import TIMES_FREE
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.native import native
 from slackwater.core.state.records import Batch
 from slackwater.core.state.users import User
 
@@ -37,9 +37,10 @@ class Quota:
         if charge := self._charges.pop((shelf, name), None):
             charge[0].stored -= charge[1]
 
-    @native
-    def may_keep(self, user: User, size: int, /) -> bool:
+    def may_keep(self, user: User, size: int) -> bool:
         """Results take at most a quarter of a user's quota, and none of a disk that is short."""
+        most = min(user.state_quota // 4 or tuning.MOST_KEPT_BYTES, tuning.MOST_KEPT_BYTES)
+        return user.retained + size <= most and not self.is_short(user)
 
     def has_slack(self, user: User, size: int) -> bool:
         """Whether the user would still have three quarters of its quota, and of the disk's room."""
@@ -58,9 +59,9 @@ class Quota:
         # A row is written twice, first to the journal's log.
         return self.free - RESERVED_BYTES - 2 * self._cluster.history.unwritten_bytes
 
-    @native
-    def is_short(self, user: User, /) -> bool:
+    def is_short(self, user: User) -> bool:
         """Whether the disk is about to limit this user."""
+        return user.stored > TIMES_FREE * (self.free - 2 * RESERVED_BYTES)
 
     def objection(self, user: User, size: int, uploaded: int = 0) -> str:
         """Why a user can't store `size` bytes beside those just `uploaded`, or "" if it can."""

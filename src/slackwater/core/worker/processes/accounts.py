@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from dataclasses import dataclass
 
-from slackwater.core.state.native import native
 from slackwater.core.worker.ledger import Ledger
 from slackwater.protocol.memory import Holding, NeedMemory
 
@@ -53,9 +52,13 @@ class Account:
         self.recounting, self.counted_at = False, now
         self.request = None  # whoever still waits will ask again
 
-    @native
     def note_gain(self) -> None:
         """Since `base`. Imports and a cached model are gained once, but a leak again and again."""
+        gain, (first, second) = self.held - self.base, self.caches
+        if gain > second:
+            self.caches = max(first, gain), min(first, gain)
+        self.leak = max(self.leak + min(gain, second), 0)
+        self.base = self.held
 
     def note_growth(self, need: NeedMemory, now: float) -> None:
         self.held = max(need.wanted - need.free_heap, 0)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from slackwater.config.limits import MIB
-from slackwater.core.state.native import laid_out
 from slackwater.core.worker.files import PLAIN, Files, Outfit
 from slackwater.core.worker.processes.line import Line
 from slackwater.core.worker.processes.process import Holder, Process, State
@@ -21,7 +20,6 @@ SPARE_SECONDS = 2.0  # for which an idle process is kept, when there are more pr
 BLOATED = 32 * MIB  # growth past which replacing an idle process is always worth its imports
 
 
-@laid_out()
 class Pool:
     """Processes are forked as tasks want them. With no template, a few are started ahead of need.
 

@@ -13,7 +13,6 @@ from collections import OrderedDict
 from collections.abc import Container
 
 from slackwater.config.limits import MIB
-from slackwater.core.state.native import native
 from slackwater.core.worker.files import Code, Files
 from slackwater.core.worker.processes.holders import Holders
 from slackwater.core.worker.processes.partitions import Partitions
@@ -23,7 +22,7 @@ from slackwater.core.worker.processes.tree import Tree
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
 from slackwater.protocol.base import session_of
-from slackwater.protocol.live import MOST_UNDONE, Loaded, Stale
+from slackwater.protocol.live import COSTLY_BYTES, LARGE_VALUE, MOST_UNDONE, Loaded, Stale
 from slackwater.protocol.slots import Placed
 from slackwater.protocol.tasks import Input
 
@@ -37,9 +36,14 @@ MOST_RENEWALS = 2
 LEAST_SAVED = 128 * MIB  # by sharing, or a sixteenth of memory; new forks lose what tasks cached
 
 
-@native
-def _mark_kept(task: Task, inputs: list[Placed], values: Container[int], /) -> None:
+def _mark_kept(task: Task, inputs: list[Placed], values: Container[int]) -> None:
     """Those keys are kept, and so are modest inputs that are hot or single."""
+    for each, placed in zip(task.run.inputs, inputs, strict=False):
+        if each.hot or each.single:
+            is_modest = COSTLY_BYTES <= each.size < LARGE_VALUE and not task.from_disk
+            placed.keep = is_modest or each.key in values
+        elif each.key in values:
+            placed.keep = placed.is_partition = True
 
 
 class Sharing:

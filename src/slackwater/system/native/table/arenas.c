@@ -33,6 +33,12 @@ static void *allocate(void *context, size_t size) {
 /* Python's own arenas are mappings too, so this also frees those that it already has. */
 static void give_back(void *context, void *arena, size_t size) { munmap(arena, size); }
 
-NATIVE(use_huge_pages, 0) {
-    return PyObject_SetArenaAllocator(&(ArenaAllocator){NULL, allocate, give_back}), None;
+static Any use_huge_pages(Any module, Any unused) {
+    PyObject_SetArenaAllocator(&(ArenaAllocator){NULL, allocate, give_back});
+    return new_reference(None);
+}
+
+int define_arenas(Any table) {
+    static MethodDef functions[] = {METHOD(use_huge_pages, METH_NOARGS), {0}};
+    return define_functions(table, functions);
 }

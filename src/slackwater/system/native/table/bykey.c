@@ -1,5 +1,5 @@
 /* ByKey: a worker's copies, window or runs, oldest first. It is laid out like a dict, but a dict's
- * keys would be objects of their own, each a miss of the cache and 32 bytes. Errors are returned. */
+ * keys would be objects of their own, each a miss of the cache and 32 bytes. */
 #include <string.h>
 
 #include "table.h"
@@ -20,7 +20,8 @@ typedef struct {
     int yields, step; /* with no step it is a view, which makes cursors that have one */
 } Cursor;
 
-static Any map_type, cursor_type;
+Any by_key_type;
+static Any cursor_type;
 
 enum { PAST_NEIGHBOURS = 9 }; /* it is odd, so every place is tried */
 
@@ -78,39 +79,7 @@ static Any extract(ByKey *map, i64 key) {
     return value;
 }
 
-/* --- For the rest of the table */
-
-static ByKey *as_map(Any object) {
-    if (type_of(object) != map_type) throw(PyExc_TypeError, "not a ByKey");
-    return object;
-}
-
-void fetch_place(Any object, i64 key) {
-    ByKey *map = as_map(object);
-    if (!map->room) return;
-    __builtin_prefetch((uint32_t *)(map->pairs + map->room) + (first_try(key) & (2 * map->room - 1)));
-    __builtin_prefetch(map->pairs + map->first), __builtin_prefetch(map->pairs + map->used);
-}
-
-ssize_t count_listed(Any map) { return as_map(map)->count; }
-void enlist(Any map, i64 key, Any value) { checked(insert(as_map(map), key, value)); }
-
-Any listed(Any map, i64 key) {
-    Pair *pair = pair_of(as_map(map), key);
-    return pair ? pair->value : NULL;
-}
-
-Any delist(Any map, i64 key) {
-    Any value = extract(as_map(map), key);
-    return value ? own(value) : NULL;
-}
-
-Any next_listed(Any object, ssize_t *at) {
-    ByKey *map = as_map(object);
-    for (*at = MAX(*at, (ssize_t)map->first); *at < map->used; ++*at)
-        if (map->pairs[*at].value) return map->pairs[(*at)++].value;
-    return NULL;
-}
+bool by_key_has(Any map, i64 key) { return pair_of(map, key); }
 
 /* --- For Python */
 
@@ -124,6 +93,7 @@ static Any get(ByKey *map, Any key) {
 
 static Any subscript(ByKey *map, Any key) { return contains(map, key) ? get(map, key) : missing(key); }
 static Any pop(ByKey *map, Any key) { return extract(map, key_of(key)) ?: missing(key); }
+static Any take(ByKey *map, Any key) { return extract(map, key_of(key)) ?: new_reference(None); }
 
 static int change(ByKey *map, Any key, Any value) {
     if (value && key_of(key) >= 0) return insert(map, key_of(key), value);
@@ -168,10 +138,11 @@ static void free_map(ByKey *map) {
     PyMem_Free(map->pairs), free_object(map);
 }
 
-void define_by_key(Any types) {
+int define_by_key(Any table) {
     static MethodDef of_map[] = {
         {"get", get, METH_O, NULL},
         {"pop", pop, METH_O, NULL},
+        {"take", take, METH_O, NULL},
         {"values", values, METH_NOARGS, NULL},
         {"items", items, METH_NOARGS, NULL},
         {"__reversed__", last_keys, METH_NOARGS, NULL},
@@ -186,7 +157,7 @@ void define_by_key(Any types) {
         {MP_LENGTH, count_viewed}, {TP_ITER, forwards},       {TP_ITERNEXT, advance}, {TP_METHODS, of_cursor},
         {TP_NEW, refuse_new},      {TP_DEALLOC, free_cursor}, {0},
     };
-    map_type = define_type(types, &(TypeSpec){"slackwater.core.state.keymap.ByKey", sizeof(ByKey), 0, 0, map});
-    cursor_type =
-        define_type(types, &(TypeSpec){"slackwater.core.state.keymap.Cursor", sizeof(Cursor), 0, 0, cursor});
+    TypeSpec map_spec = {"slackwater.core.state.keymap.ByKey", sizeof(ByKey), 0, 0, map};
+    TypeSpec cursor_spec = {"slackwater.core.state.keymap.Cursor", sizeof(Cursor), 0, 0, cursor};
+    return (by_key_type = define_type(table, &map_spec)) && (cursor_type = define_type(table, &cursor_spec)) ? 0 : -1;
 }

@@ -1,5 +1,5 @@
 /* A map from keys, at about nine bytes each. A client's keys are consecutive, so neighbours share
- * a page, and only the pages are hashed. Python calls most of this itself, so errors are returned. */
+ * a page, and only the pages are hashed. */
 #include "table.h"
 
 enum { PAGE_BITS = 5, PAGE = 1 << PAGE_BITS, LEAST_BITS = 3 };
@@ -19,7 +19,7 @@ typedef struct {
     Page *oldest, *newest;
 } Index;
 
-static Any index_type;
+Any index_type;
 
 static size_t mask_of(Index *index) { return ((size_t)1 << index->bits) - 1; }
 
@@ -88,21 +88,8 @@ static Any extract(Index *index, i64 key) {
     return value;
 }
 
-/* --- For the rest of the table */
-
-static Index *as_index(Any object) {
-    if (!PyType_IsSubtype(type_of(object), index_type)) throw(PyExc_TypeError, "not a KeyMap");
-    return object;
-}
-
-Any index_get(Any index, i64 key) { return value_at(as_index(index), key); }
-void index_put(Any index, i64 key, Any value) { checked(insert(as_index(index), key, value)); }
-
-void index_remove(Any index, i64 key) {
-    Any value = extract(as_index(index), key);
-    if (!value) throw(PyExc_KeyError, "a record is not listed");
-    own(value);
-}
+Any index_get(Any index, i64 key) { return value_at(index, key); }
+int index_put(Any index, i64 key, Any value) { return insert(index, key, value); }
 
 /* --- For Python */
 
@@ -158,7 +145,7 @@ static void free_index(Index *index) {
     free_object(index);
 }
 
-void define_index(Any types) {
+int define_index(Any table) {
     static MethodDef methods[] = {
         {"get", get, METH_O, NULL},
         {"take", take_out, METH_O, NULL},
@@ -172,6 +159,6 @@ void define_index(Any types) {
         {SQ_CONTAINS, contains}, {TP_METHODS, methods},     {TP_DEALLOC, free_index},
         {0},
     };
-    index_type = define_type(
-        types, &(TypeSpec){"slackwater.core.state.keymap.Index", sizeof(Index), 0, BASE_TYPE, slots});
+    TypeSpec spec = {"slackwater.core.state.keymap.Index", sizeof(Index), 0, BASE_TYPE, slots};
+    return (index_type = define_type(table, &spec)) ? 0 : -1;
 }

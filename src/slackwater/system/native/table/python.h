@@ -14,9 +14,10 @@ typedef struct { const char *name; void *get, *set; const char *doc; intptr_t cl
 typedef struct { int number; void *value; } TypeSlot;
 typedef struct { const char *name; int size, item_size; unsigned flags; TypeSlot *slots; } TypeSpec;
 
-enum { METH_NOARGS = 4, METH_O = 8, METH_FASTCALL = 0x80 };
-enum { T_INT = 1, T_DOUBLE = 4, T_UBYTE = 9, T_BOOL = 14, T_OBJECT_EX = 16, T_LONGLONG = 17, READONLY = 1 };
-enum { BASE_TYPE = 1 << 10, PY_EQ = 2 };
+#define METHOD(name, flags) {#name, name, flags, NULL}
+
+enum { METH_VARARGS = 1, METH_NOARGS = 4, METH_O = 8, METH_FASTCALL = 0x80, BASE_TYPE = 1 << 10 };
+enum { T_INT = 1, T_UBYTE = 9, T_BOOL = 14, T_OBJECT_EX = 16, T_LONGLONG = 17, READONLY = 1 };
 enum {
     MP_ASS_SUBSCRIPT = 3, MP_LENGTH = 4, MP_SUBSCRIPT = 5, SQ_CONTAINS = 41, TP_DEALLOC = 52,
     TP_ITER = 62, TP_ITERNEXT = 63, TP_METHODS = 64, TP_NEW = 65, TP_MEMBERS = 72, TP_GETSET = 73, TP_FREE = 74,
@@ -24,48 +25,33 @@ enum {
 
 #pragma GCC visibility push(default)
 extern Object _Py_NoneStruct, _Py_TrueStruct, _Py_FalseStruct;
-extern Object PyBaseObject_Type, PyDict_Type, PyList_Type, PyMemberDescr_Type, PyTuple_Type;
-extern Object PyByteArray_Type, PyBytes_Type, PyFloat_Type, PyLong_Type;
+extern Object PyBytes_Type, PyDict_Type, PyList_Type, PyTuple_Type;
 extern Any PyExc_KeyError, PyExc_OverflowError, PyExc_RuntimeError, PyExc_TypeError, PyExc_ValueError;
 
-void _Py_Dealloc(Any), PyObject_GC_UnTrack(Any), *PyEval_SaveThread(void), PyEval_RestoreThread(void *);
+void _Py_Dealloc(Any), PyObject_GC_UnTrack(Any);
 int PyObject_GetBuffer(Any, Buffer *, int);
 void PyBuffer_Release(Buffer *);
 void *PyObject_Calloc(size_t, size_t), PyObject_Free(void *);
 void *PyMem_Calloc(size_t, size_t), *PyMem_Realloc(void *, size_t), PyMem_Free(void *);
 Any PyErr_Occurred(void), PyErr_NoMemory(void), PyErr_Format(Any, const char *, ...);
-void PyErr_SetObject(Any, Any), PyErr_Clear(void), PyErr_Restore(Any, Any, Any);
-void PyErr_Fetch(Any *, Any *, Any *), PyErr_NormalizeException(Any *, Any *, Any *);
-int PyObject_SetAttrString(Any, const char *, Any);
+void PyErr_SetObject(Any, Any), PyErr_Clear(void);
 
 Any PyType_FromSpec(TypeSpec *), PyType_GenericAlloc(Any, ssize_t), PyObject_Init(Any, Any);
 void *PyType_GetSlot(Any, int);
-int PyType_IsSubtype(Any, Any), PyArg_ParseTuple(Any, const char *, ...);
-Any PyCFunction_NewEx(MethodDef *, Any, Any), PyDescr_NewMethod(Any, MethodDef *);
-Any PyImport_ImportModule(const char *), PyModule_GetDict(Any);
-
-Any PyObject_GetAttr(Any, Any), PyObject_GetAttrString(Any, const char *);
-Any PyObject_GetItem(Any, Any), PyObject_GetIter(Any), PyIter_Next(Any);
-Any PyObject_Vectorcall(Any, Any const *, size_t, Any);
-Any PyObject_VectorcallMethod(Any, Any const *, size_t, Any);
-int PyObject_SetAttr(Any, Any, Any), PyObject_IsTrue(Any), PyObject_RichCompareBool(Any, Any, int);
-int PySequence_Contains(Any, Any), PySet_Add(Any, Any), PySet_Discard(Any, Any);
+int PyArg_ParseTuple(Any, const char *, ...);
+Any PyCFunction_NewEx(MethodDef *, Any, Any), PyObject_GetAttr(Any, Any);
 ssize_t PyObject_Size(Any), PyDict_Size(Any);
 
-Any Py_BuildValue(const char *, ...), PyLong_FromLongLong(long long), PyFloat_FromDouble(double);
-long long PyLong_AsLongLongAndOverflow(Any, int *);
-double PyFloat_AsDouble(Any);
+Any Py_BuildValue(const char *, ...), PyLong_FromLongLong(long long);
+long long PyLong_AsLongLong(Any), PyLong_AsLongLongAndOverflow(Any, int *);
 Any PyBytes_FromStringAndSize(const char *, ssize_t);
-int PyBytes_AsStringAndSize(Any, char **, ssize_t *);
-char *PyByteArray_AsString(Any);
-int PyByteArray_Resize(Any, ssize_t);
+char *PyBytes_AsString(Any);
 Any PyUnicode_InternFromString(const char *), PyUnicode_FromStringAndSize(const char *, ssize_t);
 const char *PyUnicode_AsUTF8AndSize(Any, ssize_t *);
 
 Any PyTuple_New(ssize_t), PyTuple_GetItem(Any, ssize_t), PyTuple_Pack(ssize_t, ...);
 Any PyList_New(ssize_t), PyList_GetItem(Any, ssize_t), PySequence_List(Any);
-int PyTuple_SetItem(Any, ssize_t, Any), PyList_Append(Any, Any), PyList_Insert(Any, ssize_t, Any);
-Any PyList_GetSlice(Any, ssize_t, ssize_t);
+int PyTuple_SetItem(Any, ssize_t, Any), PyList_SetItem(Any, ssize_t, Any), PyList_Append(Any, Any);
 Any PyDict_New(void), PyDict_GetItemWithError(Any, Any);
 int PyDict_SetItem(Any, Any, Any), PyDict_DelItem(Any, Any);
 int PyDict_SetItemString(Any, const char *, Any), PyDict_Next(Any, ssize_t *, Any *, Any *);

@@ -4,33 +4,17 @@
 #include "table.h"
 
 #define UNHURRIED ((uint64_t)1 << 63)
+enum { AHEAD = 16 };
 typedef struct { i64 priority; uint64_t order; Task *task; } Place;
 typedef struct {
     Object head;
-    Any worker;
+    Any worker, window;
     Place *heap;
     ssize_t count, room;
     int state;
 } Queue;
 
-static Any queue_type;
-
-static Queue *as_queue(Any object) {
-    if (type_of(object) != queue_type && !PyType_IsSubtype(type_of(object), queue_type))
-        throw(PyExc_TypeError, "not a Queue");
-    if (!((Queue *)object)->worker) throw(PyExc_ValueError, "this Queue has not been set up");
-    return object;
-}
-
-Any new_queue(Any worker) {
-    Queue *queue = own(PyType_GenericAlloc(queue_type, 0));
-    queue->worker = new_reference(worker), queue->state = QUEUED;
-    return queue;
-}
-
-i64 priority_of(Task *task) {
-    return task->options == None ? 0 : clamped(GET(task->options, priority), INT64_MAX);
-}
+static Any priority_name;
 
 static int compare(const void *one, const void *other) {
     const Place *a = one, *b = other;
@@ -38,24 +22,33 @@ static int compare(const void *one, const void *other) {
     return (a->order > b->order) - (a->order < b->order);
 }
 
-static void resize(Queue *queue, ssize_t room) {
-    Place *heap = PyMem_Realloc(queue->heap, room * sizeof(Place));
-    if (!heap) PyErr_NoMemory(), unwind();
-    queue->heap = heap, queue->room = room;
+/* A client chose it, so it may have more than 64 bits. */
+static int read_priority(Any options, i64 *priority) {
+    int overflow;
+    OWNED number = PyObject_GetAttr(options, priority_name);
+    if (!number) return -1;
+    *priority = PyLong_AsLongLongAndOverflow(number, &overflow);
+    if (overflow) *priority = overflow * INT64_MAX;
+    return PyErr_Occurred() ? -1 : 0;
 }
 
-void push(Any object, Task *task, bool hurried) {
-    Queue *queue = as_queue(object);
-    Place place = {priority_of(task), task->key | (hurried ? 0 : UNHURRIED), task};
-    if (queue->count == queue->room) resize(queue, 2 * queue->room + 4);
+static Any push(Queue *queue, Any const *args, ssize_t count) {
+    if (count != 2 || type_of(args[0]) != task_type) return wrong_type("a task and a bool");
+    Task *task = args[0];
+    Place place = {0, task->key | (args[1] == True ? 0 : UNHURRIED), task};
+    if (task->options != None && read_priority(task->options, &place.priority) < 0) return NULL;
+    if (queue->count == queue->room) {
+        Place *heap = PyMem_Realloc(queue->heap, (2 * queue->room + 4) * sizeof(Place));
+        if (!heap) return PyErr_NoMemory();
+        queue->heap = heap, queue->room = 2 * queue->room + 4;
+    }
     ssize_t at = queue->count++;
     for (; at && compare(&place, &queue->heap[(at - 1) / 2]) < 0; at = (at - 1) / 2)
         queue->heap[at] = queue->heap[(at - 1) / 2];
     queue->heap[at] = place;
     Py_IncRef(task), store(&task->worker, queue->worker);
+    return new_reference(None);
 }
-
-NATIVE(Queue_push, 2) { return push(self, as_task(args[0]), truth(args[1])), None; }
 
 static void sink(Queue *queue, ssize_t at, Place place) {
     Place *heap = queue->heap;
@@ -66,20 +59,20 @@ static void sink(Queue *queue, ssize_t at, Place place) {
     heap[at] = place;
 }
 
-void drop_first(Any object) {
-    Queue *queue = as_queue(object);
-    if (!queue->count) throw(PyExc_ValueError, "the queue is empty");
+static void pop(Queue *queue) {
     Task *dropped = queue->heap[0].task;
     queue->count--, sink(queue, 0, queue->heap[queue->count]);
     Py_DecRef(dropped);
 }
 
-NATIVE(Queue_drop_first, 0) { return drop_first(self), None; }
+static Any drop_first(Queue *queue, Any unused) {
+    if (!queue->count) return PyErr_Format(PyExc_ValueError, "the queue is empty");
+    return pop(queue), new_reference(None);
+}
 
 static bool is_waiting(Queue *queue, Task *task) {
     if (task->state != queue->state || task->worker != queue->worker) return false;
-    SCOPE;
-    return task->worker == None || !listed(GET(task->worker, assigned), task->key);
+    return !queue->window || type_of(queue->window) != by_key_type || !by_key_has(queue->window, task->key);
 }
 
 /* In one pass, where dropping each from the front would take twenty steps. */
@@ -87,62 +80,65 @@ static void drop_departed(Queue *queue) {
     Place *heap = queue->heap;
     ssize_t count = queue->count, left = queue->count = 0;
     for (ssize_t at = 0; at < count; at++) {
-        if (at + AHEAD < count) fetch(heap[at + AHEAD].task, 2);
+        if (at + AHEAD < count) __builtin_prefetch(&heap[at + AHEAD].task->state);
         is_waiting(queue, heap[at].task) ? (void)(heap[left++] = heap[at]) : Py_DecRef(heap[at].task);
     }
     for (ssize_t at = (queue->count = left) / 2; at--;) sink(queue, at, heap[at]);
 }
 
-Task *first_in(Any object) {
-    Queue *queue = as_queue(object);
+static Any first(Queue *queue, Any unused) {
     for (ssize_t dropped = 0; queue->count && !is_waiting(queue, queue->heap[0].task);)
-        ++dropped > 4 + queue->count / 32 ? drop_departed(queue) : drop_first(queue);
-    return queue->count ? queue->heap[0].task : NULL;
+        ++dropped > 4 + queue->count / 32 ? drop_departed(queue) : pop(queue);
+    return new_reference(queue->count ? queue->heap[0].task : None);
 }
 
-NATIVE(Queue_first, 0) { return first_in(self) ?: None; }
-
-bool is_first_hurried(Any object) {
-    Queue *queue = as_queue(object);
-    return queue->count && !(queue->heap[0].order & UNHURRIED);
+static Any is_first_hurried(Queue *queue, Any unused) {
+    return new_bool(queue->count && !(queue->heap[0].order & UNHURRIED));
 }
 
-static void trim(Queue *queue) {
+static Any trim(Queue *queue, Any unused) {
     while (queue->count && !is_waiting(queue, queue->heap[queue->count - 1].task))
         Py_DecRef(queue->heap[--queue->count].task);
+    return new_reference(None);
 }
 
-NATIVE(Queue_trim, 0) { return trim(as_queue(self)), None; }
-
-NATIVE(Queue_last, 1) {
-    Queue *queue = as_queue(self);
-    Any tasks = new_list();
-    ssize_t sorted = 1, count = as_int(args[0]);
+static Any last(Queue *queue, Any most) {
+    ssize_t sorted = 1, count = PyLong_AsLongLong(most);
+    OWNED tasks = PyErr_Occurred() ? NULL : PyList_New(0);
+    if (!tasks) return NULL;
     while (sorted < queue->count && compare(&queue->heap[sorted - 1], &queue->heap[sorted]) <= 0) sorted++;
     if (sorted < queue->count) qsort(queue->heap, queue->count, sizeof(Place), compare);
-    trim(queue);
-    for (ssize_t at = queue->count - 1; at >= 0 && at >= queue->count - count; at--) {
+    Py_DecRef(trim(queue, NULL));
+    for (ssize_t at = queue->count - 1; at >= 0 && queue->count - at <= count; at--) {
         Place *place = &queue->heap[at];
         bool is_repeat = at + 1 < queue->count && place[1].task == place->task && !compare(place, place + 1);
-        if (!is_repeat && is_waiting(queue, place->task)) append(tasks, place->task);
+        if (!is_repeat && is_waiting(queue, place->task) && PyList_Append(tasks, place->task) < 0) return NULL;
     }
-    return tasks;
+    return new_reference(tasks);
 }
 
 static ssize_t count_places(Queue *queue) { return queue->count; }
 
 static void free_queue(Queue *queue) {
     while (queue->count) Py_DecRef(queue->heap[--queue->count].task);
-    PyMem_Free(queue->heap), Py_DecRef(queue->worker), free_object(queue);
+    PyMem_Free(queue->heap), Py_DecRef(queue->worker), Py_DecRef(queue->window), free_object(queue);
 }
 
-void define_queue(Any types) {
+int define_queue(Any table) {
     static MemberDef fields[] = {
         {"_worker", T_OBJECT_EX, offsetof(Queue, worker), 0, NULL},
+        {"_window", T_OBJECT_EX, offsetof(Queue, window), 0, NULL},
         {"_state", T_INT, offsetof(Queue, state), 0, NULL},
         {0},
     };
-    TypeSlot slots[] = {{MP_LENGTH, count_places}, {TP_MEMBERS, fields}, {TP_DEALLOC, free_queue}, {0}};
-    queue_type = define_type(types, &(TypeSpec){"slackwater.core.scheduler.placement.queues.Queue",
-                                                sizeof(Queue), 0, BASE_TYPE, slots});
+    static MethodDef methods[] = {
+        METHOD(push, METH_FASTCALL), METHOD(first, METH_NOARGS), METHOD(drop_first, METH_NOARGS),
+        METHOD(last, METH_O),        METHOD(trim, METH_NOARGS),  METHOD(is_first_hurried, METH_NOARGS),
+        {0},
+    };
+    TypeSlot slots[] = {
+        {MP_LENGTH, count_places}, {TP_MEMBERS, fields}, {TP_METHODS, methods}, {TP_DEALLOC, free_queue}, {0},
+    };
+    TypeSpec spec = {"slackwater.core.scheduler.placement.queues.Queue", sizeof(Queue), 0, BASE_TYPE, slots};
+    return (priority_name = PyUnicode_InternFromString("priority")) && define_type(table, &spec) ? 0 : -1;
 }

@@ -1,28 +1,32 @@
-/* Reads MessagePack where it lies. Whatever is not what was asked for raises ValueError. */
+/* Reads MessagePack where it lies. After anything that is not what was asked for, the reader has
+ * `failed`, and gives only zeros and empty texts. */
 #include "table.h"
 
-typedef struct { unsigned char *at, *end; } Reader;
+typedef struct { unsigned char *start, *at, *end; bool failed; } Reader;
 
 /* Of an object whose bytes never change, and that the caller keeps. */
-static inline Reader reader_of(Any packed) {
+static inline int open_reader(Reader *in, Any packed) {
     Buffer view;
-    checked(PyObject_GetBuffer(packed, &view, 0));
-    Reader in = {(unsigned char *)view.bytes, (unsigned char *)view.bytes + view.size};
-    return PyBuffer_Release(&view), in;
+    if (PyObject_GetBuffer(packed, &view, 0) < 0) return -1;
+    unsigned char *start = (unsigned char *)view.bytes;
+    *in = (Reader){start, start, start + view.size, false};
+    return PyBuffer_Release(&view), 0;
 }
 
-static inline void expect(bool holds) {
-    if (!holds) throw(PyExc_ValueError, "a field is missing, or has the wrong type or range");
+static inline bool expect(Reader *in, bool holds) {
+    if (!holds) in->failed = true, in->at = in->end;
+    return !in->failed;
 }
 
 static inline Text read_raw(Reader *in, uint64_t size) {
-    expect(size <= (uint64_t)(in->end - in->at));
+    if (!expect(in, size <= (uint64_t)(in->end - in->at))) size = 0;
     return (Text){(char *)(in->at += size) - size, size};
 }
 
 static inline uint64_t read_digits(Reader *in, int bytes) {
     uint64_t value = 0;
-    for (unsigned char *at = (unsigned char *)read_raw(in, bytes).bytes; bytes--;) value = value << 8 | *at++;
+    Text digits = read_raw(in, bytes);
+    for (int at = 0; at < digits.size; at++) value = value << 8 | (unsigned char)digits.bytes[at];
     return value;
 }
 
@@ -33,7 +37,7 @@ static inline bool read_if(Reader *in, int tag) { return in->at < in->end && *in
 static inline i64 read_int(Reader *in) {
     int tag = read_digits(in, 1);
     if (tag < 0x80 || tag >= 0xe0) return (int8_t)tag;
-    expect(0xcc <= tag && tag <= 0xd3);
+    if (!expect(in, 0xcc <= tag && tag <= 0xd3)) return 0;
     int bytes = 1 << (tag & 3);
     uint64_t value = bytes == 8 ? read_digits(in, 8) : read_digits(in, bytes);
     return tag >= 0xd0 && value >> (8 * bytes - 1) ? -1 : (i64)value;
@@ -41,27 +45,27 @@ static inline i64 read_int(Reader *in) {
 
 static inline ssize_t read_list(Reader *in) {
     int tag = read_digits(in, 1);
-    expect(tag >> 4 == 9 || tag == 0xdc || tag == 0xdd);
+    if (!expect(in, tag >> 4 == 9 || tag == 0xdc || tag == 0xdd)) return 0;
     ssize_t count = tag >> 4 == 9 ? tag & 15 : read_digits(in, 2 << (tag & 1));
-    return expect(count <= in->end - in->at), count;
+    return expect(in, count <= in->end - in->at) ? count : 0;
 }
 
 static inline Text read_text(Reader *in) {
     int tag = read_digits(in, 1);
-    expect(tag >> 5 == 5 || (0xd9 <= tag && tag <= 0xdb));
+    if (!expect(in, tag >> 5 == 5 || (0xd9 <= tag && tag <= 0xdb))) return read_raw(in, 0);
     return read_raw(in, tag >> 5 == 5 ? tag & 31 : read_digits(in, 1 << (tag - 0xd9)));
 }
 
 static inline Text read_bytes(Reader *in) {
     int tag = read_digits(in, 1);
-    expect(0xc4 <= tag && tag <= 0xc6);
+    if (!expect(in, 0xc4 <= tag && tag <= 0xc6)) return read_raw(in, 0);
     return read_raw(in, read_digits(in, 1 << (tag - 0xc4)));
 }
 
 /* Passes over so many values of any kind, and returns their bytes. */
 static inline Text read_values(Reader *in, uint64_t left) {
     unsigned char *start = in->at;
-    for (; left; left--) {
+    for (; left && !in->failed; left--) {
         int tag = read_digits(in, 1);
         switch (tag) {
         case 0x80 ... 0x8f: left += 2 * (tag & 15); break;
