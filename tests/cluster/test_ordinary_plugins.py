@@ -1,9 +1,11 @@
 """Plugins as they are written for Dask's one process give its rows, or say what to change."""
 
 import asyncio
+import atexit
 import contextlib
 import ctypes
 import logging
+import os
 import shutil
 import statistics
 import threading
@@ -103,6 +105,29 @@ class Stdio(Plugin):
         self.libc.fputs(f"{row}\n".encode(), self.file)
 
 
+class AtExit(Plugin):
+    def setup(self, worker):
+        self.rows = []
+        atexit.register(self.write)
+
+
+class Finalised(Plugin):
+    def setup(self, worker):
+        self.rows = []
+
+    def __del__(self):
+        if getattr(self, "rows", None):
+            self.write()
+
+
+class Extending(Finalised):
+    def setup(self, worker):
+        self.rows, os.environ["COPIES"] = [], os.getenv("COPIES", "") + "1"
+
+    def add(self, row):
+        super().add(row * int(os.environ["COPIES"]))
+
+
 def add(row):
     get_worker().plugins["plugin"].add(row)
 
@@ -114,7 +139,11 @@ def gather(client, *batches):
 
 
 @pytest.mark.parametrize(
-    "kind", [Logging, LoggingInEachProcess, LoggingOnlyOnce, Flushing, Connected, Stdio]
+    "kind",
+    [
+        *(Logging, LoggingInEachProcess, LoggingOnlyOnce, Flushing, Connected, Stdio),
+        *(AtExit, Finalised, Extending),
+    ],
 )
 def test_each_row_is_written_once(fleet, kind):
     client, path = fleet.start(1, slots=2), fleet.folder / "rows"

@@ -30,17 +30,17 @@ _Put = Callable[[Any, Any], object]  # replaces the member of that name
 
 def users_modules() -> list[object]:
     modules = list(sys.modules.items())
-    return [each for name, each in modules if _is_users(name.partition(".")[0])]
+    return [each for name, each in modules if is_users_package(name.partition(".")[0])]
 
 
 def is_users_own(module_or_class: object) -> bool:
-    return _is_users(_package_of(module_or_class))
+    return is_users_package(_package_of(module_or_class))
 
 
 def search(owners: list[object], first: int) -> Iterator[tuple[int, Any, Any, _Put | None]]:
     """Members, the nearest first, each with a digest of the way to its owner."""
     own = set(map(_package_of, owners)) - {"slackwater", *sys.stdlib_module_names}
-    is_users = functools.cache(lambda package: package in own or _is_users(package))
+    is_users = functools.cache(lambda package: package in own or is_users_package(package))
     due: list[tuple[int, Any]] = [(first, owners)]
     seen: set[int] = set()
     for place, owner in due:
@@ -104,7 +104,7 @@ def _package_of(value: Any) -> str:
     return str(module).partition(".")[0]
 
 
-def _is_users(package: str) -> bool:
+def is_users_package(package: str) -> bool:
     if is_library(package):
         return False
     module = sys.modules.get(package)

@@ -83,6 +83,7 @@ class _Applied:
     loop: Loop = field(default_factory=Loop)
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
+    former_variables: dict[bytes, bytes | None] = field(default_factory=dict)
     attributes: _Attributes = field(default_factory=dict)  # the worker's
     own_attributes: _Attributes = field(default_factory=dict)
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
@@ -225,6 +226,8 @@ class Plugins:
         errors.pop(source, None)
         current[name] = source
         self._note_files(are_shared=True)
+        _set_variables(earlier.former_variables if earlier else {})  # or it would add to its own
+        lifted = dict(os.environb)
         applied.patched = earlier.patched if earlier else []
         with scopes.replacing(earlier.handlers if earlier else []):
             handlers = scopes.log_handlers()
@@ -245,13 +248,15 @@ class Plugins:
             self._latest.append(applied)
         self._note_files(are_shared=not applied.is_repeated)
         if earlier:
-            for variable in earlier.variables.keys() & variables.keys():
-                if variables[variable] != earlier.variables[variable]:
-                    os.environb[variable] = variables[variable]
+            for variable, value in earlier.variables.items():
+                is_made_again = os.environb.get(variable) != lifted.get(variable)
+                if variables.get(variable) != value or not is_made_again:
+                    _set_variables({variable: variables.get(variable)})
             worker.update(_replaced(attributes, earlier.attributes))
         if not error:
             worker_locks.share([applied.plugin, self._worker], source)
-        applied.variables = dict(os.environb.items() - variables.items())
+        applied.variables = dict(os.environb.items() - lifted.items())
+        applied.former_variables = {name: lifted.get(name) for name in applied.variables}
         applied.attributes = _noted({n: v for n, v in worker.items() if v is not attributes.get(n)})
         applied.own_attributes = _noted(_own_attributes(applied))
         if error is None:
@@ -296,6 +301,8 @@ class Plugins:
         teardown = getattr(plugin, prefix + "teardown", None)
         is_empty = getattr(teardown, "__qualname__", "") == "WorkerPlugin.teardown"
         applied.teardown = None if is_empty else teardown
+        if hasattr(type(plugin), "__del__") or (earlier and earlier.teardown):
+            applied.teardown = applied.teardown or _leave_to_python
         later = self._later_changes(earlier) if earlier and self.serves_tasks else {}
         with contextlib.ExitStack() as stack:
             if self.serves_tasks:
@@ -308,8 +315,9 @@ class Plugins:
             elif applied.scope != "worker":
                 stack.enter_context(patches.noting(applied.patched))
             if set_up := getattr(plugin, prefix + "setup", None):
-                with acting_as(applied.worker):
+                with acting_as(applied.worker), scopes.noting_exit_handlers() as handlers:
                     applied.loop.set_up(set_up(applied.worker))
+                applied.teardown = applied.teardown or (_leave_to_python if handlers else None)
         _own_attributes(applied).update(later)
         applied.is_set_up = True
 
@@ -360,6 +368,7 @@ class Plugins:
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)
         self._note_files(are_shared=not applied.is_repeated)
+        self._watched.pop(applied, None)
         del self._applied[source]
         errors.pop(source, None)
         self._show(plugin_name(source))
@@ -371,6 +380,18 @@ class Plugins:
         for source, applied in self._applied.items():
             if source.endswith(PLUGIN_SUFFIX) and plugin_name(source) == name:
                 self._worker.plugins[name], current[name] = applied.plugin, source
+
+
+def _leave_to_python(_: Worker) -> None:
+    """The teardown of a plugin that has only a `__del__` or an exit handler."""
+
+
+def _set_variables(values: dict[bytes, bytes | None]) -> None:
+    for name, value in values.items():
+        if value is None:
+            os.environb.pop(name, None)
+        else:
+            os.environb[name] = value
 
 
 def _own_attributes(applied: _Applied) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import importlib
 import os
@@ -16,6 +17,7 @@ from typing import Any
 from slackwater.protocol.plugins import LARGE_SET_UP
 from slackwater.system.linux import trim_heap
 from slackwater.task import descriptors, file_systems
+from slackwater.task.belongings import is_users_package
 from slackwater.task.stacks import current_frames
 
 # Threads that only wait, or that their libraries start again in a fork.
@@ -61,6 +63,25 @@ def watching() -> Iterator[Remains]:
         remains.size = max(remains.size + resident(), 0)
         remains.connections = descriptors.connections() - connections - file_systems.connections()
         remains.has_thread = any(map(_does_work, set(threading.enumerate()) - threads))
+
+
+@contextlib.contextmanager
+def noting_exit_handlers() -> Iterator[list[Any]]:
+    """Those that the user's own functions register. A repeat would not import a module again."""
+    handlers, register = list[Any](), atexit.register
+
+    def note_and_register(handler: Any, /, *args: Any, **kwargs: Any) -> Any:
+        caller = sys._getframe(1)
+        package = str(caller.f_globals.get("__name__")).partition(".")[0]
+        if caller.f_locals is not caller.f_globals and is_users_package(package):
+            handlers.append(handler)
+        return register(handler, *args, **kwargs)
+
+    atexit.register = note_and_register
+    try:
+        yield handlers
+    finally:
+        atexit.register = register
 
 
 def log_handlers() -> list[tuple[Any, Any]]:
