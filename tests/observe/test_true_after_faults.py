@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 from slackwater.config.limits import GIB
 from slackwater.core.scheduler import events
 from slackwater.observe.access import dashboard_link
+from slackwater.observe.job_notes import progress_text
 from slackwater.protocol import clients
 from slackwater.protocol import scripts as steps
 from slackwater.protocol.base import ScriptEnded
@@ -32,17 +33,18 @@ def test_a_restart_blames_no_worker():
     assert not desk.cluster.jobs["1-1"].slowed_by
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/progress-falls-back.md")
 def test_progress_does_not_fall_back_at_a_slower_stage():
     desk, ann = started("a")
     reads = [ann.spec() for _ in range(10)]
     specs = reads + [replace(ann.spec([reads[-1].key]), group=1) for _ in range(10)]
     ann.change(clients.Submit, 1, "job", 20, ["read", "fit"], specs, [each.key for each in specs])
-    shares = []
+    shown = []
     for spec in specs[:-1]:
         finish(desk, spec.key, 1.0 if spec.group else 0.1)
-        shares.append(report(desk).job.done)
-    assert shares == sorted(set(shares)) and 0.85 < shares[-1] < 1
+        shown.append(progress_text(report(desk).job))
+    assert shown[:10] == [f"{count} of 20 tasks" for count in range(1, 11)]
+    shares = [int(each.partition("%")[0]) for each in shown[10:]]
+    assert shares == sorted(set(shares)) and 85 < shares[-1] < 100
 
 
 def test_a_scripts_time_is_that_of_its_runs():

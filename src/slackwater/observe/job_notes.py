@@ -40,6 +40,8 @@ def notes_on(job: JobView) -> Notes:
 
 
 def progress_text(job: JobView) -> str:
+    if job.is_guess:
+        return f"{job.finished:,} of {job.tasks:,} tasks"
     done = f"{int(100 * job.done)}%"
     if job.left is None:
         return done

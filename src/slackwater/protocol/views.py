@@ -143,6 +143,7 @@ class JobView(Struct):
     bytes_refetched: int = 0
     max_slots: int = 0  # that its user may now hold, or 0 for all
     is_queued: bool = False  # it is a script that waits for a worker
+    is_guess: bool = False  # `done` is, since much of the work left is of a kind not yet timed
 
     @property
     def shown_state(self) -> str:

@@ -18,7 +18,7 @@ STRAGGLING = 4  # times as long as the tasks like it
 STALE_SECONDS = 2.0  # for what a worker last said of a job's tasks
 MOST_DEMANDS = 32  # of one job, that are looked at for one that can't be met
 LEAST_LOOKS = 12  # the first few may find processes that are only starting
-MOST_GUESSED = 0.2  # of the work that is left, if a time is to be given for it
+MOST_GUESSED = 0.2  # of the work that is left, if a share or a time is to be shown
 
 
 class Outlook:
@@ -84,8 +84,8 @@ class Outlook:
         if (work := work_of(job, self._cluster)) is None:
             return
         view.done = work.spent / (work.spent + work.left)
-        is_unknown = obstacle or (view.straggler and view.straggler.task.running)
-        is_unknown = is_unknown or work.guessed > MOST_GUESSED * work.left
+        view.is_guess = work.guessed > MOST_GUESSED * work.left
+        is_unknown = view.is_guess or obstacle or (view.straggler and view.straggler.task.running)
         if is_served and not is_unknown and (slots := account.recent_slots(now)):
             view.left = max(work.left / slots, work.longest / 2)
 
