@@ -2,7 +2,6 @@
 
 import contextlib
 import socket
-import sys
 
 import lightgbm
 import psutil
@@ -10,7 +9,7 @@ import pytest
 import xgboost
 from xgboost import dask as dxgb
 
-from slackwater.bridge.boosting import _BalancingClient
+from slackwater.bridge.boosting import _BalancingClient, _check_trusted
 from slackwater.bridge.listeners import listening_at
 from tests.deploy.processes import eventually, free_port
 from tests.libraries.test_boosting import X, Y, spread
@@ -98,9 +97,13 @@ def test_a_lightgbm_rank_turns_strangers_away_and_trains_with_its_peer(default):
         default.cancel(ranks)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/training-ports-take-no-token.md"
-)
-def test_xgboosts_tracker_says_nothing_to_a_stranger(default):
-    meeting = default.sync(dxgb._get_rabit_args, default, 1, coll_cfg=xgboost.collective.Config())
-    assert not answer_to((0xFF99).to_bytes(4, sys.byteorder), meeting["dmlc_tracker_port"])
+@pytest.mark.parametrize("trusted", ["", "10.0.0.0/8", "10.0.0.0/8, 0.0.0.0/0"])
+def test_xgboost_leaves_loopback_only_for_a_network_that_an_operator_trusts(fleet, trusted):
+    client = fleet.start(0, f"--trusted-networks={trusted}")
+    refusal = pytest.raises(PermissionError, match=r"at 0\.0\.0\.0 .* --trusted-networks")
+    with contextlib.nullcontext() if "/0" in trusted else refusal:
+        client.run_on_scheduler(_check_trusted, "0.0.0.0")
+    if not trusted:
+        everywhere = xgboost.collective.Config(tracker_host_ip="0.0.0.0")
+        with refusal:
+            client.sync(dxgb._get_rabit_args, client, 1, coll_cfg=everywhere)

@@ -9,8 +9,8 @@ from contextvars import ContextVar
 from functools import partial, wraps
 from importlib import import_module
 from operator import itemgetter
-from os import urandom
-from socket import SOCK_DGRAM, getaddrinfo, gethostbyname, socket
+from os import environ, urandom
+from socket import SOCK_DGRAM, gaierror, getaddrinfo, gethostbyname, socket
 from threading import Thread
 from typing import Any
 
@@ -170,14 +170,34 @@ def _start_tracker(
 ) -> Any:
     """XGBoost's own would import all of Dask first, and guess which network the workers are on."""
     xgboost = import_module("xgboost")
-    make = partial(xgboost.RabitTracker, ranks, sortby="task", timeout=timeout or 0)
+
+    def make(host: str | None, port: int = 0) -> Any:
+        _check_trusted(host)
+        return xgboost.RabitTracker(ranks, host, port, sortby="task", timeout=timeout or 0)
+
     tracker = None
-    with suppress(xgboost.core.XGBoostError):  # XGBoost also goes on if it can't listen there
+    with suppress(xgboost.core.XGBoostError, gaierror):  # XGBoost also goes on without that host
         tracker = chosen and make(*chosen)
     tracker = tracker or make(_own_address_towards(workers))
     tracker.start()
     Thread(target=tracker.wait_for, daemon=True).start()
     return tracker.worker_args()
+
+
+def _check_trusted(host: str | None) -> None:
+    """Ranks listen on the network that leads to the tracker. With no host, that may be any."""
+    from ipaddress import ip_address
+
+    from slackwater.config.settings import NETWORKS_VARIABLE, parse_networks
+
+    trusted = parse_networks(environ.get(NETWORKS_VARIABLE, ""))
+    for *_, (text, *_) in getaddrinfo(host or "0.0.0.0", 1, type=SOCK_DGRAM):
+        if not ((address := ip_address(text)).is_loopback or any(address in n for n in trusted)):
+            raise PermissionError(
+                f"XGBoost would open ports at {address} that admit anyone, with no token. If only "
+                "the cluster can reach that network, an operator can allow this by naming it in "
+                "the scheduler's --trusted-networks"
+            )
 
 
 def _own_address_towards(hosts: list[str]) -> str | None:

@@ -5,9 +5,12 @@ from __future__ import annotations
 import math
 import re
 from dataclasses import dataclass, field, fields
+from ipaddress import IPv4Network, IPv6Network, ip_network
 from typing import Any
 
 from slackwater.config.limits import GIB, HEARTBEAT_SECONDS, MIB, MIN_MEMORY_LIMIT
+
+NETWORKS_VARIABLE = "SLACKWATER_TRUSTED_NETWORKS"  # tells a sidecar its scheduler's
 
 
 class SettingError(ValueError):
@@ -52,6 +55,13 @@ def _check_store(url: str) -> None:
         raise SettingError("store must be a URL such as s3://bucket/path, or an absolute path")
 
 
+def parse_networks(text: str) -> list[IPv4Network | IPv6Network]:
+    try:
+        return [ip_network(each, strict=False) for each in text.replace(",", " ").split()]
+    except ValueError as error:
+        raise SettingError(f"trusted_networks must be like 10.0.0.0/8: {error}") from None
+
+
 @dataclass(frozen=True)
 class SchedulerSettings:
     host: str = _setting("127.0.0.1", "address to listen on")
@@ -94,6 +104,10 @@ class SchedulerSettings:
         "", "HOST or HOST:PORT by which others reach it, if not as bound"
     )
     scheduler_file: str = _setting("", "file to write the address and token to, for others")
+    # With these, XGBoost can train on several machines. It is off since XGBoost's ports admit
+    # anyone. Name the networks that only the cluster can reach. See
+    # journal/bugs/training-ports-take-no-token.md.
+    trusted_networks: str = _setting("", "where XGBoost may open ports, as in 10.0.0.0/8,fd00::/8")
 
     def __post_init__(self) -> None:
         _check_numbers(self)
@@ -107,6 +121,7 @@ class SchedulerSettings:
         _require(self, "dashboard_port", distinct, "different from port")
         _require(self, "port", bool(self.port) or not self.etcd, "given when etcd is")
         _check_store(self.store)
+        parse_networks(self.trusted_networks)
 
 
 @dataclass(frozen=True)

@@ -102,7 +102,7 @@ class Scheduler:
         if leading is not None:
             leading.confirm = self._written
         self._errands = Errands()
-        self._sidecars = Sidecars(self._errands)
+        self._sidecars = Sidecars(self._errands, settings.trusted_networks)
         self._polling = Polling()
         self._workers = WorkerLinks(self._hear_worker, self._wake, self._refusal)
         self._silence: dict[Channel, float] = {}  # of each client, in pings

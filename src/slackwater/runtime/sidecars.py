@@ -15,6 +15,7 @@ from functools import partial
 
 from msgspec.msgpack import Decoder
 
+from slackwater.config.settings import NETWORKS_VARIABLE
 from slackwater.net.channel import Channel, wrap
 from slackwater.net.tokens import TOKEN_VARIABLE
 from slackwater.protocol.sidecars import SidecarCall
@@ -27,7 +28,8 @@ _CALL = Decoder(SidecarCall)
 class _Sidecar:
     """One process that takes calls in turn. The next call replaces it if it has ended."""
 
-    def __init__(self) -> None:
+    def __init__(self, environment: dict[str, str]) -> None:
+        self._environment = environment
         self._turn = asyncio.Lock()
         self._running: tuple[Channel, subprocess.Popen[bytes]] | None = None
 
@@ -36,7 +38,7 @@ class _Sidecar:
             if self._running and self._running[0].closed:
                 await self.end()
             try:
-                channel, _ = self._running = self._running or await _start()
+                channel, _ = self._running = self._running or await _start(self._environment)
                 channel.send(call)
                 return await channel.receive(_BYTES)
             except OSError:
@@ -61,9 +63,11 @@ class _Latest:
 class Sidecars:
     """A client's own process lasts as long as its session, and the shared one as the scheduler."""
 
-    def __init__(self, errands: Errands) -> None:
+    def __init__(self, errands: Errands, trusted_networks: str) -> None:
+        environment = {name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE}
         self._errands = errands
-        self._shared = _Sidecar()
+        self._new = partial(_Sidecar, environment | {NETWORKS_VARIABLE: trusted_networks})
+        self._shared = self._new()
         self._latest: dict[tuple[int, int, bool], _Latest] = {}  # by session, ticket and `shared`
 
     async def serve(self, client: Channel, instance: int) -> None:
@@ -74,7 +78,7 @@ class Sidecars:
                     self._give_up(self._latest.pop(key))
                 continue
             if latest is None or latest.number < call.number:
-                sidecar = latest.sidecar if latest else self._shared if call.shared else _Sidecar()
+                sidecar = latest.sidecar if latest else self._shared if call.shared else self._new()
                 answer = asyncio.create_task(sidecar.call(call.pickled))
                 latest = self._latest[key] = _Latest(sidecar, call.number, answer)
             latest.answer.add_done_callback(partial(_send_answer, client))
@@ -96,14 +100,14 @@ def _send_answer(client: Channel, answer: asyncio.Task[bytes | None]) -> None:
         client.send(answer.result())
 
 
-async def _start() -> tuple[Channel, subprocess.Popen[bytes]]:
+async def _start(environment: dict[str, str]) -> tuple[Channel, subprocess.Popen[bytes]]:
     ours, theirs = socket.socketpair()
     with theirs:
         return await wrap(ours), subprocess.Popen(
             [sys.executable, "-m", "slackwater.task.sidecar", str(theirs.fileno())],
             stdin=subprocess.DEVNULL,
             pass_fds=[theirs.fileno()],
-            env={name: value for name, value in os.environ.items() if name != TOKEN_VARIABLE},
+            env=environment,
             start_new_session=True,
         )
 
