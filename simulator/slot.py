@@ -170,12 +170,12 @@ class Slot:
             raise Violation(f"{task} is tied to {tied}, and ran on {settings.name}")
         if any(each.offer for each in order.inputs or ()):
             yield from self._ask(Loaded(costly=[], fresh=False, forkable=False))
-        task.runs, task.was_fenced = task.runs + 1, order.fenced
+        task.runs, task.was_fenced = task.runs + 1, bool(order.fence)
         world.began(task)
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
         draw = run * habits.unstable
-        attempt = self._attempt = Attempt(task, world.clock, read, seconds, draw, order.fenced)
+        attempt = self._attempt = Attempt(task, world.clock, read, seconds, draw, task.was_fenced)
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:

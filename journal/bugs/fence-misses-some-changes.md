@@ -1,6 +1,6 @@
 # The fence on second runs misses some changes
 
-Status: open
+Status: stated limit
 
 - **Found by:** reading the fence while it was rewritten
 - **Showed as:** A second run can still change others' output unseen: through a program that talks
@@ -14,9 +14,10 @@ Status: open
   keeps no attributes. Rows are added again by a script that attaches their file, and a dataset is
   removed again by a task that decides so from `list_datasets`.
 - **Cause:** The gate sees only calls to the C library, and Python only the libraries that it knows.
-- **Fixed in part:** A map of another's file is read-only until the run ends, and a write stops it. A
+- **Earlier:** A map of another's file is read-only until the run ends, and a write stops it. A
   read of an SQLite view counts as a read of its tables.
 - **Tried:** psycopg2 and Arrow's S3 client were added one by one, and others can be. Stopping every
   program that sends would fail those that only download.
-- **Test:** the expected failures in `tests/task/test_fence.py`, `test_fenced_databases.py` and
-  `test_fenced_sources.py`
+- **Fix:** A second run [rewrites and brings back nothing](../replays.md), which ends every case of sources, moved rows and removed files. Landlock holds static programs. The gate judges attached databases like any file.
+- **Limit:** A send to a server by a program or an unwatched client is repeated, with a warning if it was seen: a query and an insert look the same on a socket. [The manual](../../docs/reference/what-a-task-may-rely-on.md#sends-to-servers) states it, and [the journal](../replays.md#what-is-left) has the narrower ones.
+- **Test:** `tests/task/test_replay.py`, `test_fence.py`, and `test_fenced_objects.py::test_what_its_program_sends_is_repeated_but_its_first_run_says_so`

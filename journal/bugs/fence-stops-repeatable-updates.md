@@ -1,6 +1,6 @@
 # The fence stops updates that could be repeated
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the fence and to teardowns
 - **Showed as:** `DataLost` after one lost worker, where the release succeeded, for a task with a large
@@ -11,9 +11,7 @@ Status: open
   truncates an older file which it opened with `r+` or `a+`. `repeatable` avoids it.
 - **Cause:** A statement's text does not show whether it adds rows again. The release allowed all of
   them, and so doubled rows silently.
-- **Next:** In a file that is as the last run left it, compare the changed tables before each commit.
-  Allowing every `DELETE ... WHERE` would let one that pops a queue take a second row. Allowing
-  statements that match no row was tried, and [lost rows](looser-fence-loses-rows.md).
 - **Tried:** Letting an upsert through if it adds no row [overwrote a total](second-run-upserts-other-values.md).
-- **Test:** `tests/task/test_fenced_databases.py::test_it_may_put_its_own_rows_in_place_again` and
-  `test_a_reader_may_send_statements_that_change_nothing`
+- **Fix:** Such a task's result is saved at any size, within its user's allowance, so it does not run again. A statement that changes nothing passes, since only the gate judges these files.
+- **Cost:** Past the allowance, a task that changes an older SQLite or DuckDB file in any way fails with `DataLost`, with the file unharmed.
+- **Test:** `tests/task/test_fenced_databases.py::test_it_may_send_statements_that_change_nothing`

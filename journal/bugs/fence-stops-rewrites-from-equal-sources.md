@@ -1,6 +1,6 @@
 # A second run is stopped by a harmless change to a file that it read
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of [the check of a run's sources](second-run-empties-its-output.md)
 - **Showed as:** `DataLost` after a killed worker, with the output unharmed, for tasks that were
@@ -9,6 +9,5 @@ Status: open
   - another table of its SQLite source changes, or a log that it opened with `a+` grows; or
   - it resumed from an older checkpoint, which it then replaced.
 - **Cause:** A source is judged by its size and time. Only a fenced run marks a file as made again.
-- **Tried:** Nothing yet. It would take a digest of every source, and so a second read of each.
-- **Test:** `tests/task/test_fenced_sources.py::test_it_may_rewrite_a_file_whose_source_was_written_again_alike`,
-  expected to fail
+- **Fix:** A second run [rewrites nothing](../replays.md) now. So its sources are not checked.
+- **Test:** `tests/task/test_replay.py::test_it_gives_the_same_value_and_leaves_later_work_alone`

@@ -1,6 +1,6 @@
 # The fence stops some harmless rewrites by a second run's children
 
-Status: open
+Status: fixed
 
 - **Found by:** the fix of [a wider bug](fence-stops-harmless-nested-work.md)
 - **Showed as:** A finished task that submits others loses its large result. Its second run fails
@@ -15,4 +15,6 @@ Status: open
   may read such a thing and another replace it, and only reads of whole files are shared, so an
   update could be repeated in silence. Letting a first run's children own what their parent has made
   would bring back [another silent loss](last-writer-owns-a-shared-file.md).
-- **Test:** the expected failure in `tests/cluster/test_fenced_families.py`
+- **Fix:** The parent's result is saved at any size, within its user's allowance. Past that its children are [replays](../replays.md), whose writes to files and objects are left out.
+- **Cost:** Past the allowance, a change to an older table still fails with `DataLost`.
+- **Test:** `tests/cluster/test_fenced_children.py`

@@ -1,6 +1,6 @@
 # A reader meets a file that a second run is rewriting
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the clients and connectors
 - **Showed as:** Tasks export CSV files and return their large frames. Later tasks read the files, and
@@ -21,5 +21,5 @@ Status: open
   Other faults could have been mended: threads raced to rename a draft, the file lost its group, a third
   run could not finish a draft that had been renamed early, and the hook made 500 open files 12 times slower.
   Drafts would not cover tables or arrays either.
-- **Test:** the last expected failure in `tests/task/test_fenced_sources.py`. Any fix must also pass
-  `tests/task/test_rewriting.py`
+- **Fix:** A second run [rewrites nothing](../replays.md) now. Its path leads to a stand-in that no other task sees.
+- **Test:** `tests/task/test_replay.py::test_others_see_nothing_of_it_while_it_runs`

@@ -1,64 +1,105 @@
-"""A second run may not remove what later tasks have written."""
+"""A second run leaves what later tasks have written, and swallows none of their rows."""
 
+import atexit
+import os
 import shutil
+import sys
 
 import pytest
 
-from slackwater import DataLost, wait
+from slackwater import DataLost, WorkerPlugin, get_worker, wait
+from slackwater.client.errors import TeardownError
+
+UNSAVED = "--saved-per-user=0"
+LARGE = 500_000
 
 
-def test_a_lost_result_does_not_clear_its_folder_again(fleet):
-    client, folder = fleet.start(2), fleet.folder / "output"
-    (folder / "stale").mkdir(parents=True)
-
-    def clear():
-        shutil.rmtree(folder)
-        folder.mkdir()
-        return bytes(20_000_000)  # too large to be kept
-
-    cleared = client.submit(clear, workers=["w0"], allow_other_workers=True)
-    written = client.submit(lambda _: (folder / "part").write_text("x"), cleared, workers=["w0"])
-    wait(written, timeout=60)
-    fleet.kill("w0")
-    with pytest.raises(DataLost, match="stopped before it removed a file"):
-        client.submit(len, cleared).result(90)
-    assert (folder / "part").read_text() == "x"
-
-
-@pytest.mark.parametrize("later", ["nothing", "another file", "a change"])
 @pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_second_run_may_remove_only_what_its_first_left(fleet, later, is_restarted):
-    client, folder = fleet.start(1), fleet.folder / "work"
+def test_a_lost_result_does_not_clear_its_folder_again(fleet, is_restarted):
+    client, folder = fleet.start(1, UNSAVED), fleet.folder / "work"
 
     def unpack():
         shutil.rmtree(folder, ignore_errors=True)
-        (folder / "inner").mkdir(parents=True)
-        (folder / "draft").write_text("row")
-        (folder / "draft").rename(folder / "inner" / "rows")
-        return bytes(500_000)  # too large to be kept
+        folder.mkdir()
+        (folder / "draft").write_text("header")
+        (folder / "draft").rename(folder / "rows")
+        return bytes(LARGE)
 
     unpacked = client.submit(unpack)
-    wait(size := client.submit(len, unpacked), timeout=60)
-    path = folder / "inner" / ("other" if later == "another file" else "rows")
-    if later != "nothing":
-        path.write_text("later")
+    assert client.submit(len, unpacked).result(60) == LARGE
+    later = {"rows": "header and rows", "other": "later"}
+    for name, text in later.items():
+        (folder / name).write_text(text)
     if is_restarted:
-        size.result(60)
         fleet.restart("scheduler")
     fleet.restart("w0")
-    if later == "nothing":
-        assert len(unpacked.result(60)) == size.result(60)
-    else:
-        with pytest.raises(DataLost, match="stopped before it removed a file"):
-            unpacked.result(60)
-        assert path.read_text() == "later"
+    assert unpacked.result(60) == bytes(LARGE)
+    assert {each.name: each.read_text() for each in folder.iterdir()} == later
 
 
-def test_a_second_run_is_fenced_though_no_task_has_followed_the_first(fleet):
-    client, path = fleet.start(1), fleet.folder / "rows.csv"
-    wait(begun := client.submit(lambda: bytes(100_000 * path.write_text("header"))), timeout=60)
-    path.write_text("header and rows")
+def test_one_that_found_nothing_to_clear_is_stopped_when_it_does(fleet):
+    client, folder = fleet.start(1, UNSAVED), fleet.folder / "output"
+
+    def clear():
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
+        return bytes(LARGE)
+
+    wait(cleared := client.submit(clear), timeout=60)
+    (folder / "part").write_text("x")
     fleet.restart("w0")
-    with pytest.raises(DataLost, match="changed a file"):
-        begun.result(60)
-    assert path.read_text() == "header and rows"
+    with pytest.raises(DataLost, match="stopped before it changed an older file"):
+        cleared.result(60)
+    assert (folder / "part").read_text() == "x"
+
+
+def test_replays_and_first_runs_share_no_open_file_and_no_hot_value(fleet):
+    client, path = fleet.start(1, UNSAVED, cap="2GiB", slots=2), fleet.folder / "rows"
+    table = client.scatter([dict.fromkeys(range(300_000))])[0]
+
+    def add(row, _):
+        if not hasattr(sys, "rows"):
+            sys.rows = path.open("a")
+        print(row, file=sys.rows, flush=True)
+        return bytes(LARGE)
+
+    wait(first := client.map(add, range(20), [table] * 20), timeout=60)
+    fleet.restart("w0")
+    both = [
+        (client.submit(len, each), client.submit(add, 20 + at, table))
+        for at, each in enumerate(first)
+    ]
+    assert client.gather(both) == [(LARGE, bytes(LARGE))] * 20
+    assert sorted(map(int, path.read_text().split())) == list(range(40))
+
+
+def test_a_replay_leaves_no_rows_to_a_teardown_an_exit_handler_or_set_ups_file(fleet):
+    client, path = fleet.start(1, UNSAVED), fleet.folder / "rows"
+    os.mkfifo(pipe := fleet.folder / "pipe")  # as a server would, it takes what it is sent
+    sent = os.open(pipe, os.O_RDWR | os.O_NONBLOCK)
+
+    class Rows(WorkerPlugin):
+        scope = "process"
+
+        def setup(self, worker):
+            self.file, self.rows = path.open("a"), []
+
+        def teardown(self, worker):
+            pipe.write_text("".join(self.rows))
+
+    def add():
+        plugin = get_worker().plugins["rows"]
+        plugin.file.write("row"), plugin.rows.append("teardown ")
+        atexit.register(pipe.write_text, "handler ")
+        return bytes(LARGE)
+
+    client.register_plugin(Rows(), name="rows")
+    wait(added := client.submit(add), timeout=60)
+    fleet.restart("w0")
+    assert added.result(60) == bytes(LARGE)
+    fleet.stop("w0")
+    os.write(sent, b"end")
+    assert (path.read_text(), os.read(sent, 100)) == ("row", b"end")
+    os.close(sent)
+    with pytest.raises(TeardownError, match="the worker was lost"):  # that of the first run
+        client.close()

@@ -7,15 +7,14 @@ from tests.cluster.fleet import given_up
 from tests.deploy.processes import eventually
 
 LARGE = 300_000  # bytes; too many for the scheduler to keep
-
-pytestmark = pytest.mark.filterwarnings("ignore:.*files incomplete")
+FLAGS = "--policies=none", "--saved-per-user=0"
 
 
 def exporter(folder, stays_down=False):
     """Its second run fails half way. With `stays_down`, later ones fail at the outset."""
 
     def export():
-        with (folder / "runs").open("a") as runs:
+        with (folder / "runs.lock").open("a") as runs:  # which even a replay writes to
             earlier = runs.tell()
             runs.write("x")
         if stays_down and earlier > 1:
@@ -30,40 +29,34 @@ def exporter(folder, stays_down=False):
     return export
 
 
-@pytest.mark.parametrize("case", ["killed", "back", "inner"])
-def test_a_retry_makes_the_file_whole(fleet, case):
-    client = fleet.start(1, "--policies=none")
+@pytest.mark.parametrize("is_inner", [False, True])
+def test_the_file_is_whole_before_and_after_a_retry(fleet, is_inner):
+    client, out = fleet.start(1, *FLAGS), fleet.folder / "out"
     future = client.submit(exporter(fleet.folder))
-    if case == "inner":
+    if is_inner:
         future = client.submit(bytes.upper, future)
     wait(future, timeout=60)
     eventually(lambda: sum(map(len, client.has_what().values())) == 1)
     fleet.worker("w1", machine=1)
-    (fleet.freeze if case == "back" else fleet.kill)("w0")
+    fleet.kill("w0")
     given_up(client, "w0")
-    with pytest.raises(DataLost, match="the source is down"):
+    with pytest.raises((ValueError, DataLost), match="the source is down"):
         client.submit(len, future, pure=False).result(60)
-    if case == "back":
-        fleet.thaw("w0")
-        eventually(lambda: any(client.has_what().values()))
-        assert fleet.stop("w1") == 0  # so it runs where the original is
+    assert out.read_text() == "head, tail"
     future.retry()
     assert client.submit(len, future, pure=False).result(60) == LARGE
-    assert (fleet.folder / "out").read_text() == "head, tail"
+    assert out.read_text() == "head, tail"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/failed-second-run-truncates-output.md",
-)
-def test_a_later_attempt_does_not_hide_it(fleet):
-    client = fleet.start(1, "--policies=none")
-    wait(future := client.submit(exporter(fleet.folder, stays_down=True), retries=1), timeout=60)
+@pytest.mark.parametrize("retries", [0, 1])
+def test_the_original_comes_back_beside_its_whole_file(fleet, retries):
+    client = fleet.start(1, *FLAGS)
+    future = client.submit(exporter(fleet.folder, stays_down=True), retries=retries)
+    wait(future, timeout=60)
     fleet.worker("w1", machine=1)
     fleet.freeze("w0")
-    eventually(lambda: (fleet.folder / "runs").read_text() == "xxx")
+    eventually(lambda: (fleet.folder / "runs.lock").read_text() == "xx" + "x" * retries)
     fleet.thaw("w0")
     client.wait_for_workers(2, timeout=60)
-    error = client.submit(len, future).exception(60)
-    assert error or (fleet.folder / "out").read_text() == "head, tail"
+    assert client.submit(len, future).result(60) == LARGE
+    assert (fleet.folder / "out").read_text() == "head, tail"

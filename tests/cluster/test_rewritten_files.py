@@ -1,28 +1,30 @@
-"""A job's files when its finished tasks are run again."""
+"""A job's files when its finished tasks are run again.
+
+Runs show themselves in files named like locks, which even a replay writes to.
+"""
 
 import contextlib
 import os
 import shutil
 import time
-import warnings
 
 import dask
 import pytest
 
-from slackwater import DataLost, Queue, ResultDiverged, wait
+from slackwater import DataLost, Event, wait
 from tests.cluster.fleet import given_up, holders
 from tests.deploy.processes import eventually
 
 FILES = 20
 LARGE = 300_000  # bytes; too many for the scheduler to keep, even of a task that writes
-ONE_COPY = "--policies=none"
+ONE_COPY = "--policies=none", "--saved-per-user=0"
 
 
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 @pytest.mark.parametrize("padding", [0, LARGE])
 def test_a_folder_is_never_cleared_again(fleet, fault, padding):
     """The clearing returns the time, so a second run would differ. One too large to keep fails."""
-    client = fleet.start(1, ONE_COPY)
+    client = fleet.start(1, *ONE_COPY)
     out = fleet.folder / "out"
 
     @dask.delayed
@@ -46,7 +48,7 @@ def test_a_folder_is_never_cleared_again(fleet, fault, padding):
         eventually(lambda: client.ask("status")["awaited"] or holders(client, parts[0]))
         fleet.thaw("w0")
     if fault == "kill" and padding:
-        with pytest.raises(DataLost, match="before it removed a file"):
+        with pytest.raises(DataLost, match="before it changed an older file"):
             client.gather(parts)
     else:
         client.gather(parts)
@@ -60,7 +62,7 @@ PATIENCE = 5  # seconds for which a faulty scheduler is given the chance to answ
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
     """The files that a job's inner tasks wrote must be whole when its result is used."""
-    client = fleet.start(2, ONE_COPY, slots=PARTS + 1)
+    client = fleet.start(2, *ONE_COPY, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
@@ -68,6 +70,7 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
             file.write("row\n" * (ROWS // 2))
             file.flush()
             while not gate.exists():
+                (folder / "waiting.lock").touch()
                 time.sleep(0.02)
             file.write("row\n" * (ROWS // 2))
         return path, bytes(LARGE)
@@ -85,7 +88,7 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
     if is_frozen:
         (holder,) = holders(client, manifest)
         fleet.freeze(holder)
-        eventually(lambda: (folder / "part-0.csv").read_text().count("\n") == ROWS // 2)
+        eventually((folder / "waiting.lock").exists)
         fleet.thaw(holder)
         client.wait_for_workers(2, timeout=60)
     rows = client.submit(count, manifest)
@@ -103,9 +106,9 @@ def test_a_reader_of_a_jobs_files_finds_every_row(fleet, is_frozen):
 )
 def test_a_saved_model_is_the_one_that_is_returned(fleet, size, returns):
     """Its worker is frozen, and returns during the second run or after it. A small model is kept,
-    so there is no such run. For a large one there is no right answer but an error."""
-    client = fleet.start(2, ONE_COPY)
-    path, gate, runs = (fleet.folder / each for each in ("model", "gate", "runs"))
+    so there is no such run. A large one's second run leaves the file alone."""
+    client = fleet.start(2, *ONE_COPY)
+    path, gate, runs = (fleet.folder / each for each in ("model", "gate", "runs.lock"))
 
     def save(model):
         path.write_bytes(model)
@@ -127,46 +130,40 @@ def test_a_saved_model_is_the_one_that_is_returned(fleet, size, returns):
     given_up(client, holder)
     if size == LARGE:
         eventually(lambda: runs.read_text() == "xx")
-        assert returns == "during" or has_diverged(future)
     fleet.thaw(holder)
     client.wait_for_workers(2, timeout=60)
     gate.touch()
-    if size == LARGE:
-        assert has_diverged(future)
-    else:
-        assert (future.result(60), runs.read_text()) == (path.read_bytes(), "x")
-
-
-def has_diverged(future):
-    try:
-        future.result(60)
-    except ResultDiverged:
-        return True
-    return False
+    assert future.result(60) == path.read_bytes()
+    assert runs.read_text() == ("xx" if size == LARGE else "x")
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_closing_a_client_leaves_a_slow_tasks_file_whole(fleet, is_restarted):
-    """A second run is left to make its file whole, even by a scheduler that has restarted."""
-    client, path = fleet.start(1), fleet.folder / "output"
+    client, path = fleet.start(1, "--saved-per-user=0"), fleet.folder / "output"
+    waiting, gate = fleet.folder / "waiting.lock", fleet.folder / "gate"
 
     def save():
         with path.open("w") as file:
             file.write("first half, ")
             file.flush()
-            time.sleep(8)  # longer than a cancelled run is left
+            while not gate.exists():
+                waiting.touch(), time.sleep(0.02)
             file.write("second half")
         return bytes(LARGE)
 
+    gate.touch()
     future = client.submit(save)
     future.result(120)
     if is_restarted:
         fleet.restart("scheduler")
     client.submit(len, future).result(120)
+    gate.unlink()
     fleet.kill("w0")
     fleet.worker("w1")
-    eventually(lambda: path.read_text() == "first half, ")
+    eventually(waiting.exists)
     client.close()
+    assert path.read_text() == "first half, second half"
+    gate.touch()
     fleet.client().submit(abs, -1).result(120)  # it gets the only slot once that run has ended
     assert path.read_text() == "first half, second half"
 
@@ -178,7 +175,7 @@ PATIENCE_AFTER_RESTART = (
 
 def test_a_reader_finds_every_row_after_a_restart(fleet):
     """The files that a job's inner tasks wrote must be whole after a scheduler's restart too."""
-    client = fleet.start(2, ONE_COPY, slots=PARTS + 1)
+    client = fleet.start(2, *ONE_COPY, slots=PARTS + 1)
     folder, gate = fleet.folder, fleet.folder / "gate"
 
     def write(number):
@@ -186,6 +183,7 @@ def test_a_reader_finds_every_row_after_a_restart(fleet):
             file.write("row\n" * (ROWS // 2))
             file.flush()
             while not gate.exists():
+                (folder / "waiting.lock").touch()
                 time.sleep(0.02)
             file.write("row\n" * (ROWS // 2))
         return path, bytes(LARGE)
@@ -203,7 +201,7 @@ def test_a_reader_finds_every_row_after_a_restart(fleet):
     gate.unlink()
     (holder,) = holders(client, manifest)
     fleet.freeze(holder)
-    eventually(lambda: (folder / "part-0.csv").read_text().count("\n") == ROWS // 2)
+    eventually((folder / "waiting.lock").exists)
     fleet.thaw(holder)
     client.wait_for_workers(2, timeout=60)
     fleet.restart("scheduler")
@@ -228,12 +226,13 @@ def pause_until(fleet, client, name, condition):
 
 
 def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
-    client = fleet.start(2, ONE_COPY)
-    runs, gate = fleet.folder / "runs", fleet.folder / "gate"
+    client = fleet.start(2, *ONE_COPY)
+    runs, gate = fleet.folder / "runs.lock", fleet.folder / "gate"
 
     def part(number):
         with runs.open("a") as file:
             file.write(f"{number}\n")
+        runs.with_name(f"part-{number}").write_text("row")
         while not gate.exists():
             time.sleep(0.02)
         time.sleep(0.1)
@@ -253,7 +252,7 @@ def test_inputs_that_had_not_begun_again_are_left_alone(fleet):
 
 
 def test_an_original_outlasts_a_second_run_of_an_input_that_differs(fleet):
-    client = fleet.start(2, ONE_COPY, slots=2)
+    client = fleet.start(2, *ONE_COPY, slots=2)
     source = fleet.folder / "source"
 
     def on(name):
@@ -276,16 +275,17 @@ def test_an_original_outlasts_a_second_run_of_an_input_that_differs(fleet):
 @pytest.mark.parametrize("ending", ["close", "restart"])
 def test_a_clients_end_frees_the_slot_of_a_second_run(fleet, ending):
     """A second run that can never end must not keep its slot once its client has gone."""
-    client = fleet.start(2, ONE_COPY)
-    runs = fleet.folder / "runs"
-    Queue("sizes", client=client).put(1_000_000)
+    client = fleet.start(2, *ONE_COPY)
+    runs = fleet.folder / "runs.lock"
+    (go := Event("go", client=client)).set()
 
     def take():
         with runs.open("a") as file:
             file.write("x")
-        return bytes(Queue("sizes").get())
+        return bytes(1_000_000 * Event("go").wait())
 
     wait(taken := client.submit(take))
+    go.clear()
     (holder,) = holders(client, taken)
     fleet.kill(holder)
     eventually(lambda: runs.read_text() == "xx")
@@ -308,7 +308,7 @@ def saved(fleet, client):
             file.write("first half, ")
             file.flush()
             while not gate.exists():
-                time.sleep(0.02)
+                path.with_name("waiting.lock").touch(), time.sleep(0.02)
             file.write("second half")
         return bytes(LARGE)
 
@@ -321,11 +321,12 @@ def saved(fleet, client):
     return future, holder, path, gate
 
 
-def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
-    client = fleet.start(2, ONE_COPY)
+def test_a_file_is_whole_while_its_task_runs_again_and_its_original_returns(fleet):
+    client = fleet.start(2, *ONE_COPY)
     future, holder, path, gate = saved(fleet, client)
     fleet.freeze(holder)
-    eventually(lambda: path.read_text() != WHOLE)
+    eventually((fleet.folder / "waiting.lock").exists)
+    assert path.read_text() == WHOLE
     fleet.thaw(holder)
     client.wait_for_workers(2, timeout=60)
     with contextlib.suppress(TimeoutError):
@@ -337,11 +338,12 @@ def test_a_result_is_not_delivered_while_its_file_is_rewritten(fleet):
 
 
 def test_closing_a_client_leaves_its_finished_files_whole(fleet):
-    client = fleet.start(2, ONE_COPY)
+    client = fleet.start(2, *ONE_COPY)
     future, holder, path, gate = saved(fleet, client)
     future.result(60)
     fleet.kill(holder)
-    eventually(lambda: path.read_text() != WHOLE)
+    eventually((fleet.folder / "waiting.lock").exists)
+    assert path.read_text() == WHOLE
     client.close()
     later = fleet.client().submit(abs, -1)  # it gets the only slot once that run has ended
     with contextlib.suppress(TimeoutError):
@@ -354,7 +356,7 @@ def test_closing_a_client_leaves_its_finished_files_whole(fleet):
 def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
     """What a job has written must stay as it is, though an earlier run of its task has
     children."""
-    client = fleet.start(2, ONE_COPY, slots=2)
+    client = fleet.start(2, *ONE_COPY, slots=2)
     folder = fleet.folder
     path, loading, loaded = folder / "output", folder / "loading", folder / "loaded"
 
@@ -385,27 +387,3 @@ def test_a_child_of_a_superseded_run_does_not_touch_a_finished_file(fleet):
     fleet.thaw("w0")
     job.result(60)
     assert path.read_text() == WHOLE
-
-
-def test_the_original_does_not_hide_a_file_that_a_failed_second_run_cut_short(fleet):
-    client, out = fleet.start(1, ONE_COPY), fleet.folder / "out"
-
-    def export():
-        is_again = out.exists()
-        with out.open("w") as file:
-            if is_again:
-                raise ValueError("the source is down")
-            file.write("rows")
-        return bytes(LARGE)
-
-    wait(future := client.submit(export), timeout=60)
-    fleet.worker("w1", machine=1)
-    with warnings.catch_warnings(record=True) as seen:
-        warnings.simplefilter("always")
-        fleet.freeze("w0")
-        given_up(client, "w0")
-        eventually(lambda: any("files incomplete" in str(each.message) for each in seen))
-    fleet.thaw("w0")
-    client.wait_for_workers(2, timeout=60)
-    with pytest.raises(DataLost, match="the source is down"):
-        client.submit(len, future).result(60)

@@ -12,7 +12,7 @@ LARGE = 300_000  # bytes; too many for the scheduler to keep
 
 def after_a_loss(fleet, clear, write):
     """Writes once, loses what `clear` returned, and gives the future of a second write."""
-    client = fleet.start(1, "--policies=none")
+    client = fleet.start(1, "--policies=none", "--saved-per-user=0")
     lookup = client.submit(lambda: (clear(), bytes(LARGE))[1])
     wait(first := client.submit(lambda _: write(1), lookup))
     first.result()
@@ -47,22 +47,26 @@ def test_it_deletes_from_s3_only_what_it_has_put_there(fleet, is_own):
 
 
 @pytest.mark.parametrize(
-    ("statements", "is_own"),
+    "statements",
     [
-        (["delete from days"], False),
-        (["drop table if exists days", "create table days (n int)"], False),
-        (['create table "day" (n int)', "drop table day", "delete from days"], False),
-        (['create table "Draft" (n int)', "delete from draft", "drop table draft"], True),
+        ["delete from days"],
+        ["drop table if exists days", "create table days (n int)"],
+        ['create table "day" (n int)', "drop table day", "delete from days"],
+        ["create temp table draft (n int)", "delete from draft", "drop table draft"],
     ],
 )
-def test_it_empties_only_tables_that_it_has_made(fleet, statements, is_own):
+def test_it_empties_only_temporary_tables(fleet, statements):
     execute(uri := f"sqlite:///{fleet.folder}/db", "create table days (n int)")
 
     def clear():
-        for statement in statements:
-            execute(uri, statement)
+        import sqlalchemy
+
+        with sqlalchemy.create_engine(uri).begin() as connection:
+            for statement in statements:
+                connection.exec_driver_sql(statement)
 
     second = after_a_loss(fleet, clear, lambda n: execute(uri, f"insert into days values ({n})"))
     wait(second, timeout=60)
     assert (1,) in execute(uri, "select n from days")
+    is_own = "temp" in statements[0]
     assert second.status == "finished" if is_own else isinstance(second.exception(), DataLost)

@@ -16,6 +16,7 @@ from task.fake_worker import Died, FakeWorker
 
 from slackwater import get_worker
 from slackwater.config.limits import MIB
+from slackwater.protocol.base import Fence
 from tests.libraries.s3 import S3
 
 FRAME = {"a": [1, 2, 3]}
@@ -171,8 +172,8 @@ def test_a_fenced_run_is_killed_before_it_removes_an_older_file(tmp_path_factory
 
     with closing(FakeWorker(tmp_path_factory.mktemp("fenced"))) as worker:
         before = set(folder.iterdir())
-        assert worker.run(replace_own, fenced=True) is None
+        assert worker.run(replace_own, fence=Fence.ON) is None
         worker.run(lambda: time.sleep(0.02))  # past a tick of the files' clock
         with pytest.raises(Died):
-            worker.run(clear, fenced=True)
+            worker.run(clear, fence=Fence.ON)
         assert worker.gate.overreached and set(folder.iterdir()) == before

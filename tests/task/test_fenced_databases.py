@@ -1,36 +1,121 @@
-"""Ordinary ways to keep an SQLite or DuckDB file, under the fence on second runs."""
+"""A second run changes no older table."""
 
+import shutil
 import sqlite3
 import sys
 from contextlib import closing
 from functools import partial
 
-import cloudpickle
 import pytest
+from task.second_runs import STOPPED, files_in, first_run, new_process, outcome, second_run, worker
 
-from tests.task.test_fence import first_run, is_stopped, worker
+from slackwater.protocol.base import Fence
 
 __all__ = ["worker"]
 
 TABLE = "create table if not exists t (k integer primary key, v int)"
 ROW = "insert into t values (1, 1)"
-OTHER_ROW = "insert or ignore into t values (2, 2)"
-
-
-@pytest.fixture(autouse=True)
-def _sent_by_value():
-    cloudpickle.register_pickle_by_value(sys.modules[__name__])
-    yield
-    cloudpickle.unregister_pickle_by_value(sys.modules[__name__])
-
-
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
+OTHER_ROW = "insert into t values (null, 2)"
+FENCES = pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY])
 
 
 def sqlite(path, *statements):
     with closing(sqlite3.connect(path)) as database, database:
         return [database.execute(each).fetchall() for each in statements][-1]
+
+
+def dump(path):
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as database:
+        return list(database.iterdump())
+
+
+def script(path, text):
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.executescript(f"attach '{path}' as a; {text}")
+
+
+def through_sqlalchemy(path, statement):
+    import sqlalchemy
+
+    with sqlalchemy.create_engine(f"sqlite:///{path}").begin() as connection:
+        connection.exec_driver_sql(statement)
+
+
+@pytest.fixture(params=["delete", "wal"])
+def older(request, tmp_path):
+    sqlite(path := tmp_path / "rows.db", f"pragma journal_mode = {request.param}", TABLE, ROW)
+    return path
+
+
+CHANGES = {
+    "insert": lambda path: sqlite(path, OTHER_ROW),
+    "update": lambda path: sqlite(path, "update t set v = v + 1"),
+    "upsert": lambda path: sqlite(path, "insert or replace into t select 1, v + 1 from t"),
+    "refill": lambda path: sqlite(path, "delete from t", ROW),
+    "rebuild": lambda path: sqlite(path, "drop table t", "create table t as select 2 k"),
+    "new table": lambda path: sqlite(path, "create table u (n)"),
+    "no journal": lambda path: sqlite(path, "pragma journal_mode = off", OTHER_ROW),
+    "kept journal": lambda path: sqlite(path, "pragma journal_mode = persist", OTHER_ROW),
+    "attached": lambda path: script(path, "insert into a.t values (null, 2)"),
+    "sqlalchemy": lambda path: through_sqlalchemy(path, OTHER_ROW),
+}
+
+
+@FENCES
+@pytest.mark.parametrize("name", CHANGES)
+def test_it_is_stopped_before_it_changes_sqlite(older, name, fence):
+    assert second_run(partial(CHANGES[name], older), fence, partial(dump, older)) == STOPPED
+
+
+@FENCES
+def test_it_may_send_statements_that_change_nothing(older, fence):
+    idle = "insert or ignore into t values (1, 1)", "delete from t where v < 0"
+    idle += "drop index if exists absent", "create temp table draft as select * from t"
+    deed = partial(sqlite, older, TABLE, *idle, "select * from draft")
+    assert second_run(deed, fence, partial(dump, older)) == [(1, 1)]
+
+
+@FENCES
+def test_it_may_read_rows_that_a_killed_writer_left_in_the_log(tmp_path, fence):
+    with closing(sqlite3.connect(tmp_path / "open.db")) as database:
+        database.executescript(f"pragma journal_mode = wal; {TABLE}; {ROW}")
+        for each in list(tmp_path.iterdir()):
+            shutil.copy(each, each.with_stem("left"))
+    path = tmp_path / "left.db"
+    assert second_run(partial(sqlite, path, "delete from t"), fence, int) == STOPPED
+    assert second_run(partial(sqlite, path, "select * from t"), fence, int) == [(1, 1)]
+    assert sqlite(path, "select * from t") == [(1, 1)]
+
+
+def test_it_may_fill_a_new_database_and_a_fresh_copy(older):
+    def fill():
+        sqlite(new := older.with_name("new.db"), "pragma journal_mode = wal", TABLE, ROW)
+        copy = shutil.copy(older, older.with_name("copy.db"))
+        return [sqlite(each, OTHER_ROW, "select count(*) from t") for each in (new, copy)]
+
+    assert second_run(fill, Fence.REPLAY, partial(files_in, older.parent)) == [[(2,)]] * 2
+    assert second_run(fill, Fence.ON, partial(dump, older)) == [[(2,)]] * 2
+
+
+def test_a_replay_may_remove_its_database_and_make_it_again(worker, older):
+    def remake():
+        older.unlink()
+        return sqlite(older, "pragma journal_mode = wal", TABLE, ROW, "select * from t")
+
+    value, fence = first_run(worker, remake)
+    with closing(sqlite3.connect(older)) as other:  # whose rows stay in the log
+        other.executescript(OTHER_ROW)
+        assert second_run(remake, fence, partial(dump, older)) == value
+
+
+def test_it_may_refill_a_temporary_table_that_an_earlier_task_made(worker, older):
+    def connect():
+        sys.kept_database = sqlite3.connect(older)
+        sys.kept_database.execute("create temp table Wanted (n)")
+
+    first_run(worker, connect)
+    refill = "delete from wanted"
+    assert outcome(worker, lambda: sys.kept_database.execute(refill).rowcount, Fence.ON) == 0
 
 
 def duck(path, *steps):
@@ -42,205 +127,47 @@ def duck(path, *steps):
         return database.execute("from t").fetchall()
 
 
-@pytest.fixture(params=["delete", "wal"])
-def others(request, tmp_path):
-    sqlite(path := tmp_path / "rows.db", f"pragma journal_mode = {request.param}", TABLE, ROW)
-    return path
+DUCKDBS_CHANGES = {
+    "delete": "delete from t",
+    "rebuild": "create or replace table t as select n + 1 n from t",
+    "bulk": "insert into t from range(300000)",
+    "append": lambda database: database.append("t", database.sql("from t").df()),
+    "relation": lambda database: database.table("t").insert([1]),
+}
 
 
-@open_bug("fence-stops-repeatable-updates")
-def test_a_reader_may_send_statements_that_change_nothing(worker, others):
-    idle = "insert or ignore into t values (1, 1)", "delete from t where v < 0"
-    deed = partial(sqlite, others, TABLE, *idle, "drop index if exists absent")
-    assert not is_stopped(worker, deed, first_run(worker, deed))
-
-
-@pytest.mark.parametrize(
-    "statements",
-    [
-        [OTHER_ROW],
-        [OTHER_ROW, "rollback"],
-        [f"{OTHER_ROW} returning k", "create table draft (n)"],
-        ["create table draft (n)", OTHER_ROW],
-        ["begin", "drop table t", "create table draft (n)"],
-    ],
-)
-def test_it_is_stopped_if_one_does_change_something(worker, others, statements):
-    assert is_stopped(worker, partial(sqlite, others, *statements))
-    assert sqlite(others, "select * from t") == [(1, 1)]
-
-
-def test_it_does_not_export_a_table_that_its_last_run_drained(worker, others):
-    export = others.with_name("export")
-
-    def drain():
-        export.write_text(str(sqlite(others, "delete from t where v > 0 returning k")))
-
-    own = first_run(worker, drain)
-    sqlite(others, "create table later (n)")
-    assert is_stopped(worker, drain, own)
-    assert export.read_text() == "[(1,)]"
-
-
-def test_it_does_not_add_rows_again_to_its_own_attached_file(worker, others):
-    def copy():
-        sqlite(own := others.with_name("own.db"), "create table if not exists kept (k)")
-        sqlite(others, f"attach '{own}' as own", "insert into kept select k from t returning k")
-
-    assert is_stopped(worker, copy, first_run(worker, copy))
-    assert sqlite(others.with_name("own.db"), "select * from kept") == [(1,)]
-
-
-@pytest.mark.parametrize("refills", [False, True])
-@pytest.mark.parametrize(
-    ("send", "table"), [(sqlite, "a.t"), (sqlite, "t"), (sqlite, "[a].[t]"), (duck, "a.t")]
-)
-def test_a_file_attached_to_memory_gets_its_rows_once(worker, tmp_path, send, table, refills):
-    pytest.importorskip("duckdb")
-    begin = (
-        f"attach '{(path := tmp_path / 'rows.db')}' as a",
-        "create table if not exists a.t (n int)",
-    )
-    add = [f"delete from {table}"] * refills + [f"insert into {table} values (1)"]
-    deed = partial(send, ":memory:", *begin, *add, "create table t (n int)")
-    assert is_stopped(worker, deed, first_run(worker, deed)) is not refills
-    assert send(path, "select * from t") == [(1,)]
-
-
-@open_bug("fence-misses-some-changes")
-def test_a_script_that_attaches_a_file_adds_its_rows_once(worker, tmp_path):
-    def add():
-        with closing(sqlite3.connect(":memory:")) as database:
-            table = "create table if not exists a.t (n int)"
-            database.executescript(f"attach '{path}' as a; {table}; insert into a.t values (1)")
-
-    path = tmp_path / "rows.db"
-    is_stopped(worker, add, first_run(worker, add))
-    assert sqlite(path, "select * from t") == [(1,)]
-
-
-@pytest.mark.parametrize("source", ["kept", "shown"])
-def test_its_own_lock_does_not_hide_what_a_view_reads(worker, tmp_path, source):
-    sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
-    sqlite(path, "create table kept (k)")
-    deed = partial(sqlite, path, "begin exclusive", f"select * from {source}", "delete from t", ROW)
-    assert is_stopped(worker, deed, first_run(worker, deed)) == (source == "shown")
-
-
-@pytest.mark.parametrize("name", ["'t 1'", "[t 1]", '"t 1"'])
-def test_it_does_not_rebuild_an_oddly_named_table_from_itself(worker, tmp_path, name):
-    def update():
-        [(old,)] = sqlite(path, f"select n from{name}")
-        sqlite(path, 'drop table "t 1"', f'create table "t 1" as select {old + 1} n')
-
-    sqlite(path := tmp_path / "rows.db", 'create table "t 1" as select 1 n')
-    assert is_stopped(worker, update, first_run(worker, update))
-    assert sqlite(path, 'select * from "t 1"') == [(2,)]
-
-
-def test_it_may_ask_whether_its_table_exists_before_it_refills_that(worker, tmp_path):
-    ask = "select name from sqlite_master where type = 'table' and name = 't'"
-    deed = partial(sqlite, tmp_path / "rows.db", ask, "drop table if exists t", TABLE, ROW)
-    assert not is_stopped(worker, deed, first_run(worker, deed))
-
-
-@pytest.mark.parametrize("is_in_memory", [False, True])
-@pytest.mark.parametrize("method", ["append", "sql", "query", "executemany", "relation"])
-def test_it_may_refill_its_table_in_duckdb(worker, tmp_path, method, is_in_memory):
-    pytest.importorskip("duckdb")
-
-    def add(database):
-        if method == "append":
-            database.append("t", database.sql("select 1").df())
-        elif method == "relation":
-            database.sql("select 1").insert_into("t")
-        elif method == "executemany":
-            database.executemany("insert into t values (?)", [[1]])
-        else:
-            getattr(database, method)("insert into t values (1)")
-
-    def refill():
-        path = ":memory:" if is_in_memory else tmp_path / "rows.db"
-        tmp_path.joinpath("out").write_text(
-            str(duck(path, "create or replace table t (n int)", add))
-        )
-
-    assert not is_stopped(worker, refill, first_run(worker, refill))
-    assert tmp_path.joinpath("out").read_text() == "[(1,)]"
-
-
-def test_a_refill_may_reset_its_tables_numbering(worker, tmp_path):
-    table = "create table if not exists t (k integer primary key autoincrement)"
-    refill = "delete from t", "delete from sqlite_sequence where name = 't'"
-    deed = partial(sqlite, tmp_path / "rows.db", table, *refill, "insert into t default values")
-    assert not is_stopped(worker, deed, first_run(worker, deed))
-    assert sqlite(tmp_path / "rows.db", "select * from t") == [(1,)]
-
-
-@pytest.mark.parametrize(
-    "add",
-    [
-        lambda database: database.append("t", database.sql("from draft").df()),
-        lambda database: database.sql("from draft").insert_into("t"),
-        lambda database: database.table("t").insert([1]),
-    ],
-    ids=["append", "relation", "table"],
-)
-def test_it_does_not_add_rows_to_duckdb_again_without_sql(worker, tmp_path, add):
-    pytest.importorskip("duckdb")
-    duck(path := tmp_path / "rows.db", "create table t (n int)")
-    deed = partial(duck, path, "create or replace table draft as select 1", add)
-    assert is_stopped(worker, deed, first_run(worker, deed))
-    assert duck(path) == [(1,)]
-
-
-def test_it_does_not_rebuild_a_table_from_itself_again(worker, tmp_path):
+@FENCES
+@pytest.mark.parametrize("name", [None, *DUCKDBS_CHANGES])
+def test_it_may_read_duckdb_but_not_change_it(tmp_path, name, fence):
     pytest.importorskip("duckdb")
     duck(path := tmp_path / "rows.db", "create table t as select 1 n")
-    deed = partial(duck, path, "create or replace table t as select n + 1 n from main.t")
-    assert is_stopped(worker, deed, first_run(worker, deed))
-    assert duck(path) == [(2,)]
+    deed = partial(duck, path, DUCKDBS_CHANGES.get(name, "select 1"))
+    assert second_run(deed, fence, partial(duck, path)) == (STOPPED if name else [(1,)])
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        *("t", "'t'", "[t]", "(t)", "main.[t]", "(select 1 a) b, t"),
-        *("shown", "outer_view"),
-    ],
-)
-def test_it_does_not_refill_a_table_from_one_that_its_last_run_emptied(worker, tmp_path, source):
-    sqlite(path := tmp_path / "rows.db", TABLE, ROW, "create view shown as select * from t")
-    sqlite(path, "create view outer_view as select * from shown")
-    refill = "drop table if exists done", f"create table done as select k, v from {source}"
-    deed = partial(sqlite, path, *refill, "delete from t")
-    is_stopped(worker, deed, first_run(worker, deed))
-    assert sqlite(path, "select * from done") == [(1, 1)]
+def test_a_replay_may_fill_a_new_file_of_duckdbs(tmp_path):
+    pytest.importorskip("duckdb")
+    steps = "create table t as select 1 n", f"copy t to '{tmp_path}/t.csv'", "checkpoint"
+    deed = partial(duck, tmp_path / "rows.db", *steps)
+    assert second_run(deed, Fence.REPLAY, partial(files_in, tmp_path)) == [(1,)]
 
 
-@pytest.mark.parametrize("key", ["null", "1"])
-def test_an_upsert_neither_adds_a_row_nor_counts_again(worker, others, key):
-    def upsert():
-        [(old,)] = sqlite(others, "select v from t") if key == "1" else [(0,)]
-        sqlite(others, f"insert or replace into t values ({key}, {old + 1})")
+def test_a_bare_driver_changes_only_tables_that_it_has_made():
+    psycopg2 = pytest.importorskip("psycopg2")
+    from tests.libraries.databases import execute, postgres
 
-    own, rows = first_run(worker, upsert), sqlite(others, "select * from t")
-    assert is_stopped(worker, upsert, own)
-    assert sqlite(others, "select * from t") == rows
+    def create_or_empty(table):
+        with closing(psycopg2.connect(uri.replace("+psycopg2", ""))) as connection:
+            connection.autocommit, cursor = True, connection.cursor()
+            try:
+                cursor.execute("drop table if exists absent")
+                cursor.execute(f"create table {table} (n int)")
+            finally:
+                cursor.execute(f"truncate {table}")
 
-
-@pytest.mark.parametrize(
-    "statements",
-    [
-        pytest.param(
-            ["insert or replace into t values (1, 1)"],
-            marks=open_bug("fence-stops-repeatable-updates"),
-        ),
-        pytest.param(
-            ["delete from t where k = 1", ROW], marks=open_bug("fence-stops-repeatable-updates")
-        ),
-    ],
-)
-def test_it_may_put_its_own_rows_in_place_again(worker, tmp_path, statements):
-    deed = partial(sqlite, tmp_path / "rows.db", TABLE, *statements)
-    assert not is_stopped(worker, deed, first_run(worker, deed))
+    with postgres() as server, new_process() as worker:
+        execute(uri := server.format("owner"), "create table t as select 1")
+        assert outcome(worker, partial(create_or_empty, "draft"), Fence.ON) is None
+        assert worker.end.had_effect and worker.end.sent
+        assert outcome(worker, partial(create_or_empty, "t"), Fence.ON) == STOPPED
+        assert execute(uri, "select * from t") == [(1,)]

@@ -1,14 +1,17 @@
-"""Ways to read and write objects in S3, under the fence on second runs."""
+"""A second run changes no older object in S3, and a replay makes no new one."""
 
 import os
+import subprocess
+import sys
 import uuid
 from functools import partial
 
 import pandas as pd
 import pytest
+from task.second_runs import STOPPED, first_run, second_run, worker
 
+from slackwater.protocol.base import Fence
 from tests.libraries.s3 import S3
-from tests.task.test_fence import arrows, first_run, is_stopped, put_with_s3fs, worker
 
 __all__ = ["worker"]
 
@@ -18,33 +21,106 @@ PATH = "bucket/out/part"
 @pytest.fixture
 def store():
     with S3() as store:
+        store.objects["out/part"] = b"rows"
         yield store
 
 
-@pytest.mark.parametrize(
-    "reader", ["pandas", "filtered", "fragment", "batches", "scanner", "sorted", "union", "opened"]
-)
-def test_it_does_not_update_what_arrow_has_scanned_again(worker, store, reader):
-    def add(options):
-        import pyarrow.dataset as ds
+def contents(store):
+    return lambda: (store.objects.copy(), len(store.commits), len(store.uploads))
 
-        dataset = ds.dataset(PATH, filesystem=(system := arrows(options)))
-        read = {
-            "pandas": lambda: pd.read_parquet(PATH, filesystem=system),
-            "filtered": lambda: dataset.filter(ds.field("n") > 0).to_table().to_pandas(),
-            "fragment": lambda: next(dataset.get_fragments()).to_table().to_pandas(),
-            "batches": lambda: next(next(dataset.get_fragments()).to_batches()).to_pandas(),
-            "scanner": lambda: ds.Scanner.from_dataset(dataset).to_table().to_pandas(),
-            "sorted": lambda: dataset.sort_by("n").to_table().to_pandas(),
-            "union": lambda: ds.dataset([dataset]).to_table().to_pandas(),
-            "opened": lambda: pd.read_parquet(next(dataset.get_fragments()).open()),
-        }
-        put_with_s3fs(options, (read[reader]() + 1).to_parquet())
 
-    store.objects["out/part"] = pd.DataFrame({"n": [1]}).to_parquet()
-    own = first_run(worker, deed := partial(add, store.options))
-    once = store.objects["out/part"]
-    assert is_stopped(worker, deed, own) and store.objects["out/part"] == once
+def s3fs(options):
+    import s3fs
+
+    return s3fs.S3FileSystem(**options)
+
+
+def arrows(options):
+    from pyarrow.fs import S3FileSystem
+
+    url = options["endpoint_url"]
+    return S3FileSystem(access_key="a", secret_key="b", region="us-east-1", endpoint_override=url)
+
+
+def in_parts(options):
+    with s3fs(options).open(PATH, "wb", block_size=5 << 20) as file:
+        file.write(bytes(6 << 20)), file.write(b"end")
+
+
+def rotate(options):
+    s3fs(options).cp_file(PATH, f"{PATH}=old"), s3fs(options).pipe(PATH, b"new")
+
+
+def through_subtree(options):
+    from pyarrow import fs
+
+    fs.SubTreeFileSystem("bucket", arrows(options)).open_output_stream("out/part").close()
+
+
+def copy_files(source, to, options):
+    from pyarrow import fs
+
+    fs.copy_files(source, to, destination_filesystem=arrows(options))
+
+
+def as_parquet(path, options, **settings):
+    pd.DataFrame({"n": [1], "m": [2]}).to_parquet(path, filesystem=arrows(options), **settings)
+
+
+WRITES = {
+    "put": lambda options: s3fs(options).pipe(PATH, b"head") and None,
+    "update": lambda options: s3fs(options).pipe(PATH, s3fs(options).cat(PATH) + b"+") and None,
+    "parts": in_parts,
+    "rotate": rotate,
+    "arrow": partial(as_parquet, PATH),
+    "dataset": partial(as_parquet, "bucket/out", partition_cols=["n"]),
+    "subtree": through_subtree,
+    "file": partial(copy_files, os.__file__, PATH),
+    "folder": partial(copy_files, os.path.dirname(uuid.__file__) + "/sqlite3", "bucket/out"),
+}
+REMOVALS = {
+    "rm": lambda options: s3fs(options).rm_file(PATH),
+    "clear": lambda options: arrows(options).delete_dir_contents("bucket/out"),
+    "move": lambda options: arrows(options).move(PATH, "bucket/done"),
+}
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_a_replay_uploads_nothing(worker, store, name):
+    assert first_run(worker, deed := partial(WRITES[name], store.options)) == (None, Fence.REPLAY)
+    assert not worker.end.sent
+    store.objects.clear(), store.objects.update({"out/part": b"later"})
+    assert second_run(deed, Fence.REPLAY, contents(store)) is None
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_any_other_second_run_is_stopped_before_it_replaces_an_object(store, name):
+    deed = partial(WRITES[name], store.options)
+    assert second_run(deed, Fence.ON, lambda: store.objects["out/part"]) == STOPPED
+
+
+@pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY])
+@pytest.mark.parametrize("name", REMOVALS)
+def test_it_is_stopped_before_it_removes_an_object(store, name, fence):
+    assert second_run(partial(REMOVALS[name], store.options), fence, contents(store)) == STOPPED
+
+
+def test_it_may_use_an_object_that_it_removes_again(worker, store):
+    def stage(options):
+        (system := s3fs(options)).pipe(path := f"bucket/{uuid.uuid4()}", b"rows")
+        return system.cat(path), system.rm_file(path)
+
+    value, fence = first_run(worker, deed := partial(stage, store.options))
+    assert second_run(deed, fence, store.objects.copy) == value
+
+
+def test_what_its_program_sends_is_repeated_but_its_first_run_says_so(worker, store):
+    url = f"{store.options['endpoint_url']}/{PATH}"
+    line = f"from urllib.request import *; urlopen(Request({url!r}, method='DELETE'))"
+    _, fence = first_run(worker, deed := partial(subprocess.call, [sys.executable, "-c", line]))
+    assert worker.end.sent
+    store.objects["out/part"] = b"later"
+    assert second_run(deed, fence, int) == 0 and not store.objects
 
 
 def test_arrow_still_scans_a_buffer(worker):
@@ -60,87 +136,3 @@ def test_arrow_still_scans_a_file_whose_name_is_not_utf_8(worker, tmp_path):
     (folder := tmp_path / "rows").mkdir()
     (folder / os.fsdecode(b"\xe9")).write_bytes(pd.DataFrame({"n": [1]}).to_parquet())
     assert worker.run(lambda: pd.read_parquet(folder).n.tolist()) == [1]
-
-
-def test_an_object_that_arrow_did_not_find_is_no_source(worker, store):
-    def use_cache(options):
-        try:
-            arrows(options).open_input_file("bucket/cache").close()
-        except FileNotFoundError:
-            arrows(options).open_output_stream("bucket/cache").close()
-        put_with_s3fs(options, b"rows")
-
-    deed = partial(use_cache, store.options)
-    assert not is_stopped(worker, deed, first_run(worker, deed))
-
-
-def test_it_does_not_replace_a_copied_object_whose_name_is_quoted(worker, store):
-    def rotate(options):
-        import s3fs
-
-        (system := s3fs.S3FileSystem(**options)).cp_file("bucket/day=1", "bucket/backup")
-        system.pipe("bucket/day=1", b"new")
-
-    store.objects["day=1"] = b"old"
-    deed = partial(rotate, store.options)
-    assert is_stopped(worker, deed, first_run(worker, deed)) and store.objects["backup"] == b"old"
-
-
-def test_it_does_not_back_up_its_own_object_over_the_older_one(worker, store):
-    def rotate(options):
-        import s3fs
-
-        s3fs.S3FileSystem(**options).cp_file(PATH, f"{PATH}.bak")
-        put_with_s3fs(options, b"new")
-
-    store.objects["out/part"] = b"old"
-    deed = partial(rotate, store.options)
-    is_stopped(worker, deed, first_run(worker, deed))
-    assert store.objects == {"out/part": b"new", "out/part.bak": b"old"}
-
-
-def test_it_does_not_empty_an_object_whose_sources_it_has_removed(worker, store):
-    def merge(options):
-        import s3fs
-
-        system = s3fs.S3FileSystem(**options)
-        found = system.cat(["bucket/in/a"], on_error="omit")
-        put_with_s3fs(options, b"".join(found.values()))
-        for each in found:
-            system.rm_file(each)
-
-    store.objects["in/a"] = b"rows"
-    deed = partial(merge, store.options)
-    assert is_stopped(worker, deed, first_run(worker, deed))
-    assert store.objects == {"out/part": b"rows"}
-
-
-def test_it_does_not_replace_an_object_that_it_has_copied(worker, store):
-    def count(options):
-        import s3fs
-
-        (system := s3fs.S3FileSystem(**options)).cp_file(PATH, copy := f"{PATH}.{uuid.uuid4()}")
-        put_with_s3fs(options, system.cat(copy) + b"+")
-
-    store.objects["out/part"] = b"rows"
-    deed = partial(count, store.options)
-    assert is_stopped(worker, deed, first_run(worker, deed))
-    assert store.objects["out/part"] == b"rows+"
-
-
-@pytest.mark.parametrize("way", ["subtree", "file", "folder"])
-def test_arrow_does_not_write_over_anothers_object(worker, store, tmp_path, way):
-    def put(options):
-        from pyarrow import fs
-
-        if way == "subtree":
-            fs.SubTreeFileSystem("bucket", arrows(options)).open_output_stream("out/part").close()
-        else:
-            source, to = (part, PATH) if way == "file" else (part.parent, "bucket/out")
-            fs.copy_files(str(source), to, destination_filesystem=arrows(options))
-
-    (tmp_path / "in").mkdir()
-    (part := tmp_path / "in" / "part").write_text("head")
-    own = first_run(worker, deed := partial(put, store.options))
-    store.objects["out/part"] = b"head and rows"
-    assert is_stopped(worker, deed, own) and store.objects["out/part"] == b"head and rows"

@@ -58,8 +58,6 @@ def test_its_jobs_end_with_each_row_written_once(fleet, keeps_spill_folders):
     assert sum(sums) == TABLE.v.sum()
     runs = sorted((out / "runs").read_text().splitlines())
     expected = ["clear", *(f"write {at}" for at in range(old_jobs.PARTS))]
-    if not keeps_spill_folders:  # nothing says that those wrote, and their results are gone
-        expected = sorted([*expected, "write 0", "write 1"])
     assert runs == expected
 
     for name in ("parquet", "shuffled", "csv", "single", "zarr"):

@@ -24,7 +24,7 @@ from slackwater.dask_compat.writing.arrays import is_zarr, location
 from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
 from slackwater.graph.nodes import qualified_name
-from slackwater.system import sources, writes
+from slackwater.system import sources
 
 if TYPE_CHECKING:
     from slackwater.graph.topology import Topology
@@ -86,11 +86,9 @@ def _store_chunk(
     from dask.array.core import load_store_chunk
 
     _check_target(out)
-    shared = _partly_written(out, index, region)
     with ExitStack() as held:
-        for chunk in shared or ():  # every task takes them in the same order
+        for chunk in _partly_written(out, index, region) or ():  # in the same order for every task
             held.enter_context(SerializableLock(chunk))
-        held.enter_context(writes.rewriting(is_shared=shared != []))
         if is_zarr(out) and sources.key:
             held.enter_context(sources.signing_by_rename())
         return load_store_chunk(x, out, index, region, lock, *args, **kw)

@@ -13,6 +13,11 @@ from slackwater.protocol.observing import Sampled, Timed
 from slackwater.protocol.plugins import Applied
 
 
+def stand_ins_of(pid: int) -> str:
+    """The folder, beside the local directory, for what a process's replays write."""
+    return f"replay-{pid}"
+
+
 class Placed(Record):
     """Where an input's bytes are, until the task ends or its next NeedInputs."""
 
@@ -72,10 +77,8 @@ class Execute(Message):
     has_elders: bool = False  # if it `sets_up`: some tasks will stay in older processes
     is_missed: bool = False  # likewise: some users' lines will not inherit it
     repeatable: bool = False  # as in Run
-    fenced: bool = False  # as in Run
     repeats: bool = False  # as in Run
     progress: bytes = b""  # as in Run
-    own_files: bytes = b""  # as in Run
     most_held: int = 0  # if it was dealt: a process that is left holding more takes no offer
     group: int = 0  # as in Run
     rings: bool = False  # the worker must hear of its end at once
@@ -210,7 +213,6 @@ class Result(Message):
     drew: dict[int, str] | None = None  # see Done.drew
     had_effect: bool = False  # see Done.had_effect
     progress: bytes = b""  # see Done.progress
-    own_files: bytes = b""  # see Done.own_files
     read_later_output: bool = False  # as in Done
     is_unique: bool = False  # see Done.is_unique
     left_files: bool = False  # as in Done
@@ -228,7 +230,8 @@ class Raised(Message):
     tainted: bool = False  # as in Result
     spent: list[int] = []  # inputs that stay, and must be made again before the task can begin
     is_refusal: bool = False  # none of the task has run, as the disk has no room for its files
-    has_rewritten: bool = False  # as in Erred
+    left_files: bool = False  # as in Done
+    sent: bool = False  # as in Done
 
 
 class Rested(Message):

@@ -139,6 +139,8 @@ class Erred(Message):
     run: int = 0
     had_effect: bool = False  # so a lack of memory is no reason to start it elsewhere
     has_rewritten: bool = False  # a second run had begun to change the files that the first left
+    left_files: bool = False  # as in Done
+    sent: bool = False  # as in Done
 
 
 class Returned(Message):

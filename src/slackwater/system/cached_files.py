@@ -27,7 +27,7 @@ def copies_of(fs: Any, path: str) -> list[str]:
     return [os.path.abspath(os.path.join(fs.storage[-1], fs._mapper(fs._strip_protocol(path))))]
 
 
-@writes.unfenced()
+@writes.tidying_cache()
 def drop(copies: Iterable[str]) -> None:
     for each in copies:
         with suppress(FileNotFoundError, PermissionError):  # the client drops its private ones

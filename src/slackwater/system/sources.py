@@ -38,22 +38,11 @@ def begin_task(task: int, is_repeatable: bool) -> None:
 
 
 def files() -> set[str]:
-    """Those that it has opened to read, or moved, without having made them."""
+    """Those that it has opened to read."""
     if not (page := writes.page):
         return set()
     listed = ctypes.string_at(page.read_paths, min(page.read_bytes, len(page.read_paths)))
     return set(map(os.fsdecode, listed.split(b"\0")[:-1]))
-
-
-@contextmanager
-def unlisted() -> Iterator[None]:
-    """For files that are moved meanwhile, but are no source of anything."""
-    listed = writes.page.read_bytes if writes.page else 0
-    try:
-        yield
-    finally:
-        if writes.page:
-            writes.page.read_bytes = listed
 
 
 def _writers() -> Iterator[tuple[str, int]]:

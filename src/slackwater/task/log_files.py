@@ -1,29 +1,35 @@
-"""Lets a fenced run use the files of `logging`, which other runs have written to."""
+"""Lets a second run use the files of `logging`, which other runs have written to."""
 
 from __future__ import annotations
 
+from functools import wraps
 from typing import Any
 
-from slackwater.system import sources, writes
+from slackwater.system import writes
 from slackwater.system.imports import after_import
 
 
 def install() -> None:
     after_import("logging", _append_instead, needed_by="logging")
-    after_import("logging.handlers", _allow_rotation, needed_by="logging.handlers")
+    after_import("logging.handlers", _put_off_rotation, needed_by="logging.handlers")
 
 
 def _append_instead(module: Any) -> None:
     open_file = module.FileHandler._open
 
     def _open(handler: Any) -> Any:
-        if writes.page is not None and writes.page.spares_files:
+        if writes.is_fenced():
             handler.mode = handler.mode.replace("w", "a")
         return open_file(handler)
 
     module.FileHandler._open = _open
 
 
-def _allow_rotation(module: Any) -> None:
+def _put_off_rotation(module: Any) -> None:
+    """The next first run that logs a line rotates the files."""
+
+    def unless_fenced(rotate: Any) -> Any:
+        return wraps(rotate)(lambda handler: None if writes.is_fenced() else rotate(handler))
+
     for kind in (module.RotatingFileHandler, module.TimedRotatingFileHandler):
-        kind.doRollover = sources.unlisted()(writes.unfenced(is_shared=True)(kind.doRollover))
+        kind.doRollover = unless_fenced(kind.doRollover)

@@ -67,14 +67,14 @@ class Endings:
                 self._store.damaged(stub)
             task.has_begun = False
             return self.end(task)
-        self._fail(task, raised.failure, raised.has_rewritten)
+        self._fail(task, raised.failure, raised)
 
-    def _fail(self, task: Task, failure: Failure, has_rewritten: bool = False) -> None:
+    def _fail(self, task: Task, failure: Failure, raised: process.Raised | None = None) -> None:
         if failure.cause is Cause.MEMORY:
             too_large = self.too_large(f"ran out of memory ({failure.text})")
             too_large.task = failure.task
             failure = too_large
-        self.end(task, failure, has_rewritten)
+        self.end(task, failure, raised)
 
     def died(self, event: SlotDied) -> None:
         slot, code = self._slots.at(event.slot), event.code
@@ -90,7 +90,7 @@ class Endings:
             self._store.disk.failed("a result could not be written", self._store.now)
             self.refuse(task)
         elif event.overreached:
-            self.end(task, Failure(Cause.LOST, OVERREACHED), event.has_rewritten)
+            self.end(task, Failure(Cause.LOST, OVERREACHED))
         elif event.overheld:
             self.restart(task, Reason.OVERHELD)
         elif event.outgrew:
@@ -234,7 +234,9 @@ class Endings:
             needs = f"{-(-size // MIB):,} MiB or more" if size else "more memory than there is"
             self.end(task, self.too_large(f"needs {needs}"))
 
-    def end(self, task: Task, failure: Failure | None = None, has_rewritten: bool = False) -> None:
+    def end(
+        self, task: Task, failure: Failure | None = None, raised: process.Raised | None = None
+    ) -> None:
         """With no failure it goes back to the scheduler."""
         self._withdraw(task)
         self.forget(task)
@@ -244,15 +246,17 @@ class Endings:
             if not (failure and failure.cause is Cause.RAISED):
                 failure = not_started_again(failure or Failure(Cause.LOST, "lost an input"))
         if failure and not task.abandoned:
-            self._report_error(task, failure, has_rewritten)
+            self._report_error(task, failure, raised)
         else:
             crashes *= not task.abandoned
             self._outbox.append(link.Returned([key], crashes, runs=[task.run.number]))
 
-    def _report_error(self, task: Task, failure: Failure, has_rewritten: bool) -> None:
+    def _report_error(self, task: Task, failure: Failure, raised: process.Raised | None) -> None:
         is_final = task.must_go_on and failure.cause in (Cause.MEMORY, Cause.NO_ROOM)
         failure = effect_not_repeated(failure) if is_final else failure
-        report = link.Erred(task.run.key, failure, task.run.number, is_final, has_rewritten)
+        report = link.Erred(task.run.key, failure, task.run.number, is_final)
+        if raised:
+            report.left_files, report.sent = raised.left_files, raised.sent
         if failure.cause is Cause.NO_ROOM and not is_final:  # which is no outcome, but a refusal
             if task.has_begun:
                 self._warn(task, "may start again elsewhere, because its worker had no room")

@@ -122,7 +122,9 @@ class Enrolment:
             heard=self.noted.stamps,
             drew=[(each.key, each.drew) for each in reports.finished if each.drew],
             reports=[
-                e for e in reports.finished if e.had_effect or e.data or e.progress or e.is_unique
+                e
+                for e in reports.finished
+                if e.had_effect or e.left_files or e.data or e.progress or e.is_unique
             ],
             runs=[task.run.number for task in running.values()],
             begun=list(self._tasks.endings.begun),

@@ -163,9 +163,8 @@ class SlotDied(Struct, gc=False):
     was_refused: bool = False  # it had asked for one block larger than the cap
     outgrew: int = 0  # what it held, if it was killed for growth that could not be made to wait
     overheld: bool = False  # it was killed as its lease had lapsed
-    overreached: bool = False  # see Run.fenced
+    overreached: bool = False  # see Fence
     had_effect: bool = False  # as in Holding
-    has_rewritten: bool = False  # as in Erred
 
 
 class StuckOnDisk(Struct, gc=False):

@@ -135,9 +135,8 @@ class Task(Struct, gc=False, eq=False):
         run = self.run
         offset, size = (0, 0) if output is None else (output.offset, output.size)
         order = Execute(run.key, run.payload, inputs, 0, offset, size, None, suit)
-        order.logs, order.repeatable, order.fenced = run.logs, run.repeatable, run.fenced
-        order.repeats, order.progress, order.own_files = run.repeats, run.progress, run.own_files
-        order.fence = run.fence
+        order.logs, order.repeatable, order.fence = run.logs, run.repeatable, run.fence
+        order.repeats, order.progress = run.repeats, run.progress
         order.group, order.rings = run.group, run.urgent or run.depth > 0
         is_known = run.size_hint and not self.reasons
         order.need = run.most_scratch + run.size_hint + self.cold_bytes if is_known else -1

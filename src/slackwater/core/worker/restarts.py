@@ -11,11 +11,10 @@ from slackwater.config.limits import MOST_CRASHES
 from slackwater.protocol.base import Cause, Failure
 
 OVERREACHED = (
-    "was run again, since its result was gone, and was stopped before it removed a file, or "
-    "changed a file, table, variable, dataset, queue or event that others may have used, or "
-    "submitted work that must not repeat. Run the whole job again, have the task return under "
-    "256 KiB, or mark it repeatable if that is safe. If another task submitted this one, do so for "
-    "that task"
+    "was run again, since its result was gone, and was stopped before it changed an older file, "
+    "object, table, variable, dataset, queue or event, or submitted work that must not repeat. Run "
+    "the whole job again, have the task return less so that its result is saved, or mark it "
+    "repeatable if that is safe. If another task submitted this one, do so for that task"
 )
 
 

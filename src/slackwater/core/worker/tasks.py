@@ -31,6 +31,7 @@ from slackwater.protocol.base import Output, ScriptEnded, basis_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Costly, Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory
+from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
@@ -307,7 +308,7 @@ class Tasks:
             run=run.number,
             progress=result.progress,
             had_effect=result.had_effect,
-            own_files=result.own_files,
+            own_files=UNSTAMPED if result.left_files else b"",
             read_later_output=result.read_later_output,
             is_unique=result.is_unique,
             left_files=result.left_files,

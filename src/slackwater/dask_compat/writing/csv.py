@@ -81,7 +81,7 @@ def _written(token: Any, name: str, parts: list[_Part], copies: list[str]) -> An
 def begin(file: Any, token: str) -> _Begun:
     if "x" in file.mode and file.fs.exists(file.path):
         raise FileExistsError(file.path)
-    check_target(file.fs, file.path, replaces="a" not in file.mode)
+    check_target(file.fs, file.path)
     if is_disk(file.fs) and file.fs.auto_mkdir:
         os.makedirs(os.path.dirname(file.path), exist_ok=True)
     stage = Stage(file.fs, file.path, token)

@@ -18,7 +18,7 @@ from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.writing.drafts import beneath, home_of, is_disk
-from slackwater.system import sources, writes
+from slackwater.system import sources
 
 
 def install(module: Any) -> None:
@@ -65,7 +65,6 @@ def _notes(writers: Any, folder: str) -> str:
     return home_of(os.path.join(folder, writers._name))
 
 
-@writes.rewriting()
 def begin(frame: Any, folder: str, notes: str) -> Any:
     if sources.key and not sources.has_committed() and _may_have_begun(notes):
         with sources.signing():

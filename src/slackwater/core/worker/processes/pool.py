@@ -11,6 +11,7 @@ from slackwater.core.worker.processes.sharing import Sharing
 from slackwater.core.worker.processes.tree import Tree, size_at_start
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
+from slackwater.protocol.base import Fence
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Granted
@@ -133,8 +134,8 @@ class Pool:
 
     def _outfit_with(self, process: Process, task: Task) -> Outfit:
         """One that is set apart stays its client's, since a visitor's settings leave with it."""
-        variables, code, only_for = self.files.outfit_of(task.run)
-        return variables, code, (process.outfit or PLAIN)[2] or only_for
+        variables, code, only_for, replays = self.files.outfit_of(task.run)
+        return variables, code, (process.outfit or PLAIN)[2] or only_for, replays
 
     def loaded(self, process: Process, task: Task, said: Loaded) -> bool:
         """False if its task must go back to the queue, to start in another process."""
@@ -146,7 +147,7 @@ class Pool:
             self.tree.order(process, Hold())
             return False
         values = self.sharing.loaded(process, task, said)
-        may_hold = process.is_sound and not process.kept
+        may_hold = process.is_sound and not process.kept and task.run.fence is not Fence.REPLAY
         if may_hold and self.sharing.are_worth_sharing(process, values):
             if said.forkable and not process.is_used:  # or each fork would repeat what tasks left
                 holder = self.holders.promote(process, values, task.run.user)

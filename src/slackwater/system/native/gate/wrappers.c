@@ -157,7 +157,8 @@ EXPORT ssize_t read(int file, void *data, size_t size) {
     IN_PIECES(8 * MIB, 1, NEXT(read)(file, data + done, part));
 }
 EXPORT ssize_t write(int file, const void *data, size_t size) {
-    fence_bytes(file, data, size, -1), note_sending(file);
+    if (fence_bytes(file, data, size, -1)) return size;
+    note_writing(file), note_sending(file);
     IN_PIECES(MIB, is_in_memory(file), NEXT(write)(file, data + done, part));
 }
 static ssize_t noting_error(ssize_t written) {
@@ -165,7 +166,7 @@ static ssize_t noting_error(ssize_t written) {
     return written;
 }
 EXPORT ssize_t pwrite(int file, const void *data, size_t size, off_t at) {
-    fence_bytes(file, data, size, at);
+    if (fence_bytes(file, data, size, at)) return size;
     IN_PIECES(MIB, is_in_memory(file), noting_error(NEXT(pwrite)(file, data + done, part, at + done)));
 }
 static ssize_t put(const void *data, size_t size, FILE *stream) {
@@ -181,6 +182,7 @@ EXPORT ssize_t sendfile(int file, int source, off_t *at, size_t size) {
 }
 EXPORT int posix_fallocate(int file, off_t at, off_t size) {
     int error = 0;
+    fence(file, WRITE, at);
     if (size > MIB && is_in_memory(file))
         for (; !error && size > MIB; at += MIB, size -= MIB)
             error = NEXT(posix_fallocate)(file, at, MIB);

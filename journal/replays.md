@@ -1,0 +1,88 @@
+# A second run replays without writing
+
+A finished task whose result is lost, and was too large to save, must run again. Its effects have happened. Only its
+value is wanted, and the first run's checksum checks that. This entry is about how the task process runs it.
+
+## The problem
+
+A second run used to be allowed to rewrite what was "its own". Stamps of files, notes of their sources, extended
+attributes, families of nested tasks and a reader of SQLite's statements all existed to guess what that was. Four rounds
+of special cases left nine open bugs, and four of them were silent. Even a correct guess did harm: a reader counted 1 to
+4 rows of an export's 1,000 while it was rewritten, a second run that crashed left 500, and an append was made twice.
+
+## The rule
+
+A second run inherits nothing. The first run reports one bit, whether it left files or objects.
+
+| The first run | The second |
+|---|---|
+| Left none | Is killed before it changes anything older than itself. Its new files are real |
+| Left some | Is a *replay*. It changes no file or object, and makes none |
+
+In a replay the gate (`replay.c`) turns each path aside:
+
+| The call | What happens |
+|---|---|
+| Creates or empties a file, makes a folder or a link, or renames onto a name | It gets a *stand-in* in the worker's folder. Later calls of that process tree find the stand-in under the same name |
+| Opens an older file only to write or append | It gets a file with no name. Reads find what the first run wrote |
+| Removes or moves an older file | A note hides the name from the replay |
+| Changes an older file in place, as SQLite and HDF5 do | The run is killed, since it may go on to read what it wrote |
+| Sets an older file's mode, owner or time | Nothing |
+| Uploads to S3, through botocore or Arrow | Nothing |
+
+Whatever is not turned aside still meets the fence. So a gap in `replay.c` can give an error, but no harm.
+
+## Options
+
+**Nameless files, with real ones in the temporary folder.** This was the prototype, with about 40 lines of C. A nameless
+file can't be read back, so a download needed the exception. That left a silent gap: a part with a random name was
+written twice if the output was under `/tmp`. It also stopped a task that cleared its folder first, or made a link, and
+one that read back a new file elsewhere failed.
+
+**Removing those files afterwards.** Others would see them meanwhile, a killed run would leave them, and a task that had
+just found one in a shared cache would lose it. Not built.
+
+**Pointing `TMPDIR` at the worker's folder.** A task that reads an older file under `gettempdir()` would miss it. Not built.
+
+**Stand-ins** need `stat`, `access` and the like to be intercepted too, which makes 150 lines. They need no exception, and
+that gap is closed. An earlier try at [drafts](bugs/reader-meets-second-runs-half-file.md) failed because the path still
+led to the old file. Here it leads to the stand-in, and nothing is ever renamed into place.
+
+**The kernel.** An overlay in a user namespace discards writes properly, in 1.1 ms. But it failed on `/` and in a process
+with a second thread, and a `SELECT` copied a whole database. Landlock takes 0.15 ms, but only refuses, so a reader with
+a log line fails. It is used for static programs, which the gate can't enter. That takes Linux 6.2, the first to cover
+truncation. Without it the run is stopped at the `exec`.
+
+## What safety needed
+
+- **Replays have processes of their own,** which stay fenced between tasks. A handle that a replay keeps would swallow a
+  first run's rows, and rows in its buffer would reach the real file. They may be forks of a holder, but never become one.
+- **Such a process ends with no exit handler or teardown,** since those would send what replays have gathered.
+- **Files that set-up opened** for writing are swapped for nameless ones as a replay begins.
+- **A process that has left stand-ins is replaced.** They would hide real files from the next replay. Deleting them
+  instead would break a library that remembers its temporary folder.
+- **A replay can't take or make a result that stays** in its process. It fails with `DataLost`.
+- **Nothing lifts the fence** for a task that is known to have finished. Dask's writers lift it only after a restored backup.
+- **Writers' hidden drafts are not free in a replay.** A commit removes older drafts, which by then are a later job's.
+- **A database's logs stay beside it.** With a stand-in for `-wal` and the real `-shm`, a reader would checkpoint from the wrong log.
+
+## Wrong guesses
+
+- I first let HDF5's "this file is open" flag through, as the old fence did. The seeded property found five files whose
+  header or time had changed in 190 programs. That write is now left out, which also covers version 3 headers.
+- A log that stays open was never seen, so its lines were repeated. A write to such a file now sets the bit, but does not
+  mark the task: that would save the result of every task that logs. It costs one `statx` for each descriptor that a task
+  writes to. Setting the bit whenever a process holds such a file would cover buffers too, but would make every
+  recomputation on a cluster with a log file a replay.
+- A static program does not set the bit. It could not see stand-ins, and Landlock denies its writes either way.
+
+## What is left
+
+All of these need a result that was not saved.
+
+- What a program or an unwatched client sends to a server is sent again.
+- If the first run showed no file, a second run's appends and new files are real. That takes rows left in the buffer of a
+  file that stays open, or a path that only the second run takes, such as filling a cache on another machine.
+- The gate can't see a dynamically linked program that makes its own system calls, as Go's do, nor a write to a map that
+  was made before the run.
+- A listing of a real folder, `dlopen` and static programs don't see stand-ins. The task then fails, or its value differs.
