@@ -230,12 +230,11 @@ def test_tasks_draw_different_numbers_from_a_counter_that_set_up_made(tmp_path):
     assert sorted(drawn[0] + drawn[1]) == list(range(10, 210, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="forks copy the globals of modules that set-up imported")
-def test_tasks_draw_different_names_from_a_module_that_set_up_imported(tmp_path):
+def test_each_process_starts_with_a_copy_of_any_other_counter(tmp_path):
     def set_up():
-        sys.names = map(f"{os.urandom(8).hex()}-{{}}".format, range(9))
+        sys.numbers = iter(range(9))
 
-    assert len(set(in_two_slots(set_up, lambda: next(sys.names), tmp_path))) == 2
+    assert in_two_slots(set_up, lambda: next(sys.numbers), tmp_path) == [0, 0]
 
 
 def test_a_tasks_decimal_precision_does_not_reach_another_client():

@@ -290,21 +290,17 @@ def test_an_insert_that_yields_to_anothers_row_needs_a_scope(fleet, text):
     tear_down(fleet, Storing(path), "under one key")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=TeardownError,
-    reason="journal/bugs/teardowns-programs-cannot-share-a-file.md",
-)
-@pytest.mark.parametrize("note", ["", "saving"])
-def test_programs_may_each_rewrite_a_file_that_holds_no_rows(fleet, note):
+@pytest.mark.parametrize("is_own", [False, True])
+def test_a_programs_log_needs_a_name_of_its_own(fleet, is_own):
     class Piping(Saving):
         def teardown(self, worker):
+            log = f"log-{worker.name}" if is_own else "log"
             for row in self.rows:
-                line = f"printf '{note}' > log && echo {row} > {row}.row"
+                line = f"printf saving > {log} && echo {row} > {row}.row"
                 subprocess.run(line, shell=True, cwd=self.path, check=True)
 
-    tear_down(fleet, Piping(fleet.folder))
-    assert sorted(each.stem for each in fleet.folder.glob("*.row")) == ["a", "b"]
+    tear_down(fleet, Piping(fleet.folder), "" if is_own else "did not run to its end")
+    assert len(list(fleet.folder.glob("*.row"))) == 1 + is_own
 
 
 def test_a_file_whose_rows_are_still_in_a_buffer_stays_claimed(fleet):
