@@ -24,13 +24,13 @@ class Archive:
         """Raises LimitExceeded as soon as it has seen too much, and before it reads anything."""
         self.root = root = Path(os.path.abspath(os.path.expanduser(path)))
         self.name = root.name
-        self._paths: list[Path] = []
+        self.paths: list[Path] = []
         root.stat()  # which names one that is missing
         size = 0
         for each, status in _walk(root, ()):
-            self._paths.append(each)
+            self.paths.append(each)
             size += status.st_size * stat.S_ISREG(status.st_mode)
-            if size > MAX_PACKAGE_BYTES or len(self._paths) > MAX_PACKAGE_FILES:
+            if size > MAX_PACKAGE_BYTES or len(self.paths) > MAX_PACKAGE_FILES:
                 is_large = size > MAX_PACKAGE_BYTES
                 most = (
                     f"{MAX_PACKAGE_BYTES // MIB} MiB"
@@ -41,7 +41,7 @@ class Archive:
                     f"{root} has over {most}, which is the most that can be shipped. Install it "
                     "on the workers, or have tasks read its data from a shared disk or a bucket"
                 )
-        if not self._paths:
+        if not self.paths:
             raise ValueError(f"{root} is not a file or a folder")
 
     def digest(self) -> str:
@@ -61,7 +61,7 @@ class Archive:
             yield bytes(gathered)
 
     def _parts(self) -> Iterator[bytes]:
-        for path in self._paths:
+        for path in self.paths:
             name, status = os.fsencode(path.relative_to(self.root.parent)), path.stat()
             left = status.st_size * stat.S_ISREG(status.st_mode)
             mode = stat.S_IFMT(status.st_mode) | status.st_mode & stat.S_IXUSR

@@ -19,7 +19,7 @@ from slackwater.client import defaults
 from slackwater.client.arguments import Timeout, refuse, seconds
 from slackwater.client.asynchronous import MaybeAsynchronous, in_thread, outcome, start_thread
 from slackwater.client.futures import futures_of, usable
-from slackwater.client.kits import Kits, noted_options
+from slackwater.client.kits import Kits, noted_options, sent_sources
 from slackwater.client.link import Link
 from slackwater.client.outgoing import UNNUMBERED, pieces
 from slackwater.client.session import Session
@@ -132,6 +132,7 @@ class Connection(MaybeAsynchronous):
             self.kits.options = noted_options.get(address)
             cleanup.callback(self._callbacks.shutdown, wait=False)
             token = token.strip() if token else _of_task(address)
+            self.kits.others_sources = sent_sources.setdefault((address, token), {})
             link = Link(address, token, self.name, self._patience, self._file, self._environment)
             cleanup.callback(link.close)
             self.name = link.welcome.user or self.name

@@ -22,6 +22,7 @@ from slackwater.client.errors import (
     complain_of_losses,
 )
 from slackwater.client.futures import Future, await_ends
+from slackwater.client.kits import unchecked
 from slackwater.client.naming import unique_token
 from slackwater.client.operations import Operations
 from slackwater.client.outgoing import UNNUMBERED
@@ -41,7 +42,7 @@ ON_ERROR = ("raise", "return", "ignore")
 
 
 class SettingUp(Operations):
-    _with_teardown: frozenset[str] = frozenset()  # the plugins that this client has registered
+    _registered: frozenset[str] = frozenset()  # the plugins that this client has registered
 
     def run(
         self,
@@ -91,6 +92,7 @@ class SettingUp(Operations):
         If its set-up raises, it is withdrawn, and this raises too.
         """
         _check(plugin)
+        self.kits.check_sources()
         name = name or getattr(plugin, "name", None) or f"{type(plugin).__name__}-{unique_token()}"
         once = getattr(plugin, "idempotent", False) if idempotent is None else idempotent
         if once and any(self._run_on_those_that_stay(setup.has_plugin, name).values()):
@@ -108,8 +110,7 @@ class SettingUp(Operations):
             with contextlib.suppress(ClusterError, ValueError):
                 self._withdraw(name)
             raise
-        if _has_teardown(plugin):
-            self._with_teardown |= {name}
+        self._registered |= {name}
         return outcomes
 
     def register_worker_plugin(self, plugin: Any, name: str | None = None) -> dict[str, Any]:
@@ -126,8 +127,9 @@ class SettingUp(Operations):
         An operator names the `owner` if several users have a plugin of that name.
         """
         self._withdraw(name, owner)
-        outcomes = self._run_on_those_that_stay(setup.wait_for_plugins)
-        self._with_teardown -= {name}
+        with unchecked():
+            outcomes = self._run_on_those_that_stay(setup.wait_for_plugins)
+        self._registered -= {name}
         for plugin in self._with_losses(owner):
             if plugin.name == name and not plugin.is_registered:
                 raise TeardownError.of(name, plugin.lost_teardowns)
@@ -144,7 +146,7 @@ class SettingUp(Operations):
         return {url: each for url, each in outcomes.items() if url not in errors}
 
     def _before_closing(self) -> None:
-        names, self._with_teardown = self._with_teardown, frozenset()
+        names, self._registered = self._registered, frozenset()
         if not (names and self.status == "running" and os.getpid() == self.link.pid):
             return
         try:
@@ -183,11 +185,6 @@ def _takes_worker(function: Callable[..., Any]) -> bool:
         return "dask_worker" in inspect.signature(function).parameters
     except (TypeError, ValueError):  # some builtins have no signature
         return False
-
-
-def _has_teardown(plugin: Any) -> bool:
-    kinds = (kind for kind in type(plugin).__mro__ if kind.__name__ != "WorkerPlugin")
-    return any("teardown" in vars(kind) for kind in kinds)
 
 
 def _check(plugin: Any) -> None:

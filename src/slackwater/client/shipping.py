@@ -17,6 +17,7 @@ from slackwater.client.errors import LimitExceeded, as_exception
 from slackwater.client.futures import Future, await_ends
 from slackwater.client.naming import token_of, unique_token
 from slackwater.client.outgoing import UNNUMBERED
+from slackwater.client.reloads import note_sources
 from slackwater.client.session import Session
 from slackwater.client.work import Job
 from slackwater.config.limits import KIB, MAX_FILE_BYTES, MAX_VARIABLES_BYTES
@@ -70,6 +71,8 @@ class Shipping(Connection):
             self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
             others = {name: it for name, it in self._uploaded.items() if name != path.name}
             self._uploaded = others | {path.name: token_of(contents)}
+            self.kits.sources[path.name] = note_sources([path])
+            self.kits.others_sources[path.name] = self.kits.sources[path.name]
         if not is_small or self.kits.has_packages:  # only a package can come before those
             shipped = self._ship(archive := Archive(path))
             self._uploads.pop(archive.name, None)
@@ -95,6 +98,7 @@ class Shipping(Connection):
         is_there = earlier and all(each.status == "finished" for each in earlier.pieces)
         is_there = is_there and earlier and earlier.session is session
         if earlier and is_there and archive.digest() == earlier.package.digest:
+            self.kits.packed_sources[earlier.package.digest] = note_sources(archive.paths)
             return earlier
         digest, token, stamps = xxh3_128(), unique_token(), list[tuple[int, int]]()
 
@@ -113,6 +117,7 @@ class Shipping(Connection):
                 raise as_exception(each.lease.hold.failure)
         pieces = [(each.id, *stamp) for each, stamp in zip(futures, stamps, strict=True)]
         package = Package(archive.name, digest.hexdigest(), pieces)
+        self.kits.packed_sources[package.digest] = note_sources(archive.paths)
         shipped = self._shipped[archive.name] = _Shipped(package, session, futures)
         return shipped
 
