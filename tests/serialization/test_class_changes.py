@@ -151,11 +151,14 @@ import scipy.stats, sklearn.base
 from dateutil.rrule import rrule
 (known := sklearn.base.BaseEstimator())._rate = 0
 known._name = None
+class Reducing(rrule):
+    def __reduce_ex__(self, protocol): return super().__reduce_ex__(protocol)
 for IT, use, change in [
     (known, "repr(it)", "it._rate = 5"),
     (known, "it.get_params()", "it._name = 'a'"),
     (known, "it.get_params()", "it._is_fitted = True"),
     (rrule(0, count=2), "it.count()", "it._count = 5"),
+    (Reducing(0, count=2), "it.count()", "it._count = 5"),
     (scipy.stats.Covariance.from_precision([[1]]), "it.covariance", "it.covariance[0] = 5"),
 ]:
     class Model:

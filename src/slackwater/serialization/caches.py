@@ -100,12 +100,22 @@ def _parts_of(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[An
     kind: type = type(value)
     if hiding := _DATA.keys() & canonical.names_of(kind):
         return _DATA[hiding.pop()](value)
-    cached, _, _, is_installed, is_state = _traits_of(kind)
+    cached, _, notes, is_installed, is_state = _traits_of(kind)
+    if not is_state and (notes or (cached and not issubclass(kind, enum.Enum))):
+        return _reduced_parts(value, fields_of)
     if not (is_state and (cached or is_installed) and hasattr(value, "__dict__")):
         return None
     if type(state := value.__getstate__()) is not dict and state is not None:
         return None
     return fields_of(value, state or {})
+
+
+def _reduced_parts(value: Any, fields_of: Callable[[Any, Any], list[Any]]) -> list[Any] | None:
+    """A class that pickles itself has the same caches, if it still hands on a dict of fields."""
+    match value.__reduce_ex__(5):
+        case (make, arguments, dict(state), *items) if not any(items):
+            return [make, arguments, *fields_of(value, state)]
+    return None
 
 
 def _plain_fields(value: Any, state: dict[str, Any]) -> list[Any]:
