@@ -8,6 +8,7 @@ import os
 import random
 import warnings
 from itertools import pairwise
+from unittest import mock
 
 import dask
 import dask.array as da
@@ -23,7 +24,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, LocalCluster
 from slackwater.dask_compat.exchanges import declaring
-from slackwater.exchange import steps
+from slackwater.exchange import steps, summaries
 from slackwater.exchange.declaring import Meeting
 from slackwater.graph import exchanges, grids
 
@@ -33,12 +34,12 @@ SEEDS = range(*map(int, os.environ.get("EXCHANGE_SEEDS", "20").split(":")))
 TEAMS = 3
 
 
-def in_two_hops(count, *cut):
+def in_two_hops(count, *cut, may_mix=None, **_):
     """`steps.meet`, by way of teams. It gives each output's section."""
     made = [steps.divide(rows, at, count, TEAMS).tobytes() for at, rows in enumerate(cut)]
     groups, within = [made[at : at + 4] for at in range(0, len(made), 4)], -(-count // TEAMS)
     teams = [
-        [steps.regroup(steps.section(group, team), within).tobytes() for group in groups[::-1]]
+        [steps.regroup(steps.section(e, team), within, may_mix).tobytes() for e in groups[::-1]]
         for team in range(TEAMS)
     ]
     return [steps.section(teams[output % TEAMS], output // TEAMS) for output in range(count)]
@@ -56,7 +57,7 @@ def parts(build, hops, get=dask.get):
         graph = dict(expr.__dask_graph__())
         for key, node in graph.items() if hops == 2 and get is dask.get else ():
             if type(node) is Meeting:
-                graph[key] = Task(key, in_two_hops, *node.args)
+                graph[key] = Task(key, in_two_hops, *node.args, **node.kwargs)
             elif getattr(node, "func", None) is steps.section:
                 graph[key] = Task(key, list.__getitem__, TaskRef(node.args[0].key), node.args[1])
         return get(graph, list(flatten(expr.__dask_keys__())))
@@ -71,9 +72,10 @@ def check(build, describe, get=dask.get, all_hops=(1, 2)):
             with pytest.raises(type(error)):
                 parts(build, hops, get)
         return
-    for hops in all_hops:
-        for got, wanted in zip(parts(build, hops, get), expected, strict=True):
-            assert describe(got) == describe(wanted)
+    for hops in all_hops:  # with two, notes are summed up in parts, as in a wide shuffle
+        with mock.patch.object(summaries, "MOST_NOTES", 4 if hops == 2 else summaries.MOST_NOTES):
+            for got, wanted in zip(parts(build, hops, get), expected, strict=True):
+                assert describe(got) == describe(wanted)
 
 
 def describe_values(values):

@@ -18,8 +18,9 @@ from slackwater import Client, LocalCluster
 from slackwater.config.limits import MIB
 from slackwater.dask_compat.exchanges import declaring, sliced
 from slackwater.dask_compat.exchanges.totals import Total
-from slackwater.exchange import notes, surveys
+from slackwater.exchange import notes, steps, surveys
 from slackwater.exchange.columns import is_flat
+from slackwater.exchange.rows import Rows
 
 from . import kinds
 from .test_differential import check, describe_with_blocks
@@ -405,8 +406,9 @@ def test_a_merge_on_a_level_is_sliced(monkeypatch, partitions):
 def test_sources_are_alike_if_their_forms_are_equal_whatever_their_pickles():
     def differ(*forms):
         route = notes.Route(2, 2, 1, 2, False)
-        said = [pickle.loads(notes.write(route, each, np.arange(2), None)) for each in forms]
-        return surveys._differences(said, route, [0, 1, 2]) is not None
+        said = [Rows(0, [], note=notes.write(route, each, np.arange(2), None)) for each in forms]
+        section = steps.section(steps.meet(1, *said), 0)
+        return steps.join(surveys.survey, section, route, [0, 1, 2]).differences is not None
 
     def form(unit, protocol):
         return pickle.dumps((pd.DataFrame({"t": np.zeros(0, f"M8[{unit}]")}), None), protocol)

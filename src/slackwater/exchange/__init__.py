@@ -4,5 +4,5 @@ A piece is one source's rows for one output, and a section is one output's piece
 path is: a collection's `cut`, `steps.divide` (one block a source), with two hops `steps.regroup`,
 core/scheduler/running/exchanges (sizes and holders), runtime/sections (serves), runtime/gathering
 (into the reader's arena), and `steps.join`. `rows` and `pieces` lay out the bytes. Dataframes also
-use `columns`, `notes` and `surveys`, and arrays `casts`.
+use `columns`, `notes`, `summaries`, `surveys` and `following`, and arrays `casts`.
 """

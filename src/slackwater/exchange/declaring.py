@@ -7,8 +7,8 @@ makes a meeting and its sections into one exchange task.
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 from dask.task_spec import Task, TaskRef
 
@@ -24,7 +24,11 @@ class _Unfused(Task):
 
 
 class Meeting(_Unfused):
-    """Its arguments are the number of sections, and then the sources. A rechunk's has `rulers`."""
+    """Its arguments are the number of sections, and then the sources.
+
+    A rechunk's has `rulers`. A dataframe's may say how many sections are `noted`, and so hold no
+    output, and give `steps.regroup` its `may_mix`.
+    """
 
     __slots__ = ()
 
@@ -33,6 +37,12 @@ class Section(_Unfused):
     """Its arguments are a meeting and a section's number."""
 
     __slots__ = ()
+
+
+class Unopened(NamedTuple):
+    """A function that makes an output from its section's bytes, and not from a list of `Rows`."""
+
+    function: Callable[..., Any]
 
 
 def declare(
@@ -54,5 +64,6 @@ def declare(
     for output, (key, function, *arguments) in joins.items():
         section = f"section-{name}", output
         layer[section] = Section(section, steps.section, TaskRef(meeting), output)
-        layer[key] = Task(key, steps.join, function, TaskRef(section), *arguments)
+        call = function if isinstance(function, Unopened) else (steps.join, function)
+        layer[key] = Task(key, *call, TaskRef(section), *arguments)
     return layer

@@ -17,6 +17,8 @@ import numpy as np
 import pandas as pd
 
 from slackwater.exchange import columns, notes, orders, sharing, surveys
+from slackwater.exchange.following import Following
+from slackwater.exchange.pieces import pieces_of
 from slackwater.exchange.rows import Numbers, Rows, chunks, chunks_of, pickled
 from slackwater.serialization import deserialize, in_former_way, meaning_of, serialize
 
@@ -34,6 +36,7 @@ def cut(
     only: list[int] | None = None,
     blanks: int = 0,
     route: notes.Route | None = None,
+    note_place: int = 0,
 ) -> Rows:
     """The column `by` has each row's output. It is not sent, since the join can tell it.
 
@@ -56,6 +59,7 @@ def cut(
         rows.layout = _with_order(layout, frame, labels)
     if route is not None:
         rows.note = notes.write(route, layout, labels, frame.index if index == KEPT else None)
+        rows.note_place = note_place
         if not in_former_way.get():
             rows.note += pickle.dumps(orders.of_source(route, frame, labels), 5)
     return _with_meaning(rows, frame)
@@ -74,6 +78,28 @@ def cut_by_digit(
     return _with_meaning(rows, frame)
 
 
+def may_mix(layouts: list[bytes]) -> bool:
+    """Whether sources differ in form. Their outputs then sort their rows, and can't be sliced."""
+    if PICKLED in layouts:
+        return False
+    forms = dict.fromkeys(map(sharing.without_in_rows, layouts))
+    return len(set(surveys.first_alike(list(forms)).values())) > 1
+
+
+def output_of(
+    section: Any, by: str, meta: Any, index: int, output: int, survey: surveys.Survey | None
+) -> Any:
+    pieces = pieces_of(section)
+    is_sorted_later = survey is not None and survey.differences is not None
+    runs = pieces.runs_by_layout() if is_sorted_later else pieces.runs()
+    return join(runs, by, meta, index, output, survey)
+
+
+def sources_of(runs: list[Rows]) -> Numbers:
+    """Each row's, sorted."""
+    return np.sort(_unsorted_sources(runs))
+
+
 def join(
     runs: list[Rows],
     by: str | None,
@@ -82,19 +108,24 @@ def join(
     output: int,
     survey: surveys.Survey | None = None,
     is_slice: bool = False,
+    in_rows: set[int] | None = None,
 ) -> Any:
-    """The runs are an output's, or if it `is_slice`, some of its several pieces'."""
-    meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
-    is_replayed = survey is not None and survey.differences is not None
+    """The runs are an output's, or if it `is_slice`, some of its several pieces'.
 
-    in_rows = None if survey is None else survey.in_rows(output)
+    A slice is given `in_rows`, if the survey has them for the whole.
+    """
+    meta, with_index = _with_pieces(meta, index, 0), index != DROPPED
+    is_followed = survey is not None and survey.differences is not None
+    is_mixed = any(run.is_mixed for run in runs)
+    if in_rows is None and survey is not None:
+        in_rows = survey.in_rows(output, partial(sources_of, runs))
     in_rows = _in_rows(runs, is_slice) if in_rows is None else in_rows
 
     def opened(run: Rows) -> Iterator[tuple[Any, Numbers]]:
-        """Frames, each with its rows' sources unless it is joined from several and not replayed."""
+        """Frames, each with its rows' sources unless it is joined from several and not followed."""
         if run.layout != PICKLED:
             is_joined = is_slice or _has_several_sources(run)
-            sources = run.sources() if is_replayed or not is_joined else np.zeros(0, np.intp)
+            sources = run.sources() if is_followed or not is_joined else np.zeros(0, np.intp)
             own = sharing.in_rows_of(run.layout) if in_rows is None or run.count == 1 else in_rows
             yield columns.rebuild(run, by, meta, with_index, output, is_joined, own), sources
             return
@@ -105,13 +136,15 @@ def join(
     pieces = [piece for run in runs for piece in opened(run)]
     if survey is not None:
         pieces = survey.on_arrival(pieces, output)
-    if survey is None or not is_replayed:
+    if survey is None or not is_followed:
         whole = surveys.concatenate([frame for frame, _ in pieces] or [meta])
+        if is_mixed:  # as forms that were made again may now look alike
+            whole = whole.take(np.argsort(_unsorted_sources(runs), kind="stable"))
     else:
         empty = partial(columns.empty_frame, meta=meta, with_index=with_index)
-        replay = surveys.Replay(survey, pieces, output, empty)
-        whole = replay.frame()
-        if replay.is_leftover():
+        following = Following(survey, pieces, output, empty)
+        whole = following.frame()
+        if following.is_leftover():
             return whole.set_axis(pd.Index([], np.int64))
     if in_rows is not None and len(whole) > 1:
         whole = sharing.laid(whole, in_rows)
@@ -127,6 +160,14 @@ def cut_evenly(frame: Any, count: int) -> Rows:
 
 def open_piece(runs: list[Rows]) -> Any:
     return deserialize(next(chunks_of(runs)), copy=True)
+
+
+def _unsorted_sources(runs: list[Rows]) -> Numbers:
+    sources: list[Numbers] = [np.zeros(0, np.intp)]
+    for run in runs:
+        rows = [len(deserialize(each)) for each in chunks_of([run])] if run.layout == PICKLED else 1
+        sources.append(run.sources().repeat(rows))
+    return np.concatenate(sources)
 
 
 def _with_meaning(rows: Rows, frame: Any) -> Rows:

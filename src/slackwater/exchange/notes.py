@@ -1,7 +1,11 @@
 """What a source says of itself when one exchange stands for several of Dask's steps.
 
 Dask may join neighbours before it shuffles, and it shuffles many partitions in stages. A *node* is
-one of those concatenations. Level 0 joins neighbours, and level n is the nth stage.
+one of those concatenations. Level 0 joins neighbours, and level n is the nth stage. The nodes of a
+level that are made from the same partitions are a *group*, and groups are numbered in order.
+
+A note says nothing of the last stage, since each output can see its own pieces. But if Dask cuts
+that stage's nodes again, other outputs' rows pass them, so it takes a bit for each output.
 """
 
 from __future__ import annotations
@@ -48,17 +52,25 @@ class Route(NamedTuple):
         return self.stages + self.is_cut_again
 
     def nodes(self, reach: bytes, level: int) -> Any:
-        """Whether the rows pass each node that their group has at a level.
-
-        An output's node is `output % partitions % splits**level`.
-        """
-        start = sum(self.splits**each for each in range(level))
-        count = self.splits**level if level < self.stages else self.outputs
-        bits = np.unpackbits(np.frombuffer(zlib.decompress(reach), np.uint8), count=start + count)
+        """Whether the rows pass each node that their group has at a level."""
         if level < self.stages:
-            return bits[start:] > 0
-        last = np.flatnonzero(bits[start:]) % self.partitions
-        return np.bincount(last, minlength=self.partitions) > 0
+            return self._flags(reach, level, self.splits**level)
+        passed = np.zeros(-(-self.outputs // self.partitions) * self.partitions, bool)
+        passed[: self.outputs] = self.outputs_of(reach)
+        return passed.reshape(-1, self.partitions).any(axis=0)
+
+    def outputs_of(self, reach: bytes) -> Any:
+        """Whether the rows go to each output, in a route that is cut again."""
+        return self._flags(reach, self.stages, self.outputs)
+
+    def _flags(self, reach: bytes, level: int, count: int) -> Any:
+        start = sum(self.splits**each for each in range(level))
+        data = zlib.decompressobj().decompress(reach, (start + count + 7) // 8)
+        return np.unpackbits(np.frombuffer(data, np.uint8))[start : start + count].view(bool)
+
+    def node_of(self, output: Any, level: int) -> Any:
+        """Of a group's nodes, the one that leads to an output."""
+        return output % self.partitions % self.splits**level
 
     def bits(self, output: int) -> list[Numbers]:
         """For each level that `reach` has, the bits of which any puts rows in the output's node."""

@@ -6,7 +6,8 @@ the buffers: the kinds of the columns, the layout, and the columns' own.
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import struct
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from math import prod
 from typing import Any
@@ -19,10 +20,12 @@ from slackwater.config.limits import INLINE_BYTES
 from slackwater.exchange.blocks import FRAME, HEAD, MARK
 from slackwater.exchange.native import call
 from slackwater.exchange.rows import (
+    NOTES,
     Chunks,
     Column,
     Division,
     Fixed,
+    MixedOrigins,
     Narrowed,
     Numbers,
     Objects,
@@ -37,7 +40,7 @@ from slackwater.exchange.rows import (
 )
 
 # Blocks store these by number.
-_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed)
+_KINDS: tuple[type[Column], ...] = (Fixed, Text, Chunks, Objects, Origins, Narrowed, MixedOrigins)
 _WORD = 8
 _FIELDS = 3  # of a header, before the buffers' lengths
 
@@ -104,12 +107,31 @@ class Pieces:
 
     def runs(self) -> list[Rows]:
         """Their rows, in as few runs as can be."""
-        starts, runs = self.starts, []
+        return [_join(self.data, starts) for starts in self._alike()]
+
+    def layouts(self) -> list[bytes]:
+        """The distinct ones, but for notes'."""
+        firsts = (_head(self.data, starts[0]) for starts in self._alike())
+        return [*dict.fromkeys(layout for source, _, layout in firsts if source < NOTES)]
+
+    def are_mixed(self) -> bool:
+        """Whether their rows, end to end, may not be in the order of their sources."""
+        kinds = (_head(self.data, starts[0])[1] for starts in self._alike())
+        return any(_KINDS.index(MixedOrigins) in each for each in kinds)
+
+    def runs_by_layout(self) -> list[Rows]:
+        """One for each layout, though another's sources come between its own."""
+        alike: dict[tuple[bytes, bytes], list[Words]] = {}
+        for starts in self._alike():
+            alike.setdefault(_head(self.data, starts[0])[1:], []).append(starts)
+        return [_join(self.data, np.concatenate(each)) for each in alike.values()]
+
+    def _alike(self) -> Iterator[Words]:
+        starts = self.starts
         while len(starts):
-            alike = call("count_alike", len(starts), self.data, starts)
-            runs.append(_join(self.data, starts[:alike]))
-            starts = starts[alike:]
-        return runs
+            count = call("count_alike", len(starts), self.data, starts)
+            yield starts[:count]
+            starts = starts[count:]
 
 
 def pieces_of(sections: Any) -> Pieces:
@@ -125,20 +147,28 @@ def from_sections(sections: Any) -> list[Rows]:
     return pieces_of(sections).runs()
 
 
+def _head(data: NDArray[np.uint8], start: int) -> tuple[int, bytes, bytes]:
+    """A piece's source, its columns' kinds and its layout."""
+    source, _, buffers, kinds, layout = struct.unpack_from("=5q", data.data, start)
+    start += _WORD * (_FIELDS + buffers)
+    return source, data[start:][:kinds].tobytes(), data[start + kinds :][:layout].tobytes()
+
+
 def _join(data: NDArray[np.uint8], starts: Words) -> Rows:
-    width = _WORD * (_FIELDS + int(data[starts[0] :][: _WORD * _FIELDS].view(np.int64)[-1]))
+    first = starts[0]
+    width = _WORD * (_FIELDS + int(data[first:][: _WORD * _FIELDS].view(np.int64)[-1]))
     headers = Spans(data, starts, np.full(len(starts), width)).end_to_end().view(np.int64)
     sources, counts, _, *lengths = words(headers.reshape(len(starts), -1).T)
     buffers, starts = [], starts + width
     for each in lengths:
         buffers.append(Spans(data, starts, each))
         starts = starts + each
-    kinds, layout = (data[each.starts[0] :][: each.lengths[0]].tobytes() for each in buffers[:2])
+    _, kinds, layout = _head(data, first)
     rows = Rows(int(counts.sum()), [], layout=layout, source=int(sources[0]))
     rows.pieces, buffers = (sources, counts), buffers[2:]
     for kind in map(_KINDS.__getitem__, kinds):
-        if kind is Origins:
-            rows.origins = buffers[0]
+        if issubclass(kind, Origins):
+            rows.origins, rows.is_mixed = buffers[0], kind is MixedOrigins
         else:
             rows.columns.append(kind.join(counts, buffers[: kind.BUFFERS]))
         del buffers[: kind.BUFFERS]

@@ -287,23 +287,31 @@ class Origins(Fixed):
     __slots__ = ()
 
 
+class MixedOrigins(Origins):
+    """Those of a piece whose sources may have another piece's between them."""
+
+    __slots__ = ()
+
+
 Column = Fixed | Text | Chunks | Objects
 NOTES = 1 << 40  # added to the source of a note, so that notes and rows are never in one run
 
 
 @dataclass(slots=True)
 class Rows:
-    """Rows of one source, or of consecutive sources whose columns mean the same."""
+    """Rows of one source, or of several in order, whose columns mean the same."""
 
     count: int
     columns: list[Column]
     labels: Numbers = field(default_factory=lambda: np.zeros(0, np.intp))  # each row's output
     layout: bytes = b""  # what the columns mean, if the join can't know; sent with every piece
     source: int = 0
-    note: bytes = b""  # a source's, for the exchange's last output
+    note: bytes = b""  # a source's, for one of the exchange's last outputs
     pieces: tuple[Any, Any] = (), ()  # once joined, their sources and lengths
     origins: Spans | None = None
+    is_mixed: bool = False  # whether its origins are MixedOrigins
     meaning: int = 0  # a source's, as a result's: 0 if equal rows always have equal bytes
+    note_place: int = 0  # of the note's output, counted from the last
 
     def sources(self) -> Numbers:
         """Each row's source, once the rows have been joined."""

@@ -134,10 +134,12 @@ def in_rows_of(layout: bytes) -> set[int]:
     return set(read(layout[len(_IN_ROWS) :])[1][0]) if layout.startswith(_IN_ROWS) else set()
 
 
+def without_in_rows(layout: bytes) -> bytes:
+    return layout.partition(b"\n")[2] if layout.startswith(_IN_ROWS) else layout
+
+
 def read(layout: bytes) -> tuple[bytes, Groups]:
-    if layout.startswith(_IN_ROWS):
-        layout = layout.partition(b"\n")[2]
-    if not layout.startswith(b"["):
+    if not (layout := without_in_rows(layout)).startswith(b"["):
         return layout, []
     groups, _, form = layout.partition(b"\n")
     return form, json.loads(groups)

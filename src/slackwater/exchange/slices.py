@@ -46,7 +46,7 @@ class Side:
         found = survey and survey.differences
         # Sources' indexes may be evenly spaced, which matters only if the whole's is too.
         is_alike = found and index == frames.KEPT and len(found.forms) == 1 and not found.samples
-        self.is_uniform = bool(is_alike or not found)
+        self.is_uniform = bool(is_alike or not found) and not self._pieces.are_mixed()
         self.stored_size, self.rows = len(section), int(self._counts.sum())
         self.columns = len(meta.columns)
 
@@ -60,7 +60,7 @@ class Side:
     def whole(self) -> Any:
         """Lets go of the section, so there can be no slices afterwards."""
         if self._whole is None:
-            self._whole = frames.join(self._pieces.runs(), *self._arguments, self._survey)
+            self._whole = frames.output_of(self._section, *self._arguments, self._survey)
             self.close()
         return self._whole
 
@@ -75,9 +75,15 @@ class Side:
         data, starts = self._pieces.data, self._pieces.starts[self._counts > 0]
         is_kept = self._arguments[2] == frames.KEPT
         dtypes, survey = None, self._survey and replace(self._survey, differences=None)
-        for start, stop in _batches(self._counts[self._counts > 0], rows):
-            some = Pieces(data, starts[start:stop])
-            frame = frames.join(some.runs(), *self._arguments, survey, is_slice=len(starts) > 1)
+        ends = _batches(self._counts[self._counts > 0], rows)
+        batches = [Pieces(data, starts[start:stop]) for start, stop in ends]
+
+        def sources() -> Numbers:
+            return np.concatenate([frames.sources_of(some.runs()) for some in batches])
+
+        in_rows = survey.in_rows(self._arguments[3], sources) if survey and batches else None
+        for some in batches:
+            frame = frames.join(some.runs(), *self._arguments, survey, len(starts) > 1, in_rows)
             frame.index = unspaced(frame.index) if is_kept else frame.index
             if frame.index.dtype == object and frame.index.nlevels == 1 < len(starts):
                 frame.index = frame.index.append(frame.index[:0])  # infers a type, as for the whole

@@ -11,8 +11,8 @@ from typing import Any
 import numpy as np
 
 from slackwater.exchange import blocks
-from slackwater.exchange.pieces import from_sections, to_block
-from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, Origins, Rows, chunks
+from slackwater.exchange.pieces import from_sections, pieces_of, to_block
+from slackwater.exchange.rows import NOTES, ORIGIN, Fixed, MixedOrigins, Origins, Rows, chunks
 from slackwater.serialization import FOLLOWS_FROM_INPUTS, Packed
 
 
@@ -23,7 +23,7 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
         raise ValueError(f"a row is meant for an output that is not one of the {count}")
     runs = [rows]
     if rows.note:
-        runs.append(note := chunks([count - 1], [rows.note]))
+        runs.append(note := chunks([count - 1 - rows.note_place], [rows.note]))
         note.source, note.layout = NOTES + source, b"note"
     sections = [run.labels for run in runs]
     for at, run in enumerate(runs if teams else ()):
@@ -32,13 +32,20 @@ def divide(rows: Rows, source: int, count: int, teams: int = 0) -> Packed:
     return _block(runs, sections, teams or count, rows.meaning)
 
 
-def regroup(sections: Any, count: int) -> Packed:
-    """Makes a block for a team's `count` outputs, from its section of some sources' blocks."""
-    runs = from_sections(sections)
+def regroup(
+    sections: Any, count: int, may_mix: Callable[[list[bytes]], bool] | None = None
+) -> Packed:
+    """Makes a block for a team's `count` outputs, from its section of some sources' blocks.
+
+    `may_mix` says of the sources' layouts whether each may make just one piece.
+    """
+    pieces = pieces_of(sections)
+    is_mixed = may_mix is not None and may_mix(pieces.layouts())
+    runs, kind = (pieces.runs_by_layout(), MixedOrigins) if is_mixed else (pieces.runs(), Origins)
     labels = [run.columns.pop() for run in runs]
     for run in runs:
         offsets = (run.pieces[0] - run.source).astype(ORIGIN)
-        run.columns.append(Origins(np.repeat(offsets, run.pieces[1])))
+        run.columns.append(kind(np.repeat(offsets, run.pieces[1])))
     sections = [each.values for each in labels if isinstance(each, Fixed)]
     return _block(runs, sections, count, FOLLOWS_FROM_INPUTS)
 
@@ -48,7 +55,7 @@ def join(function: Callable[..., Any], sections: Any, *arguments: Any, **keyword
     return function(from_sections(sections), *arguments, **keywords)
 
 
-def meet(count: int, *cut: Rows, rulers: object = ()) -> list[bytes]:
+def meet(count: int, *cut: Rows, **notes: object) -> list[bytes]:
     """What an exchange task stands for, when one of Dask's own schedulers runs the graph."""
     return [divide(rows, source, count).tobytes() for source, rows in enumerate(cut)]
 

@@ -89,8 +89,9 @@ class Plan:
         keys = [topology.keys[topology.target[topology.index[each.key]]] for each in sources]
         grid = grid_for(len(sources), count, survey)
         if grid is not None:  # both sides of a merge use the same links, though one has a survey
-            alike = (self._shared.get(each) for each in (count, count - 1, count + 1))
-            grid = self._shared[count] = next(filter(None, alike), grid)
+            outputs = count - topology.nodes[number].kwargs.get("noted", 0)
+            alike = (self._shared.get(each) for each in (outputs, outputs - 1, outputs + 1))
+            grid = self._shared[outputs] = next(filter(None, alike), grid)
         for source, key in enumerate(keys):
             graph[key] = Task(
                 key, steps.divide, graph[key], source, count, grid.teams if grid else 0
@@ -105,7 +106,7 @@ class Plan:
         (name, index), (count, *sources) = meeting.key, meeting.args
         wanted = {each: topology.nodes[each].args[1] for each in self._users_of(number)}
         regrouped: dict[int, list[TaskRef]] = {output % teams: [] for output in wanted.values()}
-        within = -(-count // teams)
+        within, may_mix = -(-count // teams), meeting.kwargs.get("may_mix")
         for members, made in grid.groups(len(sources), len(self.teams)):
             start, stop = members.start, members.stop
             self.teams.update(dict.fromkeys(keys[start:stop], made))
@@ -115,7 +116,7 @@ class Plan:
                 section = self._section((f"team-{name}", index, start, team), first, team)
                 self.teams[section.key] = Place((team, teams), made.source_group, regroups=True)
                 key = f"regroup-{name}", index, start, team
-                graph[key] = Task(key, steps.regroup, section, within)
+                graph[key] = Task(key, steps.regroup, section, within, may_mix)
                 blocks.append(TaskRef(key))
         for team, blocks in regrouped.items():
             second = name, index, "for", team

@@ -12,13 +12,13 @@ from operator import getitem
 from typing import Any
 
 from dask._expr import Expr
-from dask.task_spec import Alias, DataNode, Task, TaskRef
+from dask.task_spec import Alias, DataNode, List, Task, TaskRef
 from dask.tokenize import tokenize
 
 from slackwater.dask_compat.diverting import by_name, divert
 from slackwater.dask_compat.exchanges.stages import MAX_BRANCH, count_stages
 from slackwater.dask_compat.exchanges.switch import is_on
-from slackwater.exchange.declaring import declare
+from slackwater.exchange.declaring import Unopened, declare
 
 Layer = dict[Hashable, Any]
 Parts = dict[str, list[list[Any]]]  # by a frame's name, the keys of each partition's files
@@ -109,7 +109,7 @@ def _unopened(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
 
     layer = _direct(shuffle, is_bare, files)
     for name, place in shuffle.__dask_keys__():
-        _, *arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
+        arguments = layer.pop((_NO_INDEX * is_bare + name, place)).args
         key = _side(name, is_bare), place
         layer[key] = Task(key, Side, *arguments)
     return layer
@@ -196,7 +196,7 @@ def _ignores_index(shuffle: Any) -> bool:
 
 
 def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
-    from slackwater.exchange import frames, notes, surveys
+    from slackwater.exchange import frames, notes, summaries, surveys
 
     name = _NO_INDEX * is_bare + shuffle._name
     sources, count = shuffle.frame.npartitions, shuffle.npartitions_out
@@ -213,12 +213,13 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
     parts = _parts_of_sources(shuffle, is_bare, files)
     bounds = list(accumulate(map(len, parts), initial=0))
     is_one_step = stages == 1 and (bounds[-1] == sources or shuffle.frame._name in files)
-    noted = None if is_one_step else route
-    pieces = [(key, source // together) for source, keys in enumerate(parts) for key in keys]
-    cuts = [
-        Task(None, frames.cut, TaskRef(key), by, meta, index, piece, only, count * (not at), noted)
-        for at, (key, piece) in enumerate(pieces)
-    ]
+    spans = [range(sources)] if is_one_step else summaries.spans(route, bounds)
+    cuts: list[Any] = []
+    for place, span in enumerate(spans):
+        noted = (None,) if is_one_step else (route, place)
+        for key, piece in ((key, source // together) for source in span for key in parts[source]):
+            given = by, meta, index, piece, only, count * (not cuts), *noted
+            cuts.append(Task(None, frames.cut, TaskRef(key), *given))
     label = name
     if shuffle.frame._name in files:
         kind, _, token = name.rpartition("-")
@@ -229,10 +230,29 @@ def _direct(shuffle: Any, is_bare: bool, files: Parts) -> Layer:
         if output in joins:
             layer[name, place] = Alias((name, place), joins[output][0])
         else:
-            joins[output] = (name, place), frames.join, by, meta, index, output, survey
-    if survey is not None:
-        joins[count] = survey.key, surveys.survey, route, bounds
-    return declare(label, cuts, joins, count + (survey is not None)) | layer
+            joins[output] = (
+                (name, place),
+                Unopened(frames.output_of),
+                by,
+                meta,
+                index,
+                output,
+                survey,
+            )
+    if survey is None:
+        return declare(label, cuts, joins, count) | layer
+    form = meta, index != frames.DROPPED
+    if len(spans) == 1:
+        joins[count] = survey.key, surveys.survey, route, bounds, *form
+    else:
+        keys = [(f"summary-{label}", place) for place in range(len(spans))]
+        for place, (key, span) in enumerate(zip(keys, spans, strict=True)):
+            own = route, bounds[span.start : span.stop + 1], span.start
+            joins[count + len(spans) - 1 - place] = key, summaries.summarise, *own
+        summed = List(*map(TaskRef, keys))
+        layer[survey.key] = Task(survey.key, surveys.combine, summed, route, bounds, *form)
+    plan = {"noted": len(spans), "may_mix": frames.may_mix}
+    return declare(label, cuts, joins, count + len(spans), **plan) | layer
 
 
 def _staged(shuffle: Any) -> Layer:
