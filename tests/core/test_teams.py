@@ -3,6 +3,10 @@
 from collections import Counter
 from math import inf
 
+import pytest
+
+from slackwater.config.limits import LONGEST_RUN
+from slackwater.core.scheduler.placement import stealing
 from slackwater.core.scheduler.placement.teams import (
     RESTING_SECONDS,
     Teams,
@@ -91,3 +95,33 @@ def test_a_site_takes_no_group_while_one_member_has_much_to_regroup():
     for task in earlier:
         scene.finish(task)
     assert {task.worker.host for task in groups[-1]} == {"m0"}
+
+
+@pytest.mark.parametrize("are_groups", [True, False])
+def test_what_a_slow_client_sends_goes_to_each_machine_in_turn(are_groups):
+    scene, hosts = Scene(workers=80, machines=10), Counter()
+    for at in range(20):
+        place = {"team": (0, 1), "source_group": at + 1} if are_groups else {}
+        tasks = [scene.task(**place) for _ in range(8 if are_groups else 8 * LONGEST_RUN)]
+        tasks[0].group.job.declared = 1_000_000
+        scene.ready(*tasks)
+        while running := [task for worker in scene.workers for task in sent(worker)]:
+            hosts.update(task.worker.host for task in running)
+            for task in running:
+                scene.finish(task)
+    assert len(hosts) == 10 and max(hosts.values()) <= 2 * min(hosts.values())
+
+
+def test_no_thief_is_sought_for_a_task_that_gathers_while_its_model_comes(monkeypatch):
+    scene = Scene(workers=2)
+    victim, thief = scene.workers
+    model, section = scene.result(thief, 1 << 30), scene.task().result
+    model.hot, section.task.exchange = True, object()
+    scene.placement.adopt(scene.task(model, section), victim)
+    victim.incoming[model.key] = model.size
+    compared = []
+    monkeypatch.setattr(stealing, "ending", lambda *given: compared.append(given) or 0.0)
+    for _ in range(2):
+        scene.placement._stealing.relieve_receivers()
+        scene.cluster.now += 60
+    assert scene.placement._stealing._awaited and not compared

@@ -111,7 +111,10 @@ class Backlogs(dict[Worker, Backlog]):
             self.idle[worker] = self.idle.pop(worker)
 
     def arrange_idle(self, by_machine: bool) -> None:
-        """Puts each machine's workers together, or else the emptiest first, machines in turn."""
+        """Puts each machine's workers together, or else the emptiest first, machines in turn.
+
+        Machines keep their turns. In any fixed order, the first would get all of a slow sender's.
+        """
         turns, lags = Counter[str](), self._cluster.speeds.lags
 
         def turn(worker: Worker) -> tuple[bool, bool, int]:
@@ -119,7 +122,8 @@ class Backlogs(dict[Worker, Backlog]):
             return lags(worker), worker.load >= FILLING / 2, turns[worker.host]
 
         if by_machine:
-            self.idle = dict.fromkeys(sorted(self.idle, key=lambda worker: worker.host))
+            places = {host: at for at, host in enumerate(dict.fromkeys(w.host for w in self.idle))}
+            self.idle = dict.fromkeys(sorted(self.idle, key=lambda worker: places[worker.host]))
         else:
             emptiest = sorted(self.idle, key=lambda worker: int(10 * worker.load))
             self.idle = dict.fromkeys(sorted(emptiest, key=turn))

@@ -108,14 +108,15 @@ class Stealing:
                 holders = filter(idle.__contains__, dep.holders or ())
                 thieves[dep] = list(islice(holders, THIEVES_AT_ONCE))
             for task in victim.assigned.values() if thieves[dep] else ():
-                if task.key in self.recalled or task.reserves or dep not in task.deps:
+                is_fixed = task.key in self.recalled or task.reserves or _gathers(task)
+                if is_fixed or dep not in task.deps:
                     continue
                 thief = min(thieves[dep], key=lambda w: (len(w.assigned) + taken[w]) / w.slots)
                 there = ending(cluster, task, thief, len(thief.assigned) + taken[thief])
                 if there >= waited + task.group.seconds:
                     thieves[dep] = []
                     break
-                if may_move(cluster, task, victim, thief) and not _gathers(task):
+                if may_move(cluster, task, victim, thief):
                     self.recalled[task.key] = victim, thief
                     taken[thief] += 1
                     cluster.recall(victim, [task.key])
