@@ -47,3 +47,9 @@ def test_an_inputs_error_comes_through_its_pack(client, packs_of_four):
     assert client.submit(sum, client.map(abs, range(-20, 0))).result() == 210
     with pytest.raises(ZeroDivisionError):
         client.submit(sum, client.map(divmod, range(20), range(-9, 11))).result()
+
+
+def test_a_task_may_take_over_a_million_inputs(machine):
+    handles = [encoding.Handle(at, at) for at in range(1_000_001)]
+    batches = compile_calls(len, [("all", (handles,), {})], machine.reserve)
+    assert sum(len(task.deps) for batch in batches for task in batch.tasks) > len(handles)

@@ -26,7 +26,6 @@ from slackwater.graph.encoding import (
     Encoder,
     Resolve,
     Scope,
-    refuse_many_inputs,
     unpicklable,
 )
 from slackwater.graph.exchanges import Layout, Plan, Survey, of_kind
@@ -34,7 +33,7 @@ from slackwater.graph.expressions import Annotations, first_output, materialise
 from slackwater.graph.filling import Filler
 from slackwater.graph.fusion import fuse
 from slackwater.graph.gathering import Gathering
-from slackwater.graph.grids import Team
+from slackwater.graph.grids import FEW, Team
 from slackwater.graph.groups import group_of
 from slackwater.graph.layers import Layers
 from slackwater.graph.marks import assign_marks, is_marked
@@ -51,6 +50,7 @@ from slackwater.system.collector import collector_paused
 
 _CARRIED = (CARRIED,)
 _INSIDE_CHAIN, _FIRST_CONSTANT = -1, -2  # in place of a cluster key. Constants count down by node
+MOST_BLOCKS = 1_000_000  # of one exchange: what is said about each must fit in one frame
 SHOWN_CYCLE_KEYS = 10
 
 
@@ -188,10 +188,9 @@ class Compiled:
         chains = fuse(topology.edges, topology.live, ends, apart, is_block, alone)
         computed = topology.outputs[topology.live[topology.outputs]]
         sizes = None if sizes is None else sizes[chains.last]
-        outputs, inputs = chains.chain[computed], chains.edges.reversed().uses()
-        if len(inputs):
-            widest = int(inputs.argmax())
-            refuse_many_inputs(name_of(topology.keys[chains.last[widest]]), int(inputs[widest]))
+        outputs = chains.chain[computed]
+        for number in exchanges.meetings:  # any other task takes many inputs in packs
+            _refuse_many_blocks(topology.nodes[number])
         try:
             sequence = order(chains.edges, outputs, sizes)
         except Cycle as cycle:
@@ -398,3 +397,11 @@ class Compiled:
         names = [repr(self._topology.keys[n]) for n in numbers[:SHOWN_CYCLE_KEYS]]
         names.append(names[0] if len(numbers) <= SHOWN_CYCLE_KEYS else "...")
         return GraphError(f"the graph has a cycle: {' needs '.join(names)}")
+
+
+def _refuse_many_blocks(meeting: Meeting) -> None:
+    if (blocks := len(meeting.args) - 1) > MOST_BLOCKS:
+        raise GraphError(
+            f"{name_of(meeting.key)} shuffles {blocks:,} partitions in one step; the limit is "
+            f"{MOST_BLOCKS:,}, so ask for more than {FEW} outputs"
+        )

@@ -57,7 +57,6 @@ from slackwater.serialization.generators import Naming
 from slackwater.system.arithmetic import uses_numexpr
 
 EMBEDDED_ARGUMENT_BYTES = 4 * KIB  # a larger argument or function becomes a literal
-MAX_INPUTS = 1_000_000  # their keys, and what is said about each, must fit in one frame
 # A worker's records of one input take about 2 KiB, so more than this many come in packs.
 MOST_UNPACKED, PACK_INPUTS = 32_768, 1_024
 PACK_GROUP = "pack-inputs"
@@ -73,14 +72,6 @@ def unpicklable(name: str, error: Exception) -> Exception:
         f"task {name} can't be sent to the cluster, because its function or an argument "
         f"can't be pickled ({type(error).__name__}: {error})"
     )
-
-
-def refuse_many_inputs(name: str, inputs: int) -> None:
-    if inputs > MAX_INPUTS:
-        raise GraphError(
-            f"task {name} has {inputs:,} inputs; the limit is {MAX_INPUTS:,}, "
-            "so combine them in stages"
-        )
 
 
 def _no_graph(scope: Scope, key: Hashable) -> Expression:
@@ -140,7 +131,6 @@ class Encoder:
     ) -> TaskSpec:
         if self.news_for and scope.positions and (news := self.news_for(scope.positions)):
             steps = self._with_news(news, steps, scope)
-        refuse_many_inputs(steps[-1][0], len(scope.positions))
         if len(scope.positions) > MOST_UNPACKED:
             steps, scope = self._packed(steps, list(scope.positions), options)
         if len(payload := self._payload(steps)) > MAX_PAYLOAD_BYTES:
