@@ -17,6 +17,7 @@ from simulator.pipelines import KINDS, Output, PipelineUser
 from simulator.work import Task
 from simulator.world import Pace, World
 from slackwater.config.limits import INLINE_BYTES, MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.protocol.base import session_of
 
 SPAN_SECONDS = 30.0
@@ -26,8 +27,10 @@ CAP = 512 * MIB  # so that no task starts again for want of memory
 
 
 class OutsideWorld(World):
-    def __init__(self, seed: int, pace: Pace, weather: Weather) -> None:
-        super().__init__(seed, pace=pace)
+    def __init__(
+        self, seed: int, pace: Pace, weather: Weather, settings: SchedulerSettings | None = None
+    ) -> None:
+        super().__init__(seed, settings, pace=pace)
         self.weather = weather
         self.may_lose_runs = weather not in (no_scheduler, reclaimed)
         self.outputs: list[Output] = []

@@ -7,13 +7,14 @@ import pandas as pd
 import pytest
 import zarr
 
-from slackwater import DataLost, Variable, wait, worker_client
+from slackwater import DataLost, Event, Lock, Variable, wait, worker_client
 from tests.cluster.backing_up import back_up, restore
 
 
+@pytest.mark.parametrize("is_saved", [True, False])
 @pytest.mark.parametrize("how", ["child", "once", "variable", "dataset"])
-def test_a_second_run_undoes_nothing_through_its_client(fleet, how):
-    client, path = fleet.start(1), fleet.folder / "out"
+def test_a_parent_whose_worker_is_lost_undoes_nothing_through_its_client(fleet, how, is_saved):
+    client, path = fleet.start(1, *["--saved-per-user=0"] * (not is_saved)), fleet.folder / "out"
 
     def add(text):
         with path.open("a") as file:
@@ -37,24 +38,39 @@ def test_a_second_run_undoes_nothing_through_its_client(fleet, how):
     Variable("out", client).set("later")
     client.publish_dataset(out="later", override=True)
     fleet.restart("w0")
-    cause = {"child": "file", "once": "submitted"}.get(how, how)
-    with pytest.raises(DataLost, match=f"was stopped before.*{cause}"):
-        large.result(60)
+    if is_saved or how == "child":
+        assert len(large.result(60)) == 1_000_000
+    else:
+        cause = {"once": "submitted"}.get(how, how)
+        with pytest.raises(DataLost, match=f"was stopped before.*{cause}"):
+            large.result(60)
     assert path.read_text() == Variable("out", client).get() == client.get_dataset("out") == "later"
 
 
-def test_a_second_run_that_harms_nothing_may_use_its_client(fleet):
+def test_a_second_run_that_changes_nothing_may_use_its_client(fleet):
+    client = fleet.start(1)
+    Variable("state", client).set("ready"), client.publish_dataset(state="ready")
+
     def parent():
-        with worker_client() as own:
-            (count := Variable()).set(1), count.set(2), count.delete()
-            own.publish_dataset(scratch=1), own.unpublish_dataset("scratch")
-            Variable("state").set({"is": "ready"})
-            own.publish_dataset(state="ready", override=True)
+        with worker_client() as own, Lock("shared"):
+            assert Variable("state").get() == own.get_dataset("state")
             return bytes(sum(own.gather(own.map(abs, [-400_000, 600_000]))))
 
-    wait(large := fleet.start(1).submit(parent), timeout=60)
+    wait(large := client.submit(parent), timeout=60)
     fleet.restart("w0")
     assert len(large.result(60)) == 1_000_000
+
+
+def test_a_second_run_does_not_wait_for_a_child_that_was_stopped(fleet):
+    def parent():
+        with worker_client() as own:
+            child = own.submit((done := Event()).set)
+            return done.wait(), child.result(), bytes(1_000_000)
+
+    wait(large := fleet.start(1, "--saved-per-user=0").submit(parent), timeout=60)
+    fleet.restart("w0")
+    with pytest.raises(DataLost, match="was stopped before"):
+        large.result(60)
 
 
 @pytest.mark.parametrize("kind", ["csv", "zarr"])

@@ -1,7 +1,6 @@
 """What becomes of a task whose only worker has no room for its package's links."""
 
 import dask
-import pytest
 
 from slackwater import ClusterFull
 from tests.cluster.test_kits import package, reader
@@ -34,6 +33,5 @@ def test_a_refused_once_task_is_not_said_to_have_begun(fleet, tmp_path):
     assert isinstance(error, ClusterFull) and "had begun" not in str(error)
 
 
-@pytest.mark.xfail(raises=ClusterFull, reason="journal/bugs/refused-once-task-goes-nowhere.md")
 def test_a_refused_once_task_goes_to_a_worker_with_room(fleet, tmp_path):
     assert refused(fleet, tmp_path, once=True, others=1).result(120) == 7

@@ -50,7 +50,7 @@ def test_a_task_that_returned_nothing_is_not_redone_from_another_sample(fleet):
 
 @pytest.mark.parametrize("is_repeatable", [False, True])
 def test_a_second_run_that_lacks_a_download_names_the_way_out(fleet, is_repeatable):
-    client, path = fleet.start(1), fleet.folder / "download"
+    client, path = fleet.start(1, "--saved-per-user=0"), fleet.folder / "download"
 
     def download():
         path.write_bytes(bytes(500_000))

@@ -26,7 +26,7 @@ class Desk:
         self.journal, self.now, self.syncing = journal or Journal(), now, True
         self.mail, self.closed, self.writes, self.dead_literals = defaultdict(list), [], [], []
         self.to_save, self.replaced, self.instance = [], False, next(_instances)
-        settings = SchedulerSettings(**{"recovery_wait": 0.0} | settings)
+        settings = SchedulerSettings(**{"recovery_wait": 0.0, "saved_per_user": 0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
         self.cluster = self.machine.cluster
         self.handle(

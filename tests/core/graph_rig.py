@@ -26,7 +26,7 @@ class Rig:
     """After each call the engine has settled, and its invariants have been checked."""
 
     def __init__(self, *names, health=None):
-        self.cluster = Cluster(SchedulerSettings(), now=0.0)
+        self.cluster = Cluster(SchedulerSettings(saved_per_user=0), now=0.0)
         self.engine, self.history = Engine(self.cluster, []), self.cluster.history
         self.numbers, self.health = count(1), health or workers.Health(room=GIB)
         self.silent, self.kills = set(), Counter()

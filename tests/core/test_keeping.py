@@ -187,7 +187,7 @@ def test_one_that_is_lost_unseen_while_it_awaits_its_save_may_differ():
     desk.worker("a")
     client = desk.client(1)
     key = client.submit()
-    say(desk, "a", report(key, size=100 * KIB, had_effect=True))
+    say(desk, "a", report(key, size=100 * KIB, had_effect=True, sent=True))
     desk.worker("b", process=2)
     lose(desk, "a")
     (lost,) = client.heard(clients.Lost)

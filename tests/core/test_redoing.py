@@ -89,7 +89,7 @@ def test_a_second_run_is_fenced_once_a_writer_has_followed_the_first():
     rig, folder, _ = model_of_an_inner_sample(had_effect=True)
     rig.kill("a")
     rig.settle()
-    assert [(run.key, run.fenced) for run in sent(folder.task.worker, Run)][-1] == (
+    assert [(run.key, bool(run.fence)) for run in sent(folder.task.worker, Run)][-1] == (
         folder.key,
         True,
     )

@@ -15,7 +15,7 @@ from tests.core.desk import Desk
 
 
 def sent(desk):
-    return [(run.key, run.fenced) for run in desk.heard("a", workers.Run)]
+    return [(run.key, bool(run.fence)) for run in desk.heard("a", workers.Run)]
 
 
 def served(desk, seconds=30, **fields):
@@ -70,7 +70,9 @@ def test_an_outdated_datasets_work_waits_until_it_is_asked_for(is_shared):
     assert len(runs := desk.heard("b", workers.Run)) == is_shared
     assert not desk.client(2).ask("dataset", name="latest", allow_older=True).error
     desk.wait(1)
-    assert [(run.key, run.fenced) for run in runs or desk.heard("b", workers.Run)] == [(key, True)]
+    assert [(run.key, bool(run.fence)) for run in runs or desk.heard("b", workers.Run)] == [
+        (key, True)
+    ]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -143,7 +145,7 @@ def test_one_retry_lifts_the_fence_from_the_whole_graph_but_only_if_the_fence_st
     desk.wait(1)
     stays = cause is Cause.RAISED
     assert sent(desk) == [(first, True), (first, stays), (last, stays)]
-    assert [(run.key, run.fenced) for run in desk.heard("b", workers.Run)] == [(other, True)]
+    assert [(run.key, bool(run.fence)) for run in desk.heard("b", workers.Run)] == [(other, True)]
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

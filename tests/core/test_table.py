@@ -19,7 +19,6 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.keymap import ByKey, KeyMap
 from slackwater.protocol.base import KEY_MASK, Fence, basis_of
 from slackwater.protocol.clients import Options, Release
-from slackwater.protocol.own_files import BUILT_ON
 from slackwater.protocol.tasks import Done, Input, Run
 from slackwater.protocol.views import GroupReport
 from slackwater.system.build import NATIVE
@@ -130,10 +129,9 @@ def test_a_run_has_every_field_in_its_place(seed):
     run.weight = user.weight = random.random()
     run.group = group.number = number()
     run.most_scratch = group.needs.most = number()
-    task.own_files, cluster.progress[task.key], task.is_built_on = b"own", b"so far", flag()
+    cluster.progress[task.key] = b"so far"
     if task.made and not run.repeatable:
-        run.repeats, run.fenced, run.progress = True, True, b"so far"
-        run.own_files, run.fence = b"own" + BUILT_ON * task.is_built_on, Fence.REPLAY
+        run.repeats, run.fence, run.progress = True, Fence.ON, b"so far"
     assert run_of(task, run.number, run.urgent, cluster, False) == run
 
 

@@ -52,7 +52,9 @@ def test_a_second_run_is_fenced_if_a_lost_worker_had_a_task_that_follows_it():
     desk.handle(Closed("a"))
     desk.worker("b", process=2)
     desk.wait(6)
-    assert [(each.key, each.fenced) for each in desk.heard("b", workers.Run)] == [(clear, True)]
+    assert [(each.key, bool(each.fence)) for each in desk.heard("b", workers.Run)] == [
+        (clear, True)
+    ]
 
 
 def test_a_writers_second_run_is_journalled_before_it_is_sent():
@@ -71,14 +73,14 @@ def test_a_writers_second_run_is_journalled_before_it_is_sent():
     assert [each.key for each in desk.heard("b", workers.Run)] == [key]
 
 
-def _summary_of_a_run_that_differs(own_files):
+def _summary_of_a_run_that_differs(**seen):
     """A writer's second run differs from its first, whose summary a client then collects."""
     desk = Desk()
     desk.worker("a")
     client = desk.client(1)
     write = client.submit()
     summary = client.submit([write])
-    first = workers.Done(write, 1, 32 * MIB, 77, 0, 0.1, had_effect=True, own_files=own_files)
+    first = workers.Done(write, 1, 32 * MIB, 77, 0, 0.1, had_effect=True, **seen)
     desk.handle(WorkerSpoke("a", [first]))
     desk.handle(WorkerSpoke("a", [workers.Done(summary, 2, 32 * MIB, 78, 77, 0.1)]))
     desk.handle(WorkerSpoke("a", [workers.Damaged(write, 1)]))
@@ -92,15 +94,17 @@ def _summary_of_a_run_that_differs(own_files):
     return reply, client, desk.cluster.result(write)
 
 
-def test_a_result_is_not_delivered_beside_files_that_were_written_again_otherwise():
-    reply, _, _ = _summary_of_a_run_that_differs(own_files=b"a stamp.")
-    assert reply.failure is not None and reply.failure.cause is Cause.DIVERGED
+def test_a_held_result_stands_beside_files_that_a_differing_replay_has_left_alone():
+    reply, client, written = _summary_of_a_run_that_differs(left_files=True)
+    assert [(each.checksum, each.source) for each in reply.values] == [(78, "a:1")]
+    assert not client.heard(Output) and not written.ready
 
 
 def test_a_held_result_stands_with_a_warning_if_the_run_that_differs_has_left_no_file():
-    reply, client, written = _summary_of_a_run_that_differs(own_files=b"")
+    reply, client, written = _summary_of_a_run_that_differs(sent=True)
     assert [(each.checksum, each.source) for each in reply.values] == [(78, "a:1")]
-    assert [each.stream for each in client.heard(Output)] == ["warning"]
+    repeated, differed = client.heard(Output)
+    assert "runs again" in repeated.text and "came out differently" in differed.text
     assert written.error.cause is Cause.DIVERGED
 
 

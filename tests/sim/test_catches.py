@@ -9,6 +9,7 @@ from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
 from simulator.roll_calls import Story
 from simulator.slot import Slot
 from slackwater.config.limits import MIB
+from slackwater.config.settings import SchedulerSettings
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.interface import View
 from slackwater.core.replicas.orders import Orders
@@ -173,7 +174,7 @@ def always(*_):
 RULES = {
     "1: small results are not kept": (
         [
-            (Keeping, "_note_effect", nothing),
+            (Keeping, "_note", nothing),
             (tuning, "ALWAYS_KEPT_BYTES", 0),
             (tuning, "MOST_KEPT_BYTES", 0),
         ],
@@ -219,6 +220,9 @@ def test_roll_calls_find_a_missing_rule_7(monkeypatch):
             Story(seed).run()
 
 
+NO_LARGE_SAVES = SchedulerSettings(saved_per_user=0)
+
+
 class Export:
     """Worker `a` clears a folder, `b` writes a file there, and `c` writes another if it is asked.
 
@@ -228,7 +232,7 @@ class Export:
     settling = 2.0  # until the workers' joining is journalled
 
     def __init__(self, story, clear_size=0, write_size=0, is_seen=True):
-        self.world = world = weathers.OutsideWorld(0, Pace(), weathers.kills)
+        self.world = world = weathers.OutsideWorld(0, Pace(), weathers.kills, NO_LARGE_SAVES)
         self.faults, self.place = Faults(world), outside.Place({-1: outside.Entry(None)})
         self._is_seen, self._write_size = is_seen, write_size
         for name in "abc":

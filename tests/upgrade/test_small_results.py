@@ -2,12 +2,11 @@
 
 import pytest
 
-from slackwater.core.state.facts import Fact, Facts
+from slackwater.core.state.facts import UNSTAMPED, Fact, Facts
 from slackwater.former.effects import Effects
 from slackwater.protocol import workers
 from slackwater.protocol.base import basis_of
 from slackwater.protocol.clients import TaskSpec
-from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.serialization import serialize
 from tests.core.desk import Desk
 from tests.core.test_keeping import say

@@ -26,7 +26,7 @@ Lock.__module__ = MultiLock.__module__ = Semaphore.__module__ = __name__
 class Event(_Shared):
     """A flag that can be waited for."""
 
-    _kind, _is_fenced = "event", True
+    _kind, _changes = "event", (steps.Set, steps.Clear)
 
     def __init__(self, name: Hashable = None, client: Any = None) -> None:
         super().__init__(name, client)
@@ -48,7 +48,7 @@ class Event(_Shared):
 class Variable(_Shared):
     """Keeps a small value, or a future, until it is deleted."""
 
-    _kind, _is_fenced = "variable", True
+    _kind, _changes = "variable", (steps.Set, steps.Clear)
 
     def __init__(self, name: Hashable = None, client: Any = None) -> None:
         super().__init__(name, client)
@@ -73,7 +73,7 @@ class Variable(_Shared):
 class Queue(_Shared):
     """Hands each small value or future that is put to one getter, in order."""
 
-    _kind, _is_fenced = "queue", True
+    _kind, _changes = "queue", (steps.Append, steps.Take, steps.Clear)
 
     def __init__(self, name: Hashable = None, client: Any = None, maxsize: int = 0) -> None:
         super().__init__(name, client)

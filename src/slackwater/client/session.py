@@ -57,7 +57,6 @@ from slackwater.protocol.clients import (
     Want,
 )
 from slackwater.protocol.coordination import Coordinate, HeldLease, Process, Step, receipt_number
-from slackwater.protocol.families import Author
 from slackwater.protocol.parts import PART_BYTES, in_parts
 from slackwater.system import listings
 
@@ -195,10 +194,9 @@ class Session:
         step: Step,
         seconds: float | None,
         note: Callable[[int], object] = lambda _: None,
-        by: Author | None = None,
     ) -> tuple[int, Reply[Any]]:
         """`note` is given the receipt's number before anything is sent."""
-        request = Coordinate(next(self._numbers), step, seconds, by)
+        request = Coordinate(next(self._numbers), step, seconds)
         note(receipt := receipt_number(self.number, request.request))
         self.unsettled.add(receipt)
         reply: Reply[Any] = Reply()

@@ -14,6 +14,7 @@ LEAST_HUGE = 4 * MIB  # of a result that gets huge pages of its own, and is writ
 ARENA_SPAN = 64
 
 INLINE_BYTES = KIB  # a result this small travels inside control messages
+SMALL_SAVE_BYTES = 256 * KIB  # a marked result is large past this. A wide Parquet footer has 132 KB
 ALWAYS_SHARED = 4 * MIB  # mapping a smaller input for one task costs more than copying it
 EMBEDDED_LITERAL_BYTES = 64 * KIB  # a larger literal is uploaded on a data connection
 PUT_RUN_BYTES = 2 * MIB  # of literals that one connection may send before reading their answers

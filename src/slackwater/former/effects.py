@@ -15,10 +15,9 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec.structs import replace
 
 from slackwater.config.limits import MIB
-from slackwater.core.state.facts import Begun, Fact
+from slackwater.core.state.facts import UNSTAMPED, Begun, Fact
 from slackwater.former.tiles import Told
 from slackwater.protocol.clients import Options, TaskSpec
-from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.serialization import serialize
 
 

@@ -11,7 +11,6 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from slackwater.protocol.base import COUNTER_BITS, Message, Record
-from slackwater.protocol.families import Author
 
 Positive = Annotated[int, Meta(ge=1, le=1 << 62)]
 Natural = Annotated[int, Meta(ge=0, le=1 << 62)]
@@ -155,7 +154,6 @@ class Coordinate(Message):
     request: Annotated[int, Meta(ge=0, lt=1 << COUNTER_BITS)]
     step: Step
     seconds: float | None = None  # to wait at most
-    by: Author | None = None
 
 
 class InUse(Record):

@@ -9,7 +9,6 @@ from msgspec import Meta, Struct
 
 from slackwater.protocol.base import TASK_TICKET
 from slackwater.protocol.clients import Key
-from slackwater.protocol.families import Author
 from slackwater.protocol.scripts import Step
 
 MOST_QUOTA = 10**18  # bytes
@@ -101,7 +100,6 @@ class Datasets(Question):
 class Dataset(Question):
     name: str
     allow_older: bool = False
-    by: Author | None = None
 
 
 class Replicate(Question):

@@ -47,11 +47,9 @@ class Run(Message):
     logs: dict[str, int] | None = None  # as in Options
     repeatable: bool = False  # as in Options
     may_start_again: bool = False  # even after an effect, as one of Dask's writers may
-    repeats: bool = False  # its task has finished before, so it may rewrite what a user has whole
-    fenced: bool = False  # a second run that must not harm what others may have written
-    progress: bytes = b""  # from the Done of its first run
-    own_files: bytes = b""  # from its last Done. It may change those though it is `fenced`
+    repeats: bool = False  # its task has finished before, or may have
     fence: Fence = Fence.NONE
+    progress: bytes = b""  # from the Done of its first run
 
 
 class Recall(Message):
@@ -117,7 +115,6 @@ class Done(Message):
     had_effect: bool = False  # it was seen to write, remove, send or start a program
     run: int = 0
     progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
-    own_files: bytes = b""  # stamps of those that it wrote, unless it came with its `data`
     read_later_output: bool = False  # in a second run: see system/sources.py
     is_unique: bool = False  # a second run is known to give another value
     left_files: bool = False  # or objects, so a second run is a Fence.REPLAY
@@ -138,7 +135,6 @@ class Erred(Message):
     failure: Failure
     run: int = 0
     had_effect: bool = False  # so a lack of memory is no reason to start it elsewhere
-    has_rewritten: bool = False  # a second run had begun to change the files that the first left
     left_files: bool = False  # as in Done
     sent: bool = False  # as in Done
 

@@ -159,6 +159,7 @@ class Engine:
         )
         self.last_work = LastWork(cluster, placement)
         self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, saving)
+        self.second_runs.say = self.printing.say
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
         self.outcomes = outcomes = Outcomes(
             cluster,

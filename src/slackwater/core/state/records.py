@@ -146,7 +146,6 @@ class Task:
     worker: Worker | None  # where it is queued or running
     made: bool  # it has finished at some time
     has_effect: bool  # it has finished, and was declared or seen to write
-    own_files: bytes  # as in its latest Done
     is_built_on: bool  # something that can't be undone is known to have come from it
     failure: Failure | None
     sent_to: int | None  # the worker's process that this scheduler last had run it
@@ -294,6 +293,7 @@ class Group:
     size: int = 0  # of one result: a decaying maximum, and 0 until one has finished
     needs: Needs = field(default_factory=Needs)
     writes_inputs: bool = False
+    unsaved_until: int = 0  # the last key of its marked tasks that are too large to save together
     long_running: dict[Worker, tuple[float, Sighting]] = field(default_factory=dict)  # as of when
 
     def learn(self, seconds: float, size: int) -> None:

@@ -1,4 +1,4 @@
-"""What the scheduler writes down so that it can restart: format version 5.
+"""What the scheduler writes down so that it can restart: format version 7.
 
 A row is (shelf, name, blob); a blob of None deletes the rows of that shelf and name. Values are
 stored as arrays, so a field may only be added at the end, with a default. Any other change needs
@@ -97,13 +97,6 @@ class StoredWants(Struct, array_like=True):
     keys: set[int]
 
 
-class Signature(Struct, array_like=True):
-    """Of a value that a task gave to a name: see `scheduler.naming.authorship`."""
-
-    lineage: list[int]
-    head: int  # the task whose second run it came from, or 0
-
-
 class StoredDataset(Struct, array_like=True, tag="Publish"):
     unused_seq: int
     name: str
@@ -112,7 +105,7 @@ class StoredDataset(Struct, array_like=True, tag="Publish"):
     unused_override: bool = True
     user: str = ""  # unknown in format 1, so such a dataset is anyone's
     outdated: bool = False  # the name is known to have changed after this folder was copied
-    signature: Signature | None = None
+    unused_signature: Any = None
 
 
 class StoredFile(Struct, array_like=True, tag="UploadFile"):
@@ -143,7 +136,7 @@ class StoredItem(Struct, array_like=True):
     keys: list[int]
     owned: bool = False
     outdated: bool = False  # as for a dataset
-    signature: Signature | None = None
+    unused_signature: Any = None
 
 
 class StoredReceipt(Struct, array_like=True):

@@ -15,7 +15,8 @@ class User:
     number: int = 0  # stands for the name in messages to workers; the same after any restart
     weight: float = 1.0  # its share of a contended resource, relative to other users'
     stored: int = 0  # bytes in the state folder
-    retained: int = 0  # what it has used of its allowance for results: see `Quota.may_keep`
+    retained: int = 0  # what it has used of its room for small results: see `Quota.may_keep`
+    saved: int = 0  # and of that for large ones: see `Quota.may_save`
     state_quota: int = 0  # most bytes in the state folder, if an operator has set it
     kept_quota: int = 0  # most bytes of its results on workers, likewise
     min_slots: int = 0  # that it gets before anyone else, and that are kept for it while it runs

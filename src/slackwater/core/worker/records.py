@@ -65,7 +65,7 @@ class Task(Struct, gc=False, eq=False):
     def __post_init__(self) -> None:
         """Fills in `cold_bytes`, `reused` and `fits_card`."""
         run = self.run
-        size = ORDER_BYTES + len(run.payload) + len(run.progress) + len(run.own_files)
+        size = ORDER_BYTES + len(run.payload) + len(run.progress)
         is_plain = not (run.sets_up or run.bulk or run.outline or self.stepwise)
         for each in run.inputs:
             if each.data is not None:

@@ -31,14 +31,13 @@ from slackwater.protocol.base import Output, ScriptEnded, basis_of
 from slackwater.protocol.libraries import Importing
 from slackwater.protocol.live import Costly, Loaded, Stale
 from slackwater.protocol.memory import FromGate, Holding, NeedMemory
-from slackwater.protocol.own_files import UNSTAMPED
 from slackwater.protocol.plugins import Applied
 from slackwater.protocol.workers import Source
 
 # The most that a stopped run is left to finish: after a cancellation, and when nobody is in a hurry
 # or its process keeps results.
 BRIEF_SECONDS, PATIENT_SECONDS = 5.0, 60.0
-REWRITING_SECONDS = 3_600.0  # for a deserted second run, which may have taken a whole file apart
+REWRITING_SECONDS = 3_600.0  # for a deserted second run, which may be refilling a table
 LONG_TASK_SECONDS = 1.0  # between looks at what such a task holds
 
 
@@ -308,7 +307,6 @@ class Tasks:
             run=run.number,
             progress=result.progress,
             had_effect=result.had_effect,
-            own_files=UNSTAMPED if result.left_files else b"",
             read_later_output=result.read_later_output,
             is_unique=result.is_unique,
             left_files=result.left_files,

@@ -31,13 +31,13 @@ class Once:
         if self._cluster.begun.get(task.key) == Begun.UNSAVED:
             text = (
                 "has finished and had side effects, but its result is lost, and the scheduler "
-                "could not save it. What it did stands. Call `retry` to do that again"
+                "could not save it. What it did stands. `retry` would repeat its requests"
             )
             return Failure(Cause.CRASHED, text)
         if task.made:
             text = (
                 "is marked once, and has finished, but its result is lost. What it did stands. "
-                "Have it return less, or `replicate` its result"
+                "Have it return less, raise saved_per_user, or `replicate` its result"
             )
             return Failure(Cause.LOST, text)
         if where := self._cluster.begun.get(task.key):

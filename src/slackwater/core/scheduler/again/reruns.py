@@ -18,10 +18,10 @@ def _sent_to(process: int) -> int:
 
 
 class Reruns:
-    """A task whose result was too large to keep may write its files again when that is lost. They
-    are whole only when a run has got to its end, so until then the original is on record but not
-    ready. The same goes for the runs of tasks that it was made from, whose files it may stand for.
-    Meanwhile no run begins that only such originals need.
+    """A second run repeats what its task sends to servers, seen or not, and may empty a table and
+    fill it again. That is whole only when the run has got to its end, so until then the original is
+    on record but not ready. The same goes for the runs of tasks that it was made from. Meanwhile no
+    run begins that only such originals need.
 
     The journal says which tasks are being made again, so that after a restart the results that
     had been lost are held up, and no others. Nothing waits for a task that is `repeatable`.

@@ -3,12 +3,11 @@
 from __future__ import annotations
 
 from slackwater.core.scheduler.chores import Chore
-from slackwater.core.scheduler.running.failures import Failures, is_cut_short, may_retry
-from slackwater.core.scheduler.running.lifecycle import Lifecycle
+from slackwater.core.scheduler.running.failures import Failures, may_retry
 from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.facts import Fact, Facts
 from slackwater.core.state.keymap import KeyMap
-from slackwater.core.state.records import MISSING, Result, Session, Task
+from slackwater.core.state.records import Result, Session, Task
 from slackwater.protocol.base import Cause, Failure
 
 _TEXT = (
@@ -20,6 +19,7 @@ _TEXT = (
 
 
 def is_withheld(result: Result) -> bool:
+    """Only format 6 has any that is LOST."""
     return result.cancelled is not None and result.cancelled.cause in (Cause.DIVERGED, Cause.LOST)
 
 
@@ -27,21 +27,17 @@ class Withheld:
     """To clients and new tasks such a result gives an error, as a cancelled one does. But it has
     one reference from here for as long as it is held, so its copies are kept like any others."""
 
-    def __init__(
-        self, facts: Facts, states: Transitions, lifecycle: Lifecycle, failures: Failures
-    ) -> None:
+    def __init__(self, facts: Facts, states: Transitions, failures: Failures) -> None:
         self.results: dict[Result, None] = {}
         self._facts = facts
         self._states = states
-        self._lifecycle = lifecycle
         self._failures = failures
 
-    def add(self, result: Result, loss: Failure | None = None) -> None:
-        """A `loss` stands for the usual error, if it is the task's files that are spoilt."""
+    def add(self, result: Result) -> None:
         if result.holds and result.cancelled is None:
             self.results[result] = None
             result.refs += 1 - result.holds
-            self._failures.cancel(result, loss or Failure(Cause.DIVERGED, _TEXT))
+            self._failures.cancel(result, Failure(Cause.DIVERGED, _TEXT))
 
     def restore(self, tasks: list[Task]) -> None:
         """After a restart, once their references have been counted afresh."""
@@ -50,9 +46,7 @@ class Withheld:
             result.refs += 1
 
     def lifting(self, results: list[Result], asker: Session) -> Chore:
-        """For a `retry` of these: frees for use those that they lack, and that have a copy.
-
-        A task whose files were cut short runs again instead, and its copies go."""
+        """For a `retry` of these: frees for use those that they lack, and that have a copy."""
         stack, seen = results.copy(), KeyMap[Result]()
         while stack and self.results:
             if (result := stack.pop()).key not in seen:
@@ -60,18 +54,12 @@ class Withheld:
                 yield from self._states.chores.spend(1)
                 if not result.ready:
                     stack += result.task.deps
-                is_cut = is_cut_short(failure := result.cancelled)
-                is_due = result in self.results and (result.ready or is_cut)
-                if is_due and may_retry(asker, result.task):
+                failure = result.cancelled
+                if result in self.results and result.ready and may_retry(asker, result.task):
                     assert failure is not None
                     self._facts.record(result, Fact.CANCELLED, 0)
                     result.refs += result.holds
                     self._let_go(result)
-                    if is_cut and result.ready:
-                        self._lifecycle.undo(result.task)  # or its holder would not run it
-                        self._lifecycle.activate(result)
-                    elif result.task.state == MISSING:
-                        self._states.wait_again(result.task)
                     self._failures.revived.append(result)
                     idle: list[Task] = []
                     yield from self._failures.clear_dependents(result.task, failure, idle)

@@ -8,7 +8,6 @@ from math import inf
 from slackwater.core.state.records import Session
 from slackwater.protocol import coordination as steps
 from slackwater.protocol.coordination import receipt_number
-from slackwater.protocol.families import Author
 
 Line = tuple[str, type]  # a name, and a kind of step
 
@@ -19,7 +18,6 @@ class Waiter:
     request: int
     step: steps.Step
     deadline: float
-    by: Author | None
     short_since: float = inf  # when the state folder first had no room for it
 
     @property

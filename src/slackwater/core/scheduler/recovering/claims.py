@@ -15,7 +15,7 @@ from slackwater.core.scheduler.again import unseen
 from slackwater.core.scheduler.again.generations import Generations, made_from_current_inputs
 from slackwater.core.scheduler.again.precedence import Precedence
 from slackwater.core.scheduler.chores import Chore, consume, pieces
-from slackwater.core.scheduler.running.failures import Failures, is_cut_short
+from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.scheduler.running.transitions import Transitions
@@ -375,6 +375,6 @@ def _is_current(task: Task, held: link.Held) -> bool:
     if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
         return False
     if task.result.checksum:
-        return task.result.checksum == held.checksum and not is_cut_short(task.failure)
+        return task.result.checksum == held.checksum
     is_in_doubt = task.is_once and cause is Cause.CRASHED  # and here is how it ended
     return (cause is None or is_in_doubt) and made_from_current_inputs(task, held.basis)

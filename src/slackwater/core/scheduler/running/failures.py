@@ -31,7 +31,6 @@ from slackwater.protocol.base import Cause, Failure
 from slackwater.protocol.coordination import Process
 
 _ORPHANED = "an input has been released"  # stored failures are told by it
-CUT_SHORT = "may have left its files incomplete, as its second run failed: "  # likewise
 
 
 @dataclass(slots=True)
@@ -60,10 +59,6 @@ def may_retry(asker: Session | None, task: Task) -> bool:
     if asker is None or asker.operator or asker.user == task.group.session.user:
         return True
     return task.made and not (task.has_effect or task.result.cancelled)
-
-
-def is_cut_short(failure: Failure | None) -> bool:
-    return failure is not None and failure.cause is Cause.LOST and CUT_SHORT in failure.text
 
 
 def _may_run_again(task: Task, failure: Failure) -> bool:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
-from slackwater.config.limits import MAX_ITEM_BYTES, PAGE
+from slackwater.config.limits import MAX_ITEM_BYTES, PAGE, SMALL_SAVE_BYTES
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.running.lifecycle import Lifecycle
@@ -20,7 +20,7 @@ from slackwater.core.scheduler.tuning import (
     FAILED_SAVE_SECONDS,
     LEAST_LINEAGE,
     LEAST_SAVE_BYTES,
-    SAVE_BUFFER_BYTES,
+    MOST_LARGE_SAVES,
     SAVING_BYTES,
     SECOND_TRY_SECONDS,
     SURVEY_REST_A_TASK,
@@ -108,6 +108,14 @@ class _Survey:
         ]
 
 
+@dataclass(slots=True, eq=False)
+class _Line:
+    """Results that wait to be copied. Large ones have their own, so neither holds up the other."""
+
+    room: int  # for the bytes of small ones that are being copied, or the number of large ones
+    waiting: deque[Result] = field(default_factory=deque)
+
+
 class Saving:
     """Chooses the results to save. The driver copies those that `take_due` lists, and reports each
     to `copied`. Only the fact that is journalled after that lets a lineage go.
@@ -122,10 +130,9 @@ class Saving:
         self._with_futures: dict[Result, None] = {}  # that have just ended
         self._unique: set[Result] = set()  # that are held, and whose tasks must not run again
         self._awaited: dict[Result, list[Callable[[], object]]] = {}  # of those
-        self._chosen: deque[Result] = deque()
+        self._small, self._large = _Line(SAVING_BYTES), _Line(MOST_LARGE_SAVES)
         self._held: set[Result] = set()  # chosen, or being copied
-        self._copying: dict[int, tuple[int, int]] = {}  # checksums and buffers' sizes, by key
-        self._buffered = 0
+        self._copying: dict[int, tuple[int, _Line, int]] = {}  # checksums and room taken, by key
         self._failed: set[Result] = set()  # unique ones, which get one more try
         self._second_tries: deque[tuple[float, Result]] = deque()  # and when
         self._away: dict[Result, None] = {}  # unique ones that were lost before they were saved
@@ -161,9 +168,10 @@ class Saving:
                 self._is_unique(result)
 
     def give_up(self, result: Result) -> None:
-        """If it is lost, it fails rather than repeat an effect. Dask's writers may rewrite."""
-        task = result.task
-        if task.has_effect and not (task.is_writer or task.is_repeatable):
+        """If a small one is lost, it fails rather than send again. A large one may be a reader's,
+        and Dask's writers send nothing twice."""
+        task, is_small = result.task, result.size <= SMALL_SAVE_BYTES
+        if task.has_effect and is_small and not (task.is_writer or task.is_repeatable):
             self._facts.record(result, Fact.BEGUN, Begun.UNSAVED)
 
     def is_due(self, result: Result) -> bool:
@@ -188,7 +196,7 @@ class Saving:
     def tick(self) -> None:
         now = self._cluster.now
         while self._second_tries and self._second_tries[0][0] <= now:
-            self._chosen.append(self._second_tries.popleft()[1])
+            self._queue(self._second_tries.popleft()[1])
         self._take_up_again()
         with_futures, self._with_futures = self._with_futures, {}
         self._choose([each for each in with_futures if each.size <= MAX_ITEM_BYTES])
@@ -218,23 +226,24 @@ class Saving:
     def take_due(self) -> list[tuple[int, int]]:
         """The keys and checksums of results to copy into the state folder now."""
         due = []
-        while self._chosen and self._buffered < SAVING_BYTES and not self._cluster.history.error:
-            result = self._chosen.popleft()
-            if result not in self._held or result.key in self._copying:  # it was lost since
-                continue
-            if self._can_be_saved(result):
-                due.append((result.key, result.checksum))
-                buffer = min(max(result.size, LEAST_SAVE_BYTES), SAVE_BUFFER_BYTES)
-                self._copying[result.key] = result.checksum, buffer
-                self._buffered += buffer
-            else:
-                self._let_go(result)
+        for line in self._small, self._large:
+            while line.waiting and line.room > 0 and not self._cluster.history.error:
+                result = line.waiting.popleft()
+                if result not in self._held or result.key in self._copying:  # it was lost since
+                    continue
+                if self._can_be_saved(result):
+                    due.append((result.key, result.checksum))
+                    taken = max(result.size, LEAST_SAVE_BYTES) if line is self._small else 1
+                    self._copying[result.key] = result.checksum, line, taken
+                    line.room -= taken
+                else:
+                    self._let_go(result)
         return due
 
     def copied(self, key: int, whole: bool) -> Result | None:
         """Returns the result if its copy counts. The caller then commits Fact.SAVED."""
-        result, (checksum, buffer) = self._cluster.result(key), self._copying.pop(key)
-        self._buffered -= buffer
+        result, (checksum, line, taken) = self._cluster.result(key), self._copying.pop(key)
+        line.room += taken
         if result is None or result not in self._held:
             self._strays.add(key)
             return None
@@ -246,7 +255,7 @@ class Saving:
         if counts or result not in self._unique:
             self._let_go(result)
         elif self._cluster.history.error:  # which uses up no try
-            self._chosen.append(result)
+            self._queue(result)
         elif result in self._failed:
             if result.ready:  # so its user is about to hear of it
                 self.give_up(result)
@@ -290,7 +299,10 @@ class Saving:
         self._lifecycle.hold(result)
         self._held.add(result)
         result.awaits_save = True
-        self._chosen.append(result)
+        self._queue(result)
+
+    def _queue(self, result: Result) -> None:
+        (self._large if result.size > SMALL_SAVE_BYTES else self._small).waiting.append(result)
 
     def _is_candidate(self, result: Result) -> bool:
         wanted = result.watched and result.refs > 0 and not result.task.is_incidental

@@ -16,6 +16,9 @@ class Printing:
         self._latest = defaultdict[int, Prints](Prints)  # by session
 
     def printed(self, _: Worker, output: Output) -> None:
+        self.say(output)
+
+    def say(self, output: Output) -> None:
         if session := self._cluster.sessions.get(session_of(output.key)):
             self._latest[session.number].add(output, self._cluster.now)
             self._cluster.reply(session, output)

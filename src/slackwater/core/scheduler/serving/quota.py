@@ -38,9 +38,15 @@ class Quota:
             charge[0].stored -= charge[1]
 
     def may_keep(self, user: User, size: int) -> bool:
-        """Results take at most a quarter of a user's quota, and none of a disk that is short."""
+        """Small ones take up to a quarter of a user's quota, and none of a disk that is short."""
         most = min(user.state_quota // 4 or tuning.MOST_KEPT_BYTES, tuning.MOST_KEPT_BYTES)
         return user.retained + size <= most and not self.is_short(user)
+
+    def may_save(self, user: User, size: int) -> bool:
+        """For large results, which have room of their own."""
+        cluster, settings = self._cluster, self._cluster.settings
+        room = min(settings.saved_per_user - user.saved, settings.saved_total - cluster.saved)
+        return size <= room
 
     def has_slack(self, user: User, size: int) -> bool:
         """Whether the user would still have three quarters of its quota, and of the disk's room."""
@@ -48,7 +54,7 @@ class Quota:
 
     def refund_kept(self, batch: Batch) -> None:
         batch.user.stored -= batch.kept
-        batch.user.retained -= batch.kept + batch.saved
+        batch.user.retained -= batch.kept
 
     def literals(self) -> list[int]:
         """The keys of those that have files of their own."""

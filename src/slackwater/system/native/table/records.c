@@ -243,7 +243,6 @@ static int set_tasks(char *result, Any tasks, intptr_t offset) {
     }
 RARE_ATTRIBUTE(Task, exchange, EXCHANGE, None)
 RARE_ATTRIBUTE(Task, failure, FAILURE, None)
-RARE_ATTRIBUTE(Task, own_files, OWN_FILES, no_bytes)
 RARE_ATTRIBUTE(Result, watchers, WATCHERS, None)
 RARE_ATTRIBUTE(Result, cancelled, CANCELLED, None)
 RARE_ATTRIBUTE(Result, asked, ASKED, zero)
@@ -273,7 +272,7 @@ static MemberDef task_fields[] = {
 };
 static GetSetDef task_attributes[] = {
     COMPUTED(name),     COMPUTED(payload),    COMPUTED(deps),
-    WRITABLE(exchange), WRITABLE(failure),    WRITABLE(own_files),
+    WRITABLE(exchange), WRITABLE(failure),
     WRITABLE(made),     WRITABLE(has_effect), WRITABLE(is_built_on),
     {0},
 };

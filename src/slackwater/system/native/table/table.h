@@ -31,7 +31,7 @@ typedef struct { char *bytes; ssize_t size; } Text;
 static inline Text text_of(Any bytes) { return (Text){PyBytes_AsString(bytes), ((SizedObject *)bytes)->size}; }
 
 /* Fields that few records have are in an array of their own, made when one is first set. */
-enum { EXCHANGE, FAILURE, OWN_FILES, LONG_PAYLOAD, WIDE_DEPS, RARE_FIELDS }; /* of a task */
+enum { EXCHANGE, FAILURE, LONG_PAYLOAD, WIDE_DEPS, RARE_FIELDS }; /* of a task */
 enum { WATCHERS, CANCELLED, ASKED };                                         /* of a result */
 #define RARE(record, field) ((record)->rare ? (record)->rare[field] : NULL)
 

@@ -1,0 +1,53 @@
+"""What a task has been seen to do, and how that fences its second run.
+
+A task's *elders* are the task that submitted it, the one that submitted that, and so on. A second
+run submits its children afresh, so their traces count as their elders' too.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+
+from slackwater.core.state.cluster import Cluster
+from slackwater.core.state.facts import Begun, Trace
+from slackwater.core.state.records import Task
+from slackwater.protocol.base import Fence
+
+
+def elders(cluster: Cluster, task: Task) -> Iterator[Task]:
+    """Clients name them, so neither a cycle nor another user's task is believed."""
+    seen, session = {task}, task.group.session
+    while (its := task.options) and (elder := cluster.tasks.get(its.submitter or its.parent)):
+        if elder in seen or (session.by_token and elder.group.session.user != session.user):
+            return
+        seen.add(elder)
+        yield (task := elder)
+
+
+def inherited_fence(task: Task) -> Fence:
+    return Fence(task.options.fence) if task.options else Fence.NONE
+
+
+def fence_of(cluster: Cluster, task: Task) -> Fence:
+    """For its next run."""
+    inherited = inherited_fence(task)
+    if task.is_repeatable:
+        return Fence.NONE
+    if task.made:
+        left_files = cluster.traces.get(task.key, 0) & Trace.FILES
+        return Fence.REPLAY if left_files or inherited is Fence.REPLAY else Fence.ON
+    is_resumed = cluster.begun.get(task.key) == Begun.RESUMED
+    return inherited or (Fence.IN_DOUBT if is_resumed else Fence.NONE)
+
+
+def fenced_submitter(cluster: Cluster, task: Task) -> Task | None:
+    """The task whose fenced run has submitted this one, or one of its elders."""
+    if not inherited_fence(task):
+        return None
+    return next((e for e in elders(cluster, task) if e.made or not inherited_fence(e)), None)
+
+
+def sends(cluster: Cluster, task: Task) -> bool:
+    """Whether a second run may repeat an effect. A mark of format 6 does not say what it is for."""
+    traces = cluster.traces.get(task.key, Trace.SENT if task.has_effect else 0)
+    return bool(traces & Trace.SENT) and not task.is_repeatable
