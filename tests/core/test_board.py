@@ -50,6 +50,15 @@ def started(*keys, **more):
     return node
 
 
+@pytest.mark.parametrize("may_start_again", [False, True])
+def test_a_task_that_could_not_move_later_is_dealt_if_the_disk_has_no_room(may_start_again):
+    node = Going()
+    node.store.disk.limit = MIB
+    for key in 1, 2:
+        node.run(key, scratch=100, may_start_again=may_start_again)
+    assert node.offered == [2] * may_start_again
+
+
 def test_a_recall_gives_back_only_what_no_process_has_taken():
     node = started(1, 2, 3, 4)
     node.goes_on()
