@@ -33,6 +33,7 @@ from slackwater.protocol.plugins import plugin_file
 from slackwater.protocol.slots import NO_SUCH_PLUGIN
 from slackwater.protocol.views import PluginView
 from slackwater.serialization import serialize
+from slackwater.system import writes
 from slackwater.task import setup
 from slackwater.task.setup import Callback
 
@@ -58,6 +59,7 @@ class SettingUp(Operations):
         refuse("run", kwargs, ["nanny"])
         if on_error not in ON_ERROR:
             raise ValueError(f"on_error must be one of {ON_ERROR}, not {on_error!r}")
+        writes.changes_shared_state()
         arguments = (function, _takes_worker(function) and "dask_worker" not in kwargs, *args)
         name = f"{funcname(function)}-{unique_token()}"
         futures: dict[str, Future[Any]] = {}
@@ -103,6 +105,7 @@ class SettingUp(Operations):
                 f"the plugin {name} pickles to {len(content):,} bytes, and the limit is "
                 f"{MAX_FILE_BYTES:,}; have its setup method load the data"
             )
+        writes.changes_shared_state()
         self.session.commit(UploadFile(UNNUMBERED, plugin_file(name), content))
         try:
             outcomes = self._run_on_those_that_stay(setup.check_plugin, name)
@@ -164,6 +167,7 @@ class SettingUp(Operations):
 
     def _withdraw(self, name: str, owner: str = "") -> None:
         """Asks no worker, as its set-up may be hanging."""
+        writes.changes_shared_state()
         try:
             self.session.commit(UploadFile(UNNUMBERED, plugin_file(name, owner), b""))
         except LimitExceeded as error:

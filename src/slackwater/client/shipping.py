@@ -25,6 +25,7 @@ from slackwater.graph import compile_literals
 from slackwater.protocol.clients import UploadFile
 from slackwater.protocol.kits import Kit, Package
 from slackwater.serialization.values import Packed
+from slackwater.system import writes
 from slackwater.task.environment import is_read_at_start
 
 Location = str | os.PathLike[str]
@@ -68,6 +69,7 @@ class Shipping(Connection):
         is_small = not path.is_dir() and path.stat().st_size <= MAX_FILE_BYTES
         if is_small:
             contents = path.read_bytes()
+            writes.changes_shared_state()
             self.session.commit(UploadFile(UNNUMBERED, path.name, contents))
             others = {name: it for name, it in self._uploaded.items() if name != path.name}
             self._uploaded = others | {path.name: token_of(contents)}

@@ -11,6 +11,7 @@ from slackwater.client.errors import LimitExceeded
 from slackwater.client.provenance import check_scheduler_can_load
 from slackwater.config.limits import MAX_SIDECAR_BYTES
 from slackwater.serialization import classes, unpack_exception
+from slackwater.system import writes
 
 T = TypeVar("T")
 
@@ -40,6 +41,7 @@ class RunningOnScheduler(Connection):
             raise LimitExceeded(f"this call takes {len(call):,} bytes, past {MAX_SIDECAR_BYTES:,}")
         check_scheduler_can_load(call, self)
         self.session.check()
+        writes.changes_shared_state()
         result, raised = classes.loads(self.link.run(self.link.call_sidecar(call, shared), None))
         if raised:
             raise unpack_exception(*raised)
