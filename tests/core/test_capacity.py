@@ -181,6 +181,35 @@ def test_a_job_waits_for_the_room_of_a_worker_that_is_cut_off(returns):
     assert state(last) == ("running" if returns else "failed")
 
 
+def full_after_a_notice(*names):
+    """Worker b was stopped in good order, and a has since filled."""
+    rig = Rig("a", "b", health=Health(room=60 * MIB, disk_room=40 * MIB))
+    rig.cluster.workers["b"].retiring = True
+    rig.kill("b")
+    for name in names:
+        rig.join(name)
+    while state(last := rig.submit(group="part")) == "running":
+        rig.finish(last, size=10 * MIB)
+    return rig, last
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_job_waits_for_the_replacement_of_a_worker_that_had_notice(is_replaced):
+    rig, last = full_after_a_notice()
+    rig.pass_time(4 * rig.cluster.settings.full_timeout)
+    assert state(last) == "held back"
+    if is_replaced:
+        rig.join("c")
+    rig.pass_time(rig.cluster.settings.holder_timeout)
+    assert state(last) == ("running" if is_replaced else "failed")
+
+
+def test_a_job_does_not_wait_for_a_worker_that_has_been_replaced():
+    rig, last = full_after_a_notice("c")
+    rig.pass_time(rig.cluster.settings.full_timeout + 2)
+    assert state(last) == "failed"
+
+
 def test_copies_that_nobody_asked_for_take_nothing_of_a_quota():
     rig = Rig("a", "b")
     rig.session.principal.kept_quota = 100 * MIB

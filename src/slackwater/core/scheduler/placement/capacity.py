@@ -67,6 +67,7 @@ class Capacity:
         self._held_back: dict[Job, Queue] = {}
         self._shortages: dict[Group, _Shortage] = {}
         self._next_look = self._next_failure = 0.0
+        self._expected_room_at = 0.0  # when absent workers last might have brought some
         self.quota = KeptQuota(cluster)
 
     def hold_back(self, assignments: list[Assignment]) -> None:
@@ -108,7 +109,7 @@ class Capacity:
         """A worker had no room for a task. If it may try again, it is steered to the others."""
         shortage, timeout = self._shortage(task.group), self._cluster.settings.full_timeout
         worker.refused_at = self._cluster.now
-        began = max(shortage.began, self._cluster.objects.relieved_at)
+        began = max(shortage.began, self._cluster.objects.relieved_at, self._expected_room_at)
         refusers, is_overdue = shortage.refusers, self._cluster.now - began > timeout
         is_overdue &= not self._failures.absences.may_bring_room
         if worker.name in refusers and is_overdue:
@@ -132,12 +133,14 @@ class Capacity:
         self._held_back = {job: keys for job, keys in self._held_back.items() if job.active}
         lately, earlier = now - cluster.settings.full_timeout, self._shortages.items()
         self._shortages = {g: s for g, s in earlier if g.active and (s.refusers or s.seen > lately)}
+        if expects_room := self._failures.absences.may_bring_room:
+            self._expected_room_at = now
         workers = cluster.workers.values()
         stuck = self._wholly(_is_stuck)
         overdue: dict[Job, None] = {}
         for group, relieved in self._short_of_room(stuck).items():
             is_barred = group.session.principal.kept_quota and group.job in self._held_back
-            relieved |= self._failures.absences.may_bring_room and not is_barred
+            relieved |= expects_room and not is_barred
             if relieved or now - cluster.objects.relieved_at < RELIEF_SECONDS:
                 self._shortage(group).waiting_since = now
             elif self._shortage(group).waiting_since < lately:

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
+from collections import deque
 from dataclasses import dataclass
 from itertools import chain
+from typing import NamedTuple
 
 import xxhash
 from msgspec.structs import replace
 
 from slackwater.core.scheduler import chores
-from slackwater.core.scheduler.tuning import RETURN_SECONDS, SILENT_SECONDS
+from slackwater.core.scheduler.tuning import NEARLY_FULL, RETURN_SECONDS, SILENT_SECONDS
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.keymap import ByKey
 from slackwater.core.state.records import Result, Worker
@@ -36,6 +38,14 @@ class Absence:
         return not (self.has_ended or self.was_leaving)
 
 
+class _Vacancy(NamedTuple):
+    """What a worker leaves for another to fill, however it went."""
+
+    since: float  # as in an Absence
+    memory_limit: int
+    capacity: int
+
+
 def _stored(worker: Worker) -> StoredWorker:
     return StoredWorker(worker.name, worker.address, worker.identity, worker.memory_limit)
 
@@ -57,6 +67,7 @@ class Absences:
         self._cluster = cluster
         self._absent: dict[str, Absence] = {}  # by name
         self._unreadable: dict[str, Absence] = {}  # likewise, but only these copies are away
+        self._vacancies: deque[_Vacancy] = deque()  # oldest first
         self._listened = 0.0
 
     def joined(self, worker: Worker) -> None:
@@ -66,6 +77,9 @@ class Absences:
                 self._end(absence)
         self._unreadable.pop(worker.name, None)
         self._store(worker.name, _stored(worker))
+        memory = worker.memory_limit
+        while self._vacancies and (memory := memory - self._vacancies[0].memory_limit) >= 0:
+            self._vacancies.popleft()
 
     def left(self, worker: Worker, patience: float) -> None:
         unreadable = self._unreadable.pop(worker.name, None)
@@ -76,6 +90,8 @@ class Absences:
         )
         absence.left_at = self._cluster.now
         self._note_if_empty(absence)
+        capacity = worker.health.room + worker.health.on_disk + worker.health.disk_room
+        self._vacancies.append(_Vacancy(now, worker.memory_limit, capacity))
 
     def had(self, worker: Worker, results: list[Result]) -> None:
         """Before these are struck. Copies that others have count too: those may be lost next."""
@@ -145,7 +161,11 @@ class Absences:
 
     @property
     def may_bring_room(self) -> bool:
-        return any(each.is_peer and not each.is_overdue for each in self._absent.values())
+        """Whether a worker may be back, or the cluster would not be full with those that left."""
+        if any(each.is_peer and not each.is_overdue for each in self._absent.values()):
+            return True
+        cluster, vacant = self._cluster, sum(each.capacity for each in self._vacancies)
+        return bool(vacant) and cluster.stored < NEARLY_FULL * (cluster.capacity + vacant)
 
     def process_ended(self, process: Process) -> None:
         for absence in self._absent.values():
@@ -172,6 +192,8 @@ class Absences:
         due = self._listened - self._cluster.settings.holder_timeout
         for absence in chain(self._absent.values(), self._unreadable.values()):
             absence.is_overdue = absence.since < due
+        while self._vacancies and self._vacancies[0].since < due:
+            self._vacancies.popleft()
         if not self._absent:
             return
         cluster, find, left = self._cluster, self._cluster.result, chores.TASKS_AT_ONCE
