@@ -204,6 +204,19 @@ def test_a_job_waits_for_the_replacement_of_a_worker_that_had_notice(is_replaced
     assert state(last) == ("running" if is_replaced else "failed")
 
 
+def test_a_refused_task_has_the_whole_timeout_once_replacements_have_come():
+    rig = Rig("a", "b", health=Health(room=60 * MIB, disk_room=40 * MIB))
+    rig.cluster.workers["b"].retiring = True
+    rig.kill("b")
+    task, capacity, worker = rig.submit(on="a").task, rig.engine.capacity, rig.cluster.workers["a"]
+    assert capacity.may_retry(task, worker)
+    rig.pass_time(4 * rig.cluster.settings.full_timeout)
+    rig.join("c")
+    assert capacity.may_retry(task, worker)
+    rig.pass_time(rig.cluster.settings.full_timeout + 1)
+    assert not capacity.may_retry(task, worker)
+
+
 def test_a_job_does_not_wait_for_a_worker_that_has_been_replaced():
     rig, last = full_after_a_notice("c")
     rig.pass_time(rig.cluster.settings.full_timeout + 2)

@@ -1,9 +1,11 @@
 """A result whose lineage costs more than it does is saved, and the lineage is let go."""
 
+import pytest
 from core.desk import Desk
 
 from slackwater.config.limits import MIB
 from slackwater.core.scheduler.events import Copied, WorkerSpoke
+from slackwater.core.scheduler.running import saving
 from slackwater.protocol import clients, workers
 from slackwater.protocol.base import Cause, basis_of
 
@@ -98,3 +100,31 @@ def test_a_task_whose_input_was_released_fails_and_stays_failed():
     for each in (desk, desk.restarted()):
         each.wait(1.5)
         assert each.cluster.result(follower).error.cause is Cause.LOST
+
+
+def tasks_after_a_long_loop(monkeypatch, size, is_held=True):
+    """Of two chunks, whose lineages have nothing in common."""
+    monkeypatch.setattr(saving, "LONG_LINEAGE", 110)
+    loop = Loop(size)
+    chunks = [loop.latest, loop.made()]
+    for _ in range(60):
+        earlier, chunks = chunks, list(map(loop.made, chunks))
+        for key in earlier:
+            loop.desk.cluster.result(key).watched = is_held
+        loop.ann.change(clients.Release, earlier)
+    loop.desk.wait(0.2)
+    loop.answer()
+    return len(loop.desk.cluster.tasks)
+
+
+def test_a_long_loop_is_cut_though_its_tasks_take_fewer_bytes_than_its_result(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 100 * MIB) == 2
+
+
+def test_a_long_graph_is_no_loop(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 100 * MIB, is_held=False) == 122
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/large-loop-keeps-every-task.md")
+def test_a_long_loop_of_large_results_is_cut(monkeypatch):
+    assert tasks_after_a_long_loop(monkeypatch, 2048 * MIB) < 110

@@ -3,8 +3,10 @@
 import pytest
 from dask.task_spec import Task, TaskRef
 
+from slackwater.client import work
 from slackwater.graph import encoding
 from slackwater.graph.calls import compile_calls
+from tests.deploy.processes import eventually
 
 
 @pytest.fixture
@@ -53,3 +55,12 @@ def test_a_task_may_take_over_a_million_inputs(machine):
     handles = [encoding.Handle(at, at) for at in range(1_000_001)]
     batches = compile_calls(len, [("all", (handles,), {})], machine.reserve)
     assert sum(len(task.deps) for batch in batches for task in batch.tasks) > len(handles)
+
+
+def test_inputs_that_take_several_messages_to_release_all_go(fleet, monkeypatch):
+    monkeypatch.setattr(work, "KEYS_PER_MESSAGE", 10)
+    client = fleet.start(workers=1)
+    graph = {("part", at): Task(("part", at), abs, -at) for at in range(600)}
+    graph["all"] = Task("all", max, *map(TaskRef, graph))
+    assert client.get(graph, "all") == 599
+    eventually(lambda: not client.ask("status")["tasks"])

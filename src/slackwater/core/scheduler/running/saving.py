@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import chain
+from math import inf
 
 from slackwater.config.limits import MAX_ITEM_BYTES, PAGE, SMALL_SAVE_BYTES
 from slackwater.core.scheduler import chores
@@ -19,8 +20,11 @@ from slackwater.core.scheduler.running.lifecycle import Lifecycle
 from slackwater.core.scheduler.tuning import (
     FAILED_SAVE_SECONDS,
     LEAST_LINEAGE,
+    LEAST_ROUNDS,
     LEAST_SAVE_BYTES,
+    LONG_LINEAGE,
     MOST_LARGE_SAVES,
+    MOST_LOOP_BYTES,
     SAVING_BYTES,
     SECOND_TRY_SECONDS,
     SURVEY_REST_A_TASK,
@@ -41,6 +45,8 @@ class _Bundle:
 
     results: list[Result]
     cost: int = 0
+    tasks: int = 0
+    once_held: int = 0  # results that a client had futures of, as of a loop's earlier rounds
     merged_into: _Bundle | None = None
 
     def whole(self) -> _Bundle:
@@ -53,8 +59,14 @@ class _Bundle:
         small, large = sorted((self, other), key=lambda each: len(each.results))
         large.results += small.results
         large.cost += small.cost
+        large.tasks += small.tasks
+        large.once_held += small.once_held
         small.merged_into = large
         return large
+
+    @property
+    def size(self) -> int:
+        return sum(max(result.size, PAGE) for result in self.results)
 
 
 @dataclass(slots=True)
@@ -95,17 +107,20 @@ class _Survey:
             else:
                 self.visited[task.key] = bundle
                 cost += TASK_BYTES + (result.size if result.literal else len(task.payload))
+                bundle.tasks += 1
+                bundle.once_held += result.watched
                 stack += task.deps
         return steps, cost, met
 
-    def worth_saving(self, least: int) -> list[Result]:
-        return [
-            result
-            for each in self.bundles
-            if each.merged_into is None and each.cost > least
-            if each.cost > TIMES_RESULT * sum(max(result.size, PAGE) for result in each.results)
-            for result in each.results
-        ]
+    def worth_saving(self, user: User) -> list[Result]:
+        """For the bytes that they would free, or in a long loop, for the tasks."""
+        whole = [each for each in self.bundles if each.merged_into is None]
+        least, most = _least_lineage(user), min(MOST_LOOP_BYTES, user.state_quota // 4 or inf)
+        chosen = [each for each in whole if each.cost > max(least, TIMES_RESULT * each.size)]
+        loops = [each for each in whole if each.once_held > LEAST_ROUNDS * len(each.results)]
+        if sum(e.tasks for e in loops) > LONG_LINEAGE and sum(e.size for e in loops) <= most:
+            chosen += loops
+        return [result for each in chosen for result in each.results]
 
 
 @dataclass(slots=True, eq=False)
@@ -203,7 +218,8 @@ class Saving:
         self._unique |= self._held.intersection(with_futures)
         for session in [each for each in self.changed if self._resting.get(each, 0.0) <= now]:
             latest = self.changed.pop(session)
-            if session.principal.stored > _least_lineage(session.principal):
+            is_large = session.principal.stored > _least_lineage(session.principal)
+            if is_large or session.tasks > LONG_LINEAGE:
                 self._resting[session] = float("inf")
                 self._lifecycle.chores.start(self._survey(session, latest))
         self._resting = {session: until for session, until in self._resting.items() if until > now}
@@ -287,7 +303,7 @@ class Saving:
             if (steps := survey.steps + len(page)) > chores.TASKS_AT_ONCE:
                 yield
             survey.steps = steps
-        self._choose(survey.worth_saving(_least_lineage(session.principal)))
+        self._choose(survey.worth_saving(session.principal))
         rest = SURVEY_REST_SECONDS + SURVEY_REST_A_TASK * survey.steps
         self._resting[session] = self._cluster.now + rest
 
