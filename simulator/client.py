@@ -242,6 +242,8 @@ class Client(Peer):
         for message in messages:
             self.told.heard(message)
             self.pins.heard(message, self.held)
+            if isinstance(message, link.Finished):
+                self.world.reported(message.keys)
             match message:
                 case link.ClientWelcome():
                     self._resume(message.seq)

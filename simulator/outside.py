@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from simulator.clock import Clock, Violation
+from slackwater.protocol.base import Fence
 
 if TYPE_CHECKING:
     from simulator.work import Task
@@ -23,7 +24,7 @@ Doing = Generator[float, None, None]
 
 
 class Overreached(Exception):
-    """The gate kills a fenced run that is about to remove an older file."""
+    """The gate kills a fenced run that is about to change what is older than itself."""
 
 
 @dataclass(eq=False)
@@ -35,10 +36,29 @@ class Attempt:
     inputs: list[int]  # their checksums
     seconds: float
     draw: int  # what its result depends on besides its inputs
-    is_fenced: bool
+    fence: Fence
     has_acted: bool = False
     has_open_file: bool = False
     longest_pause: float = 0.0
+
+    def check_change(self) -> None:
+        """Comes before each change to the world."""
+        assert self.task.deed is not None
+        if self.task.deed.is_reported and not self.task.is_repeatable:
+            raise Violation(f"rule 1: {self.task} changed the world after it had finished")
+
+    def gets_to_write(self, place: Place) -> bool:
+        """What the gate does about a blind write."""
+        self.has_acted = True
+        deed = self.task.deed
+        assert deed is not None
+        if deed.is_seen and self.fence is Fence.REPLAY:
+            return False
+        if deed.is_seen and self.fence and self.task.key in place.entries:
+            if deed.is_reported:
+                raise Violation(f"rule 1: {self.task} was stopped, though a replay would do")
+            raise Overreached
+        return True
 
     def work(self, share: float) -> Doing:
         pieces = 1 + int(share * self.seconds / PIECE_SECONDS)
@@ -74,6 +94,8 @@ class Source:
 
 class Deed:
     is_seen = True  # by the gate, which misses a static program or a handle opened earlier
+    leaves_files = False
+    is_reported = False  # a user has been told that its task has finished, or what that led to
 
     def do(self, run: Attempt) -> Doing:
         raise NotImplementedError
@@ -89,8 +111,10 @@ class Clear(Deed):
     def do(self, run: Attempt) -> Doing:
         yield from run.work(0.5)
         run.has_acted = bool(self.place.entries)
-        if run.has_acted and run.is_fenced and self.is_seen:
+        if run.has_acted and run.fence and self.is_seen:
             raise Overreached
+        if run.has_acted:
+            run.check_change()
         self.place.entries.clear()
         yield from run.work(0.5)
 
@@ -101,11 +125,17 @@ class Write(Deed):
 
     place: Place
     is_seen: bool = True
+    leaves_files = True
 
     def do(self, run: Attempt) -> Doing:
-        run.has_acted = run.has_open_file = True
+        if not run.gets_to_write(self.place):
+            yield from run.work(1.0)
+            return
+        run.check_change()
+        run.has_open_file = True
         entry = self.place.entries[run.task.key] = Entry(run, False, run.clock.now)
         yield from run.work(0.9)
+        run.check_change()
         entry.is_whole, run.has_open_file = True, False
         yield from run.work(0.1)
 
@@ -116,11 +146,14 @@ class Upload(Deed):
 
     place: Place
     is_seen: bool = True
+    leaves_files = True
 
     def do(self, run: Attempt) -> Doing:
-        run.has_acted = True
+        is_real = run.gets_to_write(self.place)
         yield from run.work(0.9)
-        self.place.entries[run.task.key] = Entry(run)
+        if is_real:
+            run.check_change()
+            self.place.entries[run.task.key] = Entry(run)
         yield from run.work(0.1)
 
 

@@ -175,7 +175,7 @@ class Slot:
         seconds = task.seconds * max(self._worker.slowdowns)
         run, read, tainted = task.runs, [0] * len(task.deps), False
         draw = run * habits.unstable
-        attempt = self._attempt = Attempt(task, world.clock, read, seconds, draw, task.was_fenced)
+        attempt = self._attempt = Attempt(task, world.clock, read, seconds, draw, order.fence)
         for step in range(habits.steps):
             positions, carried = task.positions(step), task.size if step else 0
             if order.inputs is not None:
@@ -228,7 +228,9 @@ class Slot:
         writes = is_marked or bool(options and options.writes)
         if writes and task.has_differed and not task.is_repeatable:
             world.rewrites.note(task)
-        return link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
+        result = link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
+        result.left_files = is_marked and task.deed is not None and task.deed.leaves_files
+        return result
 
     def _read(self) -> Steps:
         worker, self._is_away = self._worker, True

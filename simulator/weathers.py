@@ -24,6 +24,8 @@ SPAN_SECONDS = 30.0
 SMALL_BYTES = 16 * MIB  # of a result and its siblings
 SETTLING_SECONDS = 4.0  # in which a result that a user holds gets its second copy
 CAP = 512 * MIB  # so that no task starts again for want of memory
+ALLOWANCES = [0, 0, 30 * MIB, 256 * MIB]
+FIRST_LOSS_SEED = 1_000_000  # from here on, writers return much, and lose it once they finish
 
 
 class OutsideWorld(World):
@@ -35,6 +37,8 @@ class OutsideWorld(World):
         self.may_lose_runs = weather not in (no_scheduler, reclaimed)
         self.outputs: list[Output] = []
         self.on_start: Callable[[Task], None] = lambda task: None
+        self.on_report: Callable[[Task], None] = lambda task: None
+        self._reported: set[Task] = set()
         self.after(SETTLING_SECONDS, self._check_copies, set())
 
     def began(self, task: Task) -> None:
@@ -45,6 +49,15 @@ class OutsideWorld(World):
             result = self.scheduler.machine.cluster.result(task.key)
             if result and result.checksum and self.scheduler.alive and not task.is_repeatable:
                 raise Violation(f"rule 1: {task} ran again, though its small result was known")
+
+    def reported(self, keys: list[int]) -> None:
+        stack = [self.work.tasks[key] for key in keys]
+        while stack:
+            self._reported.add(task := stack.pop())
+            if task.deed:
+                task.deed.is_reported = True
+            self.on_report(task)
+            stack += [dep for dep in task.deps if dep not in self._reported]
 
     def held(self, task: Task) -> None:
         if self.weather is no_scheduler:
@@ -145,13 +158,38 @@ def storm(world: World, random: Random) -> None:
         world.after(random.uniform(0, SPAN_SECONDS), chaos._strike, world, random, *fault)
 
 
+def aftermath(world: OutsideWorld, random: Random) -> None:
+    """Strikes a writer's worker soon after its user has heard of it, and ambushes second runs."""
+    faults, strikes = Faults(world), random.choice([1, 2, 4])
+
+    def on_report(task: Task) -> None:
+        nonlocal strikes
+        if not (strikes and task.deed and random.random() < 0.3):
+            return
+        strikes -= 1
+        at, seconds = between(random, 0.001, 3), between(random, 0.5, 15)
+        fault = random.choice([faults.crash, faults.crash, faults.freeze, faults.isolate])
+        world.after(at, fault, task.worker, seconds)
+        if random.random() < 0.4:
+            world.after(at + random.uniform(0, 1), faults.crash, "scheduler", seconds / 3)
+
+    world.on_report = on_report
+    if random.random() < 0.5:
+        ambushes(world, random)
+
+
 WEATHERS = [kills, absences, no_scheduler, reclaimed, ambushes, storm]
 
 
 def build(seed: int) -> World:
     random = Random(f"weather {seed}")
     pace = Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2)
-    world = OutsideWorld(seed, pace, WEATHERS[seed % len(WEATHERS)])
+    loses = seed >= FIRST_LOSS_SEED
+    if loses:
+        settings = SchedulerSettings(saved_per_user=ALLOWANCES[seed % len(ALLOWANCES)])
+        world = OutsideWorld(seed, pace, aftermath, settings)
+    else:
+        world = OutsideWorld(seed, pace, WEATHERS[seed % len(WEATHERS)])
     world.network.hiccups = random.choice([0.0, 0.02, 0.3])
     world.journal.sync_seconds = between(random, 0.001, 0.5)
     world.rehire_after = between(random, 0.1, 5)
@@ -160,7 +198,8 @@ def build(seed: int) -> World:
     for index in range(count):
         world.add_worker(f"w{index}", f"m{index % machines}", CAP, slots=random.randint(1, 3))
     kinds = random.sample(KINDS, random.choice([1, 2, len(KINDS)]))
+    kinds = ["export"] if loses else kinds
     for _ in range(random.choice([1, 2, 3])):
-        world.add_client(PipelineUser(random.getrandbits(62), kinds, world.outputs))
+        world.add_client(PipelineUser(random.getrandbits(62), kinds, world.outputs, loses))
     world.weather(world, random)
     return world

@@ -205,6 +205,9 @@ class World:
     def held(self, task: Task) -> None:
         """A run of it is held still, as its worker's lease has lapsed."""
 
+    def reported(self, keys: list[int]) -> None:
+        """A user has been told that these have finished."""
+
     def finished(self, key: int) -> None:
         task = self.work.tasks[key]
         task.finishes += 1

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, slot, weathers, webs
+from simulator import Faults, Habits, Pace, Violation, World, chaos, outside, weathers, webs
 from simulator.pipelines import FOOTER_BYTES, LARGE_BYTES, Output
 from simulator.roll_calls import Story
 from simulator.slot import Slot
@@ -16,13 +16,13 @@ from slackwater.core.replicas.orders import Orders
 from slackwater.core.scheduler import tuning
 from slackwater.core.scheduler.again.generations import Generations
 from slackwater.core.scheduler.again.once import Once
-from slackwater.core.scheduler.again.reruns import Reruns
 from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.fleet.juries import Juries
 from slackwater.core.scheduler.fleet.membership import Membership
 from slackwater.core.scheduler.recovering import roll_call
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
+from slackwater.core.scheduler.running import runs
 from slackwater.core.scheduler.running.keeping import Keeping
 from slackwater.core.scheduler.running.saving import Saving
 from slackwater.core.state.history import History
@@ -32,6 +32,7 @@ from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.slots import Slots
 from slackwater.core.worker.store import Store
 from slackwater.core.worker.tasks import Tasks
+from slackwater.protocol.base import Fence
 from slackwater.protocol.clients import Options
 from slackwater.protocol.store import Object
 
@@ -301,6 +302,7 @@ def leave_in_a_second_run(export):
     yield from export.client.sleep(1.0)
 
 
+UNFENCED = runs, "fence_of", lambda *_: Fence.NONE
 STORIES = {
     "what follows a lost finish runs again": (
         (lose_the_clearing_with_the_scheduler, 0, 0, False),
@@ -312,16 +314,10 @@ STORIES = {
     ),
     "a second run removes nothing": (
         (lose_one_of_two_writers, LARGE_BYTES, LARGE_BYTES),
-        (slot, "Attempt", lambda *fields: outside.Attempt(*fields[:-1], is_fenced=False)),
+        UNFENCED,
     ),
-    "an original waits for a second run": (
-        (thaw_in_a_second_run, 0, LARGE_BYTES),
-        (Reruns, "holds_up", nothing),
-    ),
-    "a deserted second run finishes": (
-        (leave_in_a_second_run, 0, LARGE_BYTES),
-        (Tasks, "_wind_up", lambda tasks, _, task: tasks.endings.end(task)),
-    ),
+    "an original returns to a whole file": ((thaw_in_a_second_run, 0, LARGE_BYTES), UNFENCED),
+    "a deserted second run cuts no file": ((leave_in_a_second_run, 0, LARGE_BYTES), UNFENCED),
 }
 
 
