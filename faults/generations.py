@@ -9,7 +9,7 @@ from faults.plan import FORGETTING
 from faults.record import Record, Said, Violation
 from slackwater.protocol import clients, workers
 
-DESTROYING = ("kill", "abandon", "damage-spill")  # the faults that take a worker's copies
+DESTROYING = ("kill", "vanish", "abandon", "damage-spill")  # the faults that take a worker's copies
 
 
 def check_undone(record: Record) -> Iterator[Violation]:

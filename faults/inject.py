@@ -44,7 +44,10 @@ RETIRE_SECONDS = 120.0  # which outlasts dropped packets
 IDLE_CONNECTIONS = 150
 # These take turns on one victim. All others overlap freely.
 OPERATOR_SECONDS = 30.0  # after which a node that stays frozen is said to be gone
-_EXCLUSIVE = ("kill", "freeze", "terminate", "retire", "stall", "twin", *RESTARTING, *OF_STANDBYS)
+_EXCLUSIVE = (
+    *("kill", "vanish", "freeze", "terminate", "retire", "stall", "twin"),
+    *(*RESTARTING, *OF_STANDBYS),
+)
 
 
 class Injector:
@@ -96,6 +99,12 @@ class Injector:
         process.freeze()
         await asyncio.sleep(fault.seconds)
         process.thaw()
+
+    async def vanish(self, fault: Fault) -> None:
+        """A node falls silent for good, and one with an empty disk takes its place."""
+        self._cluster.processes[fault.victim].freeze()
+        await asyncio.sleep(fault.seconds)
+        await self.kill(replace(fault, seconds=0))
 
     async def abandon(self, fault: Fault) -> None:
         """Freezes a node until the jobs have ended without it."""

@@ -34,6 +34,7 @@ MIXES: dict[str, list[list[Kind]]] = {
         [*_MOVES, tables.bag_groups, tables.bag_groups, jobs.storm],
         LIGHT + HABITS,
     ],
+    "shuffles": [[tables.chained_rechunks], [*_MOVES, tables.sort], LIGHT],
     "together": [[*TOGETHER, jobs.nightly, jobs.nightly], TOGETHER, TOGETHER + HABITS],
     "kept": [[saved.use_original], [jobs.scattered, jobs.seen_fit, jobs.nightly], HABITS],
     "webs": [

@@ -19,6 +19,7 @@ FAULT_SECONDS = {
     "kept": 6,
     "webs": 8,
     "wide": 30,
+    "shuffles": 30,
 }
 MOST_TASK_KILLS = 2  # a third crash of one task may be blamed on it
 FIRST_LARGE_SEED = 1_000_000  # from here on, nodes, results and graphs are large
@@ -30,6 +31,8 @@ FIRST_KEEPING_SEED = 6_000_000  # from here on, faults aim at what must be kept
 FIRST_WEB_SEED = 7_000_000  # from here on, most jobs are random graphs with many outputs
 FIRST_SICK_SEED = 8_000_000  # from here on, machines are slow, and nothing else goes wrong
 FIRST_OUTSIDE_SEED = 9_000_000  # from here on, jobs clear folders, write files and append rows
+FIRST_SPOT_SEED = 10_000_000  # from here on, machine after machine vanishes during exchanges
+SPOT_NODES = 6
 LARGE_CAPS = (1024, 1280, 1536)
 
 # Some promises show only when their fault comes alone. Other seeds are "mixed".
@@ -59,7 +62,7 @@ OUTSIDE_PROFILES = ("no-scheduler", "kills", "remembering", "harmless", "kills",
 DISK_PROFILES = ("literals", "etcd-backup", "full-disks")  # these have standbys too
 KEEPING_PROFILES = ("absence", *DISK_PROFILES)
 # A network namespace a machine, and no proxies.
-ROUTED = ("outage", "routed", *STANDBY_PROFILES, *DISK_PROFILES)
+ROUTED = ("outage", "routed", "spot", *STANDBY_PROFILES, *DISK_PROFILES)
 MIXED = {
     "kill": 6,
     "freeze": 4,
@@ -188,9 +191,20 @@ def make_plan(seed: int) -> Plan:
         faults[1:] = [replace(each, at=away.at + random.uniform(0, 7)) for each in faults[1:]]
     if profile == "no-scheduler":  # for longer than a lease
         faults = [replace(each, seconds=random.uniform(5, 20)) for each in faults]
+    if profile == "spot":
+        faults = _vanishings(random, nodes, FAULT_SECONDS[work])
     standbys = random.randint(1, 2) if profile in (*STANDBY_PROFILES, *DISK_PROFILES) else 0
     faults += _sicknesses(Random(f"sick-machine-{seed}"), profile, nodes, work)
     return Plan(seed, profile, nodes, sorted(faults, key=lambda fault: fault.at), work, standbys)
+
+
+def _vanishings(random: Random, nodes: list[NodePlan], span: float) -> list[Fault]:
+    """Each is silent until after it has been given up, and the next may begin before that."""
+    gap, names = random.uniform(2.5, 5), random.sample([each.name for each in nodes], len(nodes))
+    return [
+        Fault((turn + random.random()) * gap, "vanish", names[turn % len(names)], "empty", 5.0)
+        for turn in range(int(span / gap))
+    ]
 
 
 def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) -> list[Fault]:
@@ -205,6 +219,8 @@ def _sicknesses(random: Random, profile: str, nodes: list[NodePlan], work: str) 
 
 
 def _profile(seed: int) -> str:
+    if seed >= FIRST_SPOT_SEED:
+        return "spot"
     if seed >= FIRST_OUTSIDE_SEED:
         return OUTSIDE_PROFILES[seed % len(OUTSIDE_PROFILES)]
     if seed >= FIRST_SICK_SEED:
@@ -223,6 +239,8 @@ def _profile(seed: int) -> str:
 def _work(seed: int, profile: str) -> str:
     if profile == "full":
         return "oversized"
+    if profile == "spot":
+        return "shuffles"
     if seed >= FIRST_OUTSIDE_SEED:
         return "outside"
     if seed >= FIRST_SICK_SEED:
@@ -284,6 +302,8 @@ def _takeover_kinds(random: Random, profile: str) -> list[str]:
 def _nodes(random: Random, profile: str, work: str) -> list[NodePlan]:
     if work in ("large", "wide", "crowded"):
         return [_large_node(random, index, work) for index in range(3)]
+    if profile == "spot":
+        return [NodePlan(f"w{at}", f"127.0.0.{2 + at}", 320 * MIB) for at in range(SPOT_NODES)]
     count, machines = random.randint(3, 5), random.randint(2, 3)
     nodes = []
     for index in range(count):

@@ -12,6 +12,7 @@ import itertools
 import math
 import operator
 import sys
+import time
 from collections.abc import Callable
 from itertools import pairwise
 from random import Random
@@ -148,6 +149,26 @@ def rechunk(job: Job) -> Answer:
         after = -1, uneven(random, shape[1], random.choice(PARTITIONS)), random.choice((1, -1))
         array = da.random.default_rng(random.getrandbits(31)).random(shape, chunks=before)
         return array.astype(random.choice(("f8", "f4"))).rechunk(after, method=method).cumsum(0)
+
+    return _compare(job, build, _describe_array)
+
+
+def _running_total(block: Any, seconds: float) -> Any:
+    time.sleep(seconds)
+    return block.cumsum(0)
+
+
+def chained_rechunks(job: Job) -> Answer:
+    """Two exchanges in a row, which spill, and last for several losses."""
+
+    def build(random: Random, method: str | None) -> Any:
+        pace = 0.0 if method else 0.2
+        generator = da.random.default_rng(random.getrandbits(31))
+        array = generator.integers(1 << 62, size=(128, 4096, 128), chunks=(1, -1, -1))
+        for chunks in (-1, 32, -1), (1, -1, -1):
+            array = array.map_blocks(_running_total, pace, meta=array._meta)
+            array = array.rechunk(chunks, method=method)
+        return (array * array).sum(axis=(1, 2))
 
     return _compare(job, build, _describe_array)
 

@@ -14,6 +14,7 @@ from simulator import (
     restores,
     safety,
     second_thoughts,
+    spot,
     stalls,
     takeovers,
     teams,
@@ -73,6 +74,7 @@ def main(arguments: list[str] | None = None) -> int:
         ("--retries", second_thoughts, "users retry and cancel"),
         ("--webs", webs, "wide graphs, of which a few tasks raise"),
         ("--effects", weathers, "jobs that clear folders, write files and append rows"),
+        ("--spot", spot, "exchanges, on machines that keep vanishing"),
         ("--teams", teams, "several environments, and submitted scripts"),
     ):
         kind.add_argument(flag, action="store_const", dest="build", const=scenario.build, help=text)

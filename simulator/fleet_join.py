@@ -14,24 +14,23 @@ from typing import Any
 
 from dask.task_spec import Task as Node
 from dask.task_spec import TaskRef
-from msgspec.structs import replace
 
 from simulator.client import Client, Wait
 from simulator.clock import Violation
 from simulator.fleet import MEMORY, SLOTS, WORKERS
 from simulator.fleet_graph import SUMMARY_BYTES
 from simulator.fleet_world import Costs, MeasuredWorker, MeasuredWorld
+from simulator.gathering import Gathering
 from simulator.work import Habits, Task
 from simulator.world import default_policies
 from slackwater.bench.options import number
-from slackwater.core.worker import effects
 from slackwater.exchange.blocks import GATHERED_HEAD
 from slackwater.exchange.declaring import declare
 from slackwater.graph.compiler import compile_graph
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import COUNTER_BITS
 from slackwater.protocol.clients import TaskSpec
-from slackwater.protocol.exchanges import Assemble, Directory
+from slackwater.protocol.exchanges import Assemble, Directory, Holders
 
 PARTS_A_WORKER = 150
 PART_BYTES = int(40e12 / (WORKERS * PARTS_A_WORKER))
@@ -43,9 +42,22 @@ BLOCK_NAME_BYTES = 19  # a key and a checksum, encoded
 BATCH_TASKS = 2_000
 
 
-class JoinWorker(MeasuredWorker):
-    """Reads each section from a few of its holders in turn, which stand in for hundreds."""
+class SampledGathering(Gathering):
+    """Reads the blocks of a few holders in turn, which stand in for hundreds."""
 
+    _sample: set[tuple[int, int]] | None = None
+
+    def _to_read(self, holders: Holders) -> Holders:
+        if self._sample is not None:
+            return [(at, [each for each in held if each in self._sample]) for at, held in holders]
+        first = self._section * SAMPLED_HOLDERS
+        places = dict.fromkeys((first + n) % len(holders) for n in range(SAMPLED_HOLDERS))
+        self._sample = {each for place in places for each in holders[place][1]}
+        return [holders[place] for place in places]
+
+
+class JoinWorker(MeasuredWorker):
+    gathering_class = SampledGathering
     told = 0  # bytes of directories
 
     def receive(self, messages: list[link.ToWorker]) -> None:
@@ -56,11 +68,6 @@ class JoinWorker(MeasuredWorker):
                 self.report(message)  # the answer is checked, but not every block of every section
             else:
                 super().receive([message])
-
-    def _gather(self, order: effects.Gather) -> None:
-        first, holders = order.section * SAMPLED_HOLDERS, order.holders
-        places = dict.fromkeys((first + n) % len(holders) for n in range(SAMPLED_HOLDERS))
-        super()._gather(replace(order, holders=[holders[place] for place in places]))
 
 
 class JoinWorld(MeasuredWorld):

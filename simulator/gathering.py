@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 from array import array
+from collections import Counter
 from collections.abc import Callable
+from itertools import accumulate
 from typing import TYPE_CHECKING
 
+from simulator.clock import Violation
 from simulator.transfers import Transfer
+from simulator.work import Task
 from slackwater.core.worker import events
-from slackwater.core.worker.effects import Copy, Gather
-from slackwater.protocol.exchanges import Blocks, Holders, MeasureSections, SectionSizes
+from slackwater.core.worker.effects import Copy, Gather, Redirect
+from slackwater.protocol.exchanges import NOWHERE, Blocks, Holders, MeasureSections, SectionSizes
 from slackwater.runtime.spill import LEAST_TIMED_RANGE
 
 if TYPE_CHECKING:
@@ -18,14 +22,25 @@ if TYPE_CHECKING:
 RETRY_SECONDS = 0.2
 
 
+def _filled(task: Task) -> range:
+    """The sections that a block is evenly divided into."""
+    count = task.habits.sections
+    return range(task.key % 2, count, 2) if task.habits.banded and count > 1 else range(count)
+
+
 def measure(worker: Worker, question: MeasureSections) -> None:
-    """Each block is divided evenly, into as many sections as its task's habits say."""
     copies = [worker.machine.store.find(*block) for block in question.blocks]
-    ends = array("Q")
+    tasks, ends = worker.world.work.tasks, array("Q")
     if all(copies):
-        count = worker.world.work.tasks[question.blocks[0][0]].habits.sections
-        size = sum(copy.size for copy in copies if copy)
-        ends.extend(size * (section + 1) // count for section in range(count))
+        totals = Counter[range]()
+        for copy in filter(None, copies):
+            totals[_filled(tasks[copy.true_key])] += copy.size
+        sizes = [0] * tasks[question.blocks[0][0]].habits.sections
+        for sections, size in totals.items():
+            for at, section in enumerate(sections):
+                share = size * (at + 1) // len(sections) - size * at // len(sections)
+                sizes[section] += max(share, 1)
+        ends.extend(accumulate(sizes))
     worker.report(SectionSizes(question.exchange, question.round, ends.tobytes()))
 
 
@@ -34,6 +49,7 @@ class Pieces(Transfer):
 
     blocks: Blocks
     size: int
+    is_called_off = False
 
     def read_at(self, holder: Worker) -> None:
         copies = [holder.machine.store.find(*block) for block in self.blocks]
@@ -58,25 +74,35 @@ class Gathering:
     def __init__(self, worker: Worker, copy: Copy) -> None:
         self.copy = copy
         self._worker = worker
-        self._arrived: set[int] = set()
+        self._arrived: Blocks = []
         self._holders: Holders = []
-        self._asked: dict[Pieces, None] = {}
+        self._asked: dict[Pieces, str] = {}  # and of whom
         self._failed: list[str] = []
 
     def start(self, order: Gather, done: Callable[[str, bool], None]) -> None:
         """`done` is given the first holder that failed, and whether all has arrived."""
-        self._done, self._failed, self._holders = done, [], order.holders
-        count = sum(len(blocks) for _, blocks in order.holders)
-        for address, held in order.holders:
-            if blocks := [block for block in held if block[0] not in self._arrived]:
+        self._done, self._section, self._holders = done, order.section, order.holders
+        self._ask_all()
+
+    def redirect(self, order: Redirect) -> None:
+        if order.former is self._holders:
+            self._holders, listed = order.holders, dict(order.holders)
+            for pieces, address in self._asked.items():
+                if not set(listed.get(address, ())).issuperset(pieces.blocks):
+                    pieces.is_called_off = True
+                    pieces.end(False, 0.0)
+
+    def _to_read(self, holders: Holders) -> Holders:
+        return holders
+
+    def _ask_all(self) -> None:
+        self._tried, self._failed, arrived = self._holders, [], set(self._arrived)
+        self._listed = self._to_read(self._holders)
+        count = sum(len(blocks) for _, blocks in self._listed)
+        for address, held in self._listed:
+            if (blocks := [each for each in held if each not in arrived]) and address != NOWHERE:
                 self._ask(address, blocks, self.copy.size * len(blocks) // count, relayed=False)
         self._end_if_answered()
-
-    def stop(self, holders: Holders) -> None:
-        if holders is self._holders:
-            self._holders = []
-            for pieces in self._asked:
-                pieces.end(False, 0.0)
 
     def _ask(self, address: str, blocks: Blocks, size: int, relayed: bool) -> None:
         worker, world = self._worker, self._worker.world
@@ -89,8 +115,8 @@ class Gathering:
             if intact and is_far and sender:
                 sender.count_sent(size)
             if intact:
-                self._arrived.update(key for key, _ in blocks)
-            elif not self._holders:
+                self._arrived += blocks
+            elif pieces.is_called_off:
                 self._failed.append(address)
             elif not relayed and world.network.can_talk(worker, world.scheduler):
                 self._ask(address, blocks, size, relayed=True)
@@ -102,7 +128,7 @@ class Gathering:
             self._end_if_answered()
 
         pieces = Pieces(world, worker, worker.host, *blocks[0], answered)
-        pieces.blocks, pieces.size, self._asked[pieces] = blocks, size, None
+        pieces.blocks, pieces.size, self._asked[pieces] = blocks, size, address
         if is_far:
             worker.senders.begin(pieces, address)
         if relayed:
@@ -113,9 +139,20 @@ class Gathering:
             pieces.start(address)
 
     def _end_if_answered(self) -> None:
-        if self._asked:
-            return
-        if self._failed:
-            self._worker.after(RETRY_SECONDS, self._done, self._failed[0], False)
+        if not self._asked:
+            is_stuck = self._failed and self._holders is self._tried
+            self._worker.after(RETRY_SECONDS if is_stuck else 0.0, self._end_round)
+
+    def _end_round(self) -> None:
+        tasks, arrived = self._worker.world.work.tasks, set(self._arrived)
+        listed = {each for _, held in self._listed for each in held}
+        if listed and not arrived <= listed:
+            raise Violation(f"promise 2: {tasks[self.copy.key]} mixes two generations of a block")
+        if listed and not any(self._section in _filled(tasks[key]) for key, _ in listed - arrived):
+            self._holders = []
+            self._done("", True)
+        elif self._holders is not self._tried:
+            self._ask_all()
         else:
-            self._worker.after(0.0, self._done, "", True)
+            self._holders = []
+            self._done(self._failed[0] if self._failed else NOWHERE if listed else "", False)

@@ -33,6 +33,7 @@ class Habits(Struct, frozen=True, gc=False):
     raises: int = 0  # in this many of its first runs
     crashes: int = 0  # likewise
     sections: int = 1  # that its result is divided into, as a block of an exchange
+    banded: bool = False  # as a block, it has bytes in only half of its sections
     reads: bool = False  # each step first waits for storage, and may lend its slot meanwhile
 
 

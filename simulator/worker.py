@@ -49,6 +49,7 @@ WOBBLE = 2 * MIB  # by which its measure of that varies
 
 class Worker(Peer):
     decoder = msgspec.msgpack.Decoder(list[link.ToWorker])
+    gathering_class = Gathering
 
     def __init__(self, world: World, settings: WorkerSettings, host: Host) -> None:
         super().__init__(world, settings.name, host)
@@ -211,7 +212,7 @@ class Worker(Peer):
         self._gatherings = {k: each for k, each in self._gatherings.items() if each.copy.busy}
         gathering = self._gatherings.get(copy.key)
         if gathering is None or gathering.copy is not copy:
-            gathering = self._gatherings[copy.key] = Gathering(self, copy)
+            gathering = self._gatherings[copy.key] = self.gathering_class(self, copy)
         content = self.arena.write(copy.offset, Content(copy.key, 0, copy.size))
 
         def done(address: str, intact: bool) -> None:
@@ -319,9 +320,9 @@ class Worker(Peer):
                 self.after(seconds, self._checked, copy, offset, spilled)
             case effects.Gather():
                 self._gather(effect)
-            case effects.StopGathering():
+            case effects.Redirect():
                 for gathering in self._gatherings.values():
-                    gathering.stop(effect.holders)
+                    gathering.redirect(effect)
             case MeasureSections():
                 self.after(MESSAGE_SECONDS, measure, self, effect)
             case effects.Exit():

@@ -122,19 +122,6 @@ def test_an_exchange_has_several_results_and_keeps_its_inputs_while_any_is_neede
     assert not rig.cluster.tasks and not rig.cluster.further_results
 
 
-def test_an_exchange_that_loses_a_block_waits_for_that_block_alone():
-    rig = Rig("a", "b")
-    blocks, parts = exchange_of_two_blocks(rig)
-    reader = rig.submit(parts[0], on="a")
-    rig.kill("b")
-    assert [state(each) for each in (*blocks, parts[0])] == ["finished", "queued", "waiting"]
-    rig.finish(reader)  # it had read its part already
-    assert reader.ready
-    rig.join("b")
-    rig.finish(blocks[1])
-    assert state(parts[0]) == "running"
-
-
 def test_a_move_that_is_not_in_the_table_is_refused():
     rig = Rig("a")
     result = rig.made()

@@ -7,6 +7,7 @@ from dask.task_spec import Task, TaskRef
 
 from slackwater import Client, ClusterFull, LocalCluster, TaskMemoryError
 from slackwater.core.worker.assembling import Assembling
+from slackwater.core.worker.effects import Busy, Copy
 from slackwater.exchange.declaring import declare
 from slackwater.exchange.rows import chunks, chunks_of
 from slackwater.graph import exchanges, grids
@@ -96,13 +97,14 @@ def test_an_exchange_that_the_disks_cannot_hold_fails_before_they_fill(monkeypat
 
 
 def test_readers_stop_asking_a_holder_that_the_scheduler_has_given_up_on():
-    store = SimpleNamespace(assemble=lambda key: "copy", effects=(effects := []))
-    assembling = Assembling(store)
+    copy, effects = Copy(8, 1, 1, busy=Busy.FETCHING), []
+    store = SimpleNamespace(assemble=lambda key: copy, effects=effects, stalled={})
+    assembling = Assembling(store, None, None)
     old, new = [("frozen:1", [(1, 1)])], [("other:1", [(1, 1)])]
     for event in Directory(7, old), Assemble(8, 7, 0), Directory(7, list(old)), Directory(7, new):
         assembling.handle(event)
-    gather, stop = effects
-    assert stop.holders is gather.holders
+    gather, redirect = effects
+    assert redirect.former is gather.holders and redirect.holders == new
 
 
 def test_blocks_on_disk_are_served_though_their_indexes_do_not_fit_the_cache(small, monkeypatch):

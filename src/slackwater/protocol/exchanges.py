@@ -6,6 +6,7 @@ from slackwater.protocol.base import Message
 
 Blocks = list[tuple[int, int]]
 Holders = list[tuple[str, Blocks]]  # each worker's address, with the blocks to read there
+NOWHERE = "nowhere"  # the last address, for the blocks that are being made again
 
 
 class MeasureSections(Message):
@@ -23,7 +24,10 @@ class SectionSizes(Message):
 
 
 class Directory(Message):
-    """Where an exchange's blocks are. It stands until the next one, or until the link closes."""
+    """Where an exchange's blocks are. It stands until the next one, or until the link closes.
+
+    Each lists the same blocks as the one before, unless either is empty.
+    """
 
     exchange: int
     holders: Holders  # none, once the worker may forget it
@@ -35,6 +39,12 @@ class Assemble(Message):
     key: int
     exchange: int
     section: int
+
+
+class Stalled(Message):
+    """These tasks wait for blocks that are NOWHERE, and let others go first meanwhile."""
+
+    keys: list[int]
 
 
 class GetSections(Message):

@@ -8,7 +8,13 @@ from __future__ import annotations
 
 from slackwater.protocol.base import Message, Ping, Record, Rejected, ScriptEnded
 from slackwater.protocol.coordination import HeldLocks, Process
-from slackwater.protocol.exchanges import Assemble, Directory, MeasureSections, SectionSizes
+from slackwater.protocol.exchanges import (
+    Assemble,
+    Directory,
+    MeasureSections,
+    SectionSizes,
+    Stalled,
+)
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
@@ -196,6 +202,7 @@ class Acquire(Message):
     to_disk: bool  # take it even if that means spilling
     recorded_by: int = 0  # if it is unclaimed: the scheduler whose folder may want it
     heard: int = 0  # and the newest stamp that its giver heard from that one
+    paced: bool = False  # it can wait, so it must not make the worker pause
 
 
 class Vouch(Message):
@@ -243,7 +250,8 @@ class Stop(Message):
     is_at_risk: bool = False  # it holds something that will be lost unless its spill folder stays
 
 
-FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | SectionSizes
+OfExchanges = SectionSizes | Stalled
+FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | OfExchanges
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState

@@ -11,14 +11,14 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from slackwater.config.limits import MIB
-from slackwater.core.worker.effects import Copy, Gather
+from slackwater.core.worker.effects import Copy, Gather, Redirect
 from slackwater.core.worker.events import Received
 from slackwater.exchange import blocks
 from slackwater.net.blobs import announced_size
 from slackwater.net.bulk import Threads
 from slackwater.net.links import Pool
 from slackwater.net.schedulers import Schedulers
-from slackwater.protocol.exchanges import Blocks, GetSections, Holders
+from slackwater.protocol.exchanges import NOWHERE, Blocks, GetSections, Holders
 from slackwater.protocol.workers import Awaited
 from slackwater.runtime.arena import Arena
 from slackwater.runtime.packed_sections import receive_stretches
@@ -45,6 +45,8 @@ class _Progress:
     filled: int = blocks.GATHERED_HEAD
     regions: list[tuple[int, int]] = field(default_factory=list)  # that were checked
     done: set[int] = field(default_factory=set)  # blocks
+    holders: Holders = field(default_factory=list)  # the latest directory
+    requests: dict[asyncio.Task[bool], tuple[str, Blocks]] = field(default_factory=dict)
 
     def claim(self, size: int) -> int:
         if self.filled + size > self.copy.size:
@@ -60,7 +62,7 @@ def count_links(cap: int) -> int:
 
 
 class Gathering:
-    """Each `start` ends in one Received. After a failure, what arrived is kept for the next try."""
+    """Each `start` ends in one Received. What has arrived is never asked for again."""
 
     def __init__(
         self,
@@ -88,47 +90,62 @@ class Gathering:
         self._detours: dict[str, float] = {}  # until when
         self._unfinished: dict[int, _Progress] = {}
         self._running = Errands()
-        self._requests: dict[_Progress, tuple[Holders, list[asyncio.Task[bool]]]] = {}
+        self._under_way: set[_Progress] = set()
 
     def start(self, order: Gather) -> None:
-        self._running.start(self._gather(order.copy, order.section, order.holders))
+        progress = self._unfinished.pop(order.copy.key, None)
+        if progress is None or progress.copy is not order.copy:
+            progress = _Progress(order.copy)
+        progress.holders = order.holders
+        self._under_way.add(progress)
+        self._running.start(self._gather(progress, order.section))
 
-    def stop(self, holders: Holders) -> None:
-        for given, requests in self._requests.values():
-            for request in requests if given is holders else ():
-                request.cancel()
+    def redirect(self, order: Redirect) -> None:
+        """Calls off only the requests for blocks that are now to be read elsewhere."""
+        listed = {address: set(held) for address, held in order.holders}
+        for progress in (each for each in self._under_way if each.holders is order.former):
+            progress.holders = order.holders
+            for request, (address, wanted) in progress.requests.items():
+                if not listed.get(address, set()).issuperset(wanted):
+                    request.cancel()
 
-    async def _gather(self, copy: Copy, section: int, holders: Holders) -> None:
-        progress = self._unfinished.pop(copy.key, None)
-        if progress is None or progress.copy is not copy:
-            progress = _Progress(copy)
-        requests = []
-        for address, held in holders:
-            wanted = (
-                [each for each in held if each[0] not in progress.done] if progress.done else held
-            )
-            for at in range(0, len(wanted), REQUEST_BLOCKS):
-                requests.append((address, wanted[at : at + REQUEST_BLOCKS]))
-        random.shuffle(requests)  # or every reader would start at the same holder
-        asking = [asyncio.create_task(self._ask(progress, section, *each)) for each in requests]
-        self._requests[progress] = holders, asking
-        await asyncio.gather(*asking, return_exceptions=True)
-        del self._requests[progress]
-        arrived = [not each.cancelled() and each.result() for each in asking]
-        self._close_gaps(progress)
-        if all(arrived) and progress.filled == copy.size:
+    async def _gather(self, progress: _Progress, section: int) -> None:
+        """Its size is exact, so once that much has come, no other block has anything for it."""
+        copy, tried, failed = progress.copy, None, ""
+        while progress.holders is not tried and progress.filled < copy.size:
+            tried = progress.holders
+            failed = await self._ask_all(progress, section)
+            is_stuck = progress.holders is tried and progress.filled < copy.size
+            if is_stuck and tried and failed != NOWHERE:
+                await asyncio.sleep(RETRY_SECONDS)
+        self._under_way.remove(progress)
+        if progress.filled == copy.size:
             head = buffer_head(copy.size - blocks.GATHERED_HEAD)
             self._arena.view(copy.offset, blocks.GATHERED_HEAD)[:] = head
             self._ended(Received(copy, "", intact=True))
             return
-        await asyncio.sleep(RETRY_SECONDS)
-        self._unfinished = {
-            k: each for k, each in self._unfinished.items() if each.copy.offset >= 0
+        self._unfinished = {k: e for k, e in self._unfinished.items() if e.copy.offset >= 0}
+        self._unfinished[copy.key] = progress
+        self._ended(Received(copy, failed, intact=False))
+
+    async def _ask_all(self, progress: _Progress, section: int) -> str:
+        """Returns a holder that failed, or else NOWHERE if a block is lacking."""
+        requests, lacking = [], ""
+        for address, held in progress.holders:
+            wanted = [e for e in held if e[0] not in progress.done] if progress.done else held
+            if address == NOWHERE:
+                lacking = NOWHERE
+            else:
+                starts = range(0, len(wanted), REQUEST_BLOCKS)
+                requests += [(address, wanted[at : at + REQUEST_BLOCKS]) for at in starts]
+        random.shuffle(requests)  # or every reader would start at the same holder
+        asking = progress.requests = {
+            asyncio.create_task(self._ask(progress, section, *each)): each for each in requests
         }
-        if not all(arrived):
-            self._unfinished[copy.key] = progress
-        failed = (address for (address, _), ok in zip(requests, arrived, strict=True) if not ok)
-        self._ended(Received(copy, next(failed, ""), intact=False))
+        await asyncio.gather(*asking, return_exceptions=True)
+        self._close_gaps(progress)
+        failed = (at for it, (at, _) in asking.items() if it.cancelled() or not it.result())
+        return next(failed, lacking)
 
     async def _ask(self, progress: _Progress, section: int, holder: str, wanted: Blocks) -> bool:
         self._link_users[holder] += 1

@@ -103,8 +103,8 @@ class Performer:
                     log.warning(text, seconds, results)
                 case effects.Exit():
                     self._exit(effect)
-                case effects.StopGathering():
-                    self._gathering.stop(effect.holders)
+                case effects.Redirect():
+                    self._gathering.redirect(effect)
                 case effects.Gather():
                     self._prepare(effect.copy)
                     self._gathering.start(effect)

@@ -72,6 +72,7 @@ class Arbiter:
         *,
         instead_of: Worker | None = None,
         to_disk: bool = False,
+        paced: bool = False,
     ) -> bool:
         """Asks a worker for a copy. Once it has one, the copy on `instead_of` is dropped."""
         cluster, key = self.cluster, result.key
@@ -92,7 +93,8 @@ class Arbiter:
         self.coming.setdefault(key, coming)[target] = instead_of
         target.asked[key] = result.size
         target.asked_bytes += result.size
-        cluster.tell(target, Acquire(key, result.size, result.checksum, result.hot, to_disk))
+        order = Acquire(key, result.size, result.checksum, result.hot, to_disk, paced=paced)
+        cluster.tell(target, order)
         cluster.note("add", result, target, reason)
         return True
 

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from slackwater.core.replicas import exposure, tuning
-from slackwater.core.replicas.exposure import Exposure
+from slackwater.core.replicas.exposure import Exposure, is_safe
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Group, Result, Session, Task, Worker
 
@@ -56,6 +56,8 @@ class Checkpoints:
         self._cuts: dict[Session, _Cuts] = {}
         self._losses: deque[float] = deque()
         self._turn = 0
+        self._unswept: list[Worker] = []  # whose blocks have not been priced since the last loss
+        self._silent: list[Worker] = []
 
     def left(self, worker: Worker) -> None:
         """Workers that go together count as one loss."""
@@ -63,6 +65,7 @@ class Checkpoints:
         is_new = not self._losses or now > self._losses[-1] + tuning.ONE_LOSS_SECONDS
         if worker.name in self._cluster.lost and is_new:
             self._losses.append(now)
+            self._unswept = list(dict.fromkeys([*self._unswept, *self._cluster.workers.values()]))
             for cuts in self._cuts.values():
                 cuts.rests_until = 0.0
 
@@ -72,6 +75,10 @@ class Checkpoints:
         while losses and losses[0] < now - tuning.LOSSES_SECONDS:
             losses.popleft()
         return len(losses) / (now - losses[0] + tuning.CALM_SECONDS) if losses else 0.0
+
+    def losses(self) -> int:
+        """Those that the rate comes from. After one, a silent worker is taken for the next."""
+        return len(self._losses) + bool(self._silent) if self.loss_rate() else 0
 
     def exposures(self) -> Iterator[Exposure]:
         """Those of the next client that is due."""
@@ -89,7 +96,7 @@ class Checkpoints:
 
     def advance(self, made: list[Result]) -> list[Result]:
         """Takes the results of the last cycle. Returns those that now want a second copy."""
-        now, found = self._cluster.now, list[Result]()
+        now, found = self._cluster.now, self._sweep()
         for session, cuts in list(self._cuts.items()):
             if any(job.active for job in session.jobs.values()):
                 cuts.active_at = now
@@ -115,13 +122,14 @@ class Checkpoints:
         return self._let_go(cuts.results) if cuts else []
 
     def exchange_ended(self, task: Task) -> None:
-        """Any lost output needs every block. So those that are on disk anyway stay there, with no
-        second copy, until a later exchange ends. Only the lost ones are then made again."""
+        """Any lost output needs every block. So those that are on disk anyway stay until a later
+        exchange ends, and all do if they were worth second copies. Lost copies are not repaired."""
         now, cuts = self._cluster.now, self._cuts.get(task.group.session)
         if cuts is None or not self.has_room(0):
             return
         spilled = (e for e in task.deps if all(e.key in w.on_disk for w in e.holders or ()))
-        if blocks := list(filter(exposure.can_be_kept, spilled)):
+        were_copied = bool(self._losses) and any(map(is_safe, task.deps))
+        if blocks := list(filter(exposure.can_be_kept, task.deps if were_copied else spilled)):
             if now > cuts.blocks.at + tuning.ONE_STAGE_SECONDS:
                 earlier = cuts.blocks.results
                 cuts.blocks.results = {each for each in earlier if each.group is blocks[0].group}
@@ -129,6 +137,17 @@ class Checkpoints:
             cuts.blocks.at = cuts.useful_at = now
             cuts.blocks.results.update(blocks)
             self._keep(blocks, "")
+
+    def _sweep(self) -> list[Result]:
+        """The next workers' blocks that are on one machine only. A silent one counts as lost."""
+        workers = self._cluster.workers.values() if self._losses else ()
+        earlier, self._silent = self._silent, [each for each in workers if each.silent]
+        if fallen := [each for each in self._silent if each not in earlier]:
+            self._unswept = list(dict.fromkeys([*fallen, *self._unswept, *workers]))
+        held: list[Result] = []
+        while self._unswept and len(held) < tuning.SWEPT_AT_ONCE:
+            held += self._unswept.pop(0).held.values()
+        return [each for each in held if exposure.exchange_of(each) and not is_safe(each)]
 
     def _keep(self, results: list[Result], reason: str) -> None:
         cluster = self._cluster
@@ -193,7 +212,7 @@ class Checkpoints:
             return []
         found = (each for each in dict.fromkeys(cut.unsafe) if each.group not in cut.without)
         cut.unsafe = [each for each in found if each.refs and exposure.can_be_kept(each)]
-        if sum(each.size for each in cut.unsafe if not _is_safe(each)) > cut.most:
+        if sum(each.size for each in cut.unsafe if not is_safe(each)) > cut.most:
             cuts.coming = None
             return []
         cut.results = set(cut.unsafe)
@@ -202,7 +221,7 @@ class Checkpoints:
 
     def _settle(self, cuts: _Cuts, cut: _Cut) -> None:
         unsafe, now = cut.unsafe, self._cluster.now
-        while unsafe and _is_safe(unsafe[-1]):
+        while unsafe and is_safe(unsafe[-1]):
             unsafe.pop()
         if unsafe and unsafe[-1].ready and now < cut.at + tuning.CHECKPOINT_SECONDS:
             cuts.useful_at = now
@@ -223,9 +242,3 @@ class Checkpoints:
                     unneeded.append(result)
                     self.unneeded(result)
         return unneeded
-
-
-def _is_safe(result: Result) -> bool:
-    hosts = (each.host for each in result.holders or ())
-    first = next(hosts, None)
-    return any(each != first for each in hosts)

@@ -6,12 +6,15 @@ Both are estimated from a sample of one worker's results, so no task pays for th
 from __future__ import annotations
 
 from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from itertools import islice
+from statistics import fmean
 
 from slackwater.core.replicas.tuning import (
     ASSUMED_DISK_RATE,
     COPY_SECONDS,
+    LEAST_WORKING,
     LINEAGE_VISITED,
     LINEAGE_WIDTH,
     SAMPLED_RESULTS,
@@ -32,7 +35,7 @@ class Exposure:
     size: int  # bytes that it would copy
     age: float  # of the checkpoint that it would replace, or else of the job
     _session: Session
-    _without: frozenset[Group]
+    _without: frozenset[Group] = frozenset()
 
 
 def can_be_kept(result: Result) -> bool:
@@ -61,12 +64,56 @@ def size_of(cluster: Cluster, sample: Sample) -> int:
 
 
 def copy_seconds(cluster: Cluster, worker: Worker, sample: Sample) -> float:
+    disk_rate = worker.health.disk_rate or ASSUMED_DISK_RATE
+    seconds = _moving_seconds(cluster, size_of(cluster, sample), disk_rate)
+    return seconds + COPY_SECONDS * len(cluster.hosts) * sum(sample.values())
+
+
+def _moving_seconds(cluster: Cluster, size: int, disk_rate: float) -> float:
     """A machine's slots share its link and its disk, so all of them are taken to wait."""
-    size, machines = size_of(cluster, sample), len(cluster.hosts)
     seconds = size / cluster.network_rate
     if cluster.stored + 2 * size > SPILLING_LOAD * cluster.room:  # both copies outlast their use
-        seconds += 2 * size / (worker.health.disk_rate or ASSUMED_DISK_RATE)
-    return seconds * cluster.slots / machines + COPY_SECONDS * machines * sum(sample.values())
+        seconds += 2 * size / disk_rate
+    return seconds * cluster.slots / max(len(cluster.hosts), 1)
+
+
+def exchange_of(block: Result) -> Task | None:
+    """The one that takes it, if it is a block."""
+    users = block.dependents
+    return users[0] if users and users[0].sections else None
+
+
+def of_blocks(cluster: Cluster, group: Group, exchange: Task, loss_rate: float) -> Exposure | None:
+    """Of a group's, for which one exchange stands. `age` is the time that they have left.
+
+    A loss stops every reader until it has been noticed, and a machine's blocks have been made
+    again. That leaves more time for further losses. A first hop's blocks are soon regrouped, so
+    they are never worth a copy.
+    """
+    readers = (each.options for each in exchange.result.dependents or ())
+    if any(each and each.regroups for each in readers):
+        return None
+    slots, machines = max(cluster.slots, 1), len(cluster.hosts)
+    size = group.size * group.live
+    copy = _moving_seconds(cluster, size, ASSUMED_DISK_RATE) + COPY_SECONDS * group.live
+    stage = max(group.live * group.seconds, copy) / slots  # to make them all, or to read them
+    stages = group.active / max(group.live, 1) + _share(exchange.results, lambda it: it.refs > 0)
+    remake = max(group.seconds, (cluster.now - group.job.started) / max(machines, 1))
+    stall = cluster.settings.worker_timeout + remake
+    left = (stage * stages + stall) / max(1 - loss_rate * stall, LEAST_WORKING)
+    unsafe = _share(exchange.deps, lambda block: not is_safe(block))
+    return Exposure(stall * slots, copy * unsafe, int(size * unsafe), left, group.session)
+
+
+def is_safe(result: Result) -> bool:
+    """On two machines, neither of which is silent."""
+    hosts = (each.host for each in result.holders or () if not each.silent)
+    first = next(hosts, None)
+    return any(each != first for each in hosts)
+
+
+def _share(results: Sequence[Result], test: Callable[[Result], bool]) -> float:
+    return fmean(map(test, results[:: len(results) // SAMPLED_RESULTS + 1]))
 
 
 def largest_groups(sample: Sample) -> frozenset[Group]:

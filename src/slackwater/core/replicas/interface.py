@@ -10,7 +10,7 @@ from operator import attrgetter
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
-from slackwater.core.replicas.exposure import Exposure
+from slackwater.core.replicas.exposure import Exposure, exchange_of, of_blocks
 from slackwater.core.state import records
 from slackwater.core.state.cluster import Cluster, is_held_by_user
 from slackwater.core.state.records import Worker
@@ -41,9 +41,19 @@ class Node:
         return self._worker.health.room
 
     @property
+    def asked(self) -> int:
+        """Bytes of copies that it has been asked for, and has yet to fetch."""
+        return self._worker.asked_bytes
+
+    @property
     def open(self) -> bool:
-        """Neither paused nor retiring."""
+        """Not paused, silent or retiring."""
         return self._worker.open
+
+    @property
+    def silent(self) -> bool:
+        """It has missed a heartbeat, so it may be about to be lost."""
+        return self._worker.silent
 
     @property
     def idle(self) -> bool:
@@ -138,8 +148,7 @@ class Result:
     @property
     def block(self) -> bool:
         """An exchange reads its sections where it is, so a copy would send them twice."""
-        dependents = self._record.dependents
-        return bool(dependents and dependents[0].sections)
+        return exchange_of(self._record) is not None
 
     @property
     def seconds(self) -> float:
@@ -164,8 +173,8 @@ class Result:
 
     @property
     def coming(self) -> int:
-        """Copies that have been asked for and not yet made."""
-        return len(self._arbiter.coming.get(self._record.key, ()))
+        """Copies that have been asked for and not yet made, but for those of silent nodes."""
+        return sum(not each.silent for each in self._arbiter.coming.get(self._record.key, ()))
 
     def holders(self) -> Iterator[Node]:
         """Without those whose drop is under way."""
@@ -191,13 +200,19 @@ class View:
         self._arbiter = arbiter
         self._checkpoints = checkpoints
         self._changed = changed
+        self._blocks: dict[records.Group, Exposure | None] = {}
 
-    @property
+    @cached_property
     def loss_rate(self) -> float:
         """How often a second workers have lately been lost. Those that went together count once."""
         return self._checkpoints.loss_rate()
 
-    @property
+    @cached_property
+    def losses(self) -> int:
+        """How many that rate comes from. A few that came close together say little of an hour."""
+        return self._checkpoints.losses()
+
+    @cached_property
     def has_room(self) -> bool:
         """For checkpoints: less than half of the cluster's memory and disks is taken."""
         return self._checkpoints.has_room(0)
@@ -205,6 +220,15 @@ class View:
     def exposures(self) -> Iterator[Exposure]:
         """The checkpoints that one client could have, fullest first. Clients take turns."""
         return self._checkpoints.exposures()
+
+    def exposure_of(self, block: Result) -> Exposure | None:
+        """That of a needed block and all like it. Its `age` is the time that they have left."""
+        exchange, group = exchange_of(block._record), block._record.group
+        if exchange is None or not exchange.keeps_inputs:
+            return None
+        if group not in self._blocks:
+            self._blocks[group] = of_blocks(self._cluster, group, exchange, self.loss_rate)
+        return self._blocks[group]
 
     def nodes(self) -> list[Node]:
         return [Node(worker, self._arbiter) for worker in self._cluster.workers.values()]
@@ -235,6 +259,10 @@ class View:
         """Those of `changed` that are in a checkpoint."""
         kept = self._cluster.checkpointed
         return self._existing(filter(kept.__contains__, self._changed) if kept else ())
+
+    def new_blocks(self) -> Iterator[Result]:
+        """Those of `changed` that are blocks. After a loss, that is all that are on one machine."""
+        return self._existing(filter(exchange_of, self._changed))
 
     def hot(self) -> Iterator[Result]:
         """Results that many tasks take, newest first."""

@@ -9,7 +9,7 @@ from itertools import islice
 
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.replicas.checkpoints import Checkpoints
-from slackwater.core.replicas.exposure import Exposure
+from slackwater.core.replicas.exposure import Exposure, exchange_of
 from slackwater.core.replicas.interface import (
     Add,
     Checkpoint,
@@ -37,13 +37,13 @@ Guard = Callable[[Callable[[], None]], None]
 _Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint
 
 
-def _latest(unseen: list[records.Result]) -> list[records.Result]:
+def _latest(unseen: list[records.Result], guards_blocks: bool) -> list[records.Result]:
     """As many as one cycle has time for."""
     latest = unseen[-MOST_CHANGED:]
     if len(latest) > MOST_NEWLY_HELD:
-        held = [at for at, each in enumerate(latest) if each.holds]
-        if len(held) > MOST_NEWLY_HELD:
-            return latest[held[-MOST_NEWLY_HELD] :]
+        dear = [at for at, e in enumerate(latest) if e.holds or (guards_blocks and exchange_of(e))]
+        if len(dear) > MOST_NEWLY_HELD:
+            return latest[dear[-MOST_NEWLY_HELD] :]
     return latest
 
 
@@ -78,7 +78,7 @@ class Manager:
         self._add_unseen([each for each in changed if each.ready])
         for policy in self._available():
             decisions: list[_Decision] = []
-            shown[:] = _latest(unseen := self._unseen[id(policy)])
+            shown[:] = _latest(unseen := self._unseen[id(policy)], view.losses > 1)
             if self._contain(policy, partial(self._ask, policy, view, decisions)):
                 del unseen[len(unseen) - len(shown) :]
             for decision in decisions:
@@ -89,7 +89,10 @@ class Manager:
                 if target is not None:
                     # Any other disk is a better place to spill than a slow one.
                     to_disk |= bool(source and source.slow and source.slow.disk > 1)
-                    arbiter.add(record, target, reason, instead_of=source, to_disk=to_disk)
+                    paced = to_disk and source is None
+                    arbiter.add(
+                        record, target, reason, instead_of=source, to_disk=to_disk, paced=paced
+                    )
                 elif source is not None:
                     arbiter.drop(record, source, reason)
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections import OrderedDict, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
 from itertools import chain, cycle, islice, takewhile
 from math import inf
@@ -21,6 +21,7 @@ from slackwater.core.replicas.interface import (
 )
 from slackwater.core.replicas.tuning import (
     ASSUMED_DISK_RATE,
+    COPYING_SECONDS,
     COSTLY_SECONDS,
     FEW_SIBLINGS,
     GUARDED_AT_ONCE,
@@ -34,7 +35,7 @@ from slackwater.core.replicas.tuning import (
 def _on_several_machines(result: Result, without: Node | None = None) -> bool:
     first = None
     for holder in result.holders():
-        if holder != without:
+        if holder != without and not holder.silent:
             first = first or holder.machine
             if holder.machine != first:
                 return True
@@ -52,7 +53,22 @@ def _stake(result: Result, view: View) -> str | None:
     is_few = result.siblings <= FEW_SIBLINGS and not result.block
     if is_few and result.seconds > max(COSTLY_SECONDS, 20 * result.size / view.network_rate):
         return f"it took {result.seconds:,.0f} s to make, and is on one machine only"
-    return result.checkpoint
+    return _block_stake(result, view) or result.checkpoint
+
+
+def _block_stake(block: Result, view: View) -> str | None:
+    """These copies may double a job's traffic, so the first loss is put down to chance."""
+    if not (view.losses > 1 and (blocks := view.exposure_of(block)) and view.has_room):
+        return None
+    losses = min(view.loss_rate * blocks.age, view.losses - 1)
+    if losses * blocks.redo_seconds < blocks.copy_seconds:
+        return None
+    return "it is a block, and the losses to be expected while it is needed would cost more"
+
+
+def _copies_ahead(node: Node, view: View) -> float:
+    """The bytes that it may be asked for at once. More would only wait, or be lost with it."""
+    return COPYING_SECONDS * min(node.disk_rate or ASSUMED_DISK_RATE, view.network_rate)
 
 
 def _roomy(view: View, below: float) -> Iterator[Node]:
@@ -112,12 +128,12 @@ class Safeguard(Policy):
     def _checkpoints(self, view: View) -> Iterator[Suggestion]:
         """Young's rule: one is due when the loss expected since the last has reached its cost."""
         for each in view.exposures():
-            risk = max(min(view.loss_rate * each.age / 2, 1.0), LEAST_RISK)
+            risk = max(min(view.loss_rate * each.age / 2, view.losses), LEAST_RISK)
             if risk * each.redo_seconds >= each.copy_seconds:
                 yield Checkpoint(
                     each,
                     f"it is in a checkpoint: a lost machine would cost {each.redo_seconds:,.1f} s "
-                    f"of work, at a risk of {risk:.0%}, and the copies {each.copy_seconds:,.2f} s",
+                    f"of work, {risk:.2f} times over, and the copies {each.copy_seconds:,.2f} s",
                 )
 
     def _copies(self, view: View) -> Iterator[Suggestion]:
@@ -126,28 +142,33 @@ class Safeguard(Policy):
             (each for each in view.changed(COSTLY_SECONDS) if _stake(each, view)),
             view.newly_held(SMALL_HELD_BYTES),
             view.newly_checkpointed(),
+            (e for e in view.new_blocks() if _block_stake(e, view)) if view.losses > 1 else (),
         )
         for result in new:
             if (kind := (result.client, result.siblings > FEW_SIBLINGS)) not in self._unsafe:
                 self._unsafe[kind] = OrderedDict()
             self._unsafe[kind][result] = None
         roomy: deque[Node] | None = None
+        asked = Counter[Node]()  # bytes, in this cycle
         for queue, result in self._in_turn():
             is_alone = result.copies and not (_on_several_machines(result) or result.stored)
             if not (is_alone and (reason := _stake(result, view))):
                 del queue[result]
                 continue
             queue.move_to_end(result)
-            if result.coming or view.machines < 2:
+            home = next((each.machine for each in result.holders() if not each.silent), None)
+            if result.coming or home is None or view.machines < 2:
                 continue
             roomy = self._targets(view) if roomy is None else roomy
-            home = next(result.holders()).machine
             for _ in range(len(roomy)):
                 roomy.rotate(-1)
-                if roomy[-1].machine != home and result.size < roomy[-1].room:
-                    if result.checkpoint:
-                        self._doubled[result] = roomy[-1]
-                    yield Add(result, roomy[-1], reason, to_disk=True)
+                if (node := roomy[-1]).machine != home and result.size < node.room:
+                    if result.checkpoint or result.block:
+                        self._doubled[result] = node
+                    yield Add(result, node, reason, to_disk=True)
+                    asked[node] += result.size
+                    if node.asked + asked[node] >= _copies_ahead(node, view):
+                        roomy.pop()
                     break
 
     def _in_turn(self) -> list[tuple[OrderedDict[Result, None], Result]]:
@@ -168,7 +189,9 @@ class Safeguard(Policy):
     def _targets(view: View) -> deque[Node]:
         """The emptiest, on two machines at least."""
         found = deque[Node]()
-        for node in (each for each in _roomy(view, below=inf) if not each.disk_full):
+        for node in _roomy(view, below=inf):
+            if node.disk_full or node.asked >= _copies_ahead(node, view):
+                continue
             if len(found) < MOST_NODES or node.machine != found[0].machine:
                 found.append(node)
             if len(found) > MOST_NODES:

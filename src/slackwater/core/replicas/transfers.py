@@ -138,6 +138,7 @@ class Transfers:
             (holder for holder in islice(holders, SENDERS_COMPARED) if holder is not worker),
             key=lambda holder: (
                 holder.unreachable,
+                holder.silent,
                 holder.has_on_slow_disk(result),
                 holder.sending + 2 * (holder.host != worker.host),
             ),

@@ -55,7 +55,7 @@ from slackwater.core.state.notes import note_seen, note_timed
 from slackwater.core.state.records import Result, Worker
 from slackwater.protocol import workers
 from slackwater.protocol.base import Output, ScriptEnded
-from slackwater.protocol.exchanges import SectionSizes
+from slackwater.protocol.exchanges import SectionSizes, Stalled
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.store import Deposited
@@ -209,6 +209,7 @@ class Engine:
             Spent: self.accounts.spent,
             workers.Awaited: members.heard_of,
             SectionSizes: self.exchanges.measured,
+            Stalled: self.exchanges.stalled,
             Seen: lambda worker, seen: note_seen(cluster, worker, seen),
             Timed: lambda worker, timed: note_timed(cluster, worker, timed),
             Probed: self.probes.answered,

@@ -89,13 +89,14 @@ def _check_task(cluster: Cluster, task: Task) -> None:
     elif state != QUEUED:
         assert task.worker is None, f"{task} has a worker"
     if task.exchange is not None and state in (RUNNING, DONE):
-        assert all(dep.ready for dep in task.deps), f"{task} lacks a block"
+        assert all(dep.task.state != IDLE for dep in task.deps), f"{task} lacks a block"
 
 
 def _check_result(cluster: Cluster, result: Result) -> None:
     task = result.task
     assert cluster.result(result.key) is result, f"{result} can't be found"
-    assert result.ready == (task.state == DONE), f"{result} disagrees with {task}"
+    is_done, may_lack_block = task.state == DONE, task.exchange is not None
+    assert result.ready == is_done or (is_done and may_lack_block), f"{result} is not as {task}"
     is_short = result.size < tuning.LEAST_SHELVED_BYTES
     assert not (result.is_shelved and is_short), f"{result} is kept, and has no bytes"
     if result.ready:

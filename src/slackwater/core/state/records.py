@@ -421,7 +421,8 @@ class Worker:
     resources: dict[str, float] = field(default_factory=dict)
     identity: Process | None = None
     alive: bool = True
-    open: bool = True  # alive, and not paused, retiring or shunned
+    open: bool = True  # alive, and not paused, silent, retiring or shunned
+    silent: bool = False  # for longer than between two heartbeats, though it is not yet given up
     environment: str = ""  # as `environment_of` gives it
     retiring: bool = False
     shunned: bool = False  # its data links or its tasks fail, so it gets no work for a while

@@ -67,6 +67,9 @@ class Acquiring:
             return True
         if tasks_wait or self._pausing.health.paused or self._pausing.excess_to_pause > 0:
             return False
+        short = size + (self._pausing.excess_to_spill + self._pausing.excess_to_pause) // 2
+        if acquire.paced and short > 0 and (store.evict(short) or store.leaving or store.fetching):
+            return False  # it comes only as fast as room is made
         if size > ledger.available:
             if acquire.to_disk:  # a copy that must be made, and not only one that may be useful
                 # Queued tasks' inputs stay: they would be read back at once, and none would start.

@@ -67,6 +67,8 @@ class Admission:
         beyond = 0 if count is None else max(len(self._slots.queue) - count, 0)
         while (left := len(self._slots.queue) - beyond) > 0:
             most = LOOKAHEAD + len(self._board.offered)
+            if self._store.stalled:
+                most += sum(self._store.is_stalled(task.stored) for task in self._slots.queue)
             if not self._pass_over_queue(min(left, most), may_reclaim, contended):
                 return
 
@@ -79,6 +81,8 @@ class Admission:
         free = slots.free_slots
         may_start = True  # no earlier task keeps this one from an idle process
         for place, task in enumerate(islice(slots.queue, count)):
+            if store.stalled and store.is_stalled(task.stored):
+                continue
             if free <= 0 and task.fits_card:  # so it can only have its inputs brought in
                 is_staged = task.losses_when_staged == store.losses and not task.reused
                 if is_staged or task.card is not None or not task.stored:

@@ -155,16 +155,20 @@ class Fetch(Struct, gc=False):
 
 
 class Gather(Struct, gc=False):
-    """One section of each of these blocks, to the arena. Report with Received."""
+    """One section of each of these blocks, to the arena. Report with Received.
+
+    What has arrived is kept for the next Gather. NOWHERE is reported only if no holder has failed.
+    """
 
     copy: Copy
     section: int
     holders: Holders
 
 
-class StopGathering(Struct, gc=False):
-    """The Gathers that were given this very list should fail now: a holder in it may be dead."""
+class Redirect(Struct, gc=False):
+    """The Gathers that were given this very list go on with another, or fail if that is empty."""
 
+    former: Holders
     holders: Holders
 
 
@@ -257,4 +261,4 @@ SlotEffect = Tell | Offer | Start | End | Cull | Leased | Install | Uninstall
 SpaceEffect = Punch | Warm | Detach
 CopyEffect = SpaceEffect | Fill | Write | Pack | Flush | Read | Check | Fetch | Gather | Send
 NodeEffect = Catalogue | Uncatalogue | Call | Stranded | Exit
-Effect = StopGathering | CopyEffect | SlotEffect | MeasureSections | NodeEffect
+Effect = Redirect | CopyEffect | SlotEffect | MeasureSections | NodeEffect

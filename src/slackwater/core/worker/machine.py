@@ -84,7 +84,7 @@ class WorkerMachine:
         self._acquiring = Acquiring(store, slots, pausing)
         self._vouching = vouching = Vouching(store)
         self._rereading = Rereading(store, vouching)
-        self._assembling = Assembling(store)
+        self._assembling = Assembling(store, slots, tasks)
         self._warming = Warming(self.ledger, store.disk)
         self._timesheet = Timesheet(slots, self.admission, store, self.health)
         self._enrolment = Enrolment(settings, store, tasks, slots.files)
@@ -120,7 +120,7 @@ class WorkerMachine:
             events.SlotSaid: lambda said: tasks.slot_said(said.slot, said.message),
             events.SlotDied: tasks.endings.died,
             events.Ended: lambda ended: slots.ended(slots.at(ended.slot)),
-            events.Received: lambda got: store.fetched(got.copy, got.address, got.intact),
+            events.Received: self._assembling.received,
             events.Written: lambda it: store.written(it.copy, it.error, it.packed_size, it.is_kept),
             events.Shrinks: lambda it: store.shrinks(it.copy, it.estimate),
             events.Flushed: lambda it: store.flushed(it.copy, it.error),
@@ -320,6 +320,8 @@ class WorkerMachine:
     def _advance(self) -> None:
         pausing = self._pausing
         self._rereading.advance()
+        if self.store.stalled:
+            self._assembling.advance(must_leave=self.health.stalled or self.health.draining)
         if self.health.paused:
             pausing.update(self.admission.blocked)
         self._seceding.advance()

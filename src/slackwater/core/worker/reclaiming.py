@@ -5,9 +5,10 @@ It never ends a task. The means, in order:
 1. Take back what processes were granted and don't use, and the heap that they have freed.
    Replace idle ones that leak.
 2. Spill or drop results that no task here wants.
-3. Have idle processes give up their free heap and caches.
-4. Spill the inputs of queued tasks.
-5. End idle processes that have grown or are spare, and then holders that no task is using.
+3. Give up gathers that wait for lost blocks.
+4. Have idle processes give up their free heap and caches.
+5. Spill the inputs of queued tasks.
+6. End idle processes that have grown or are spare, and then holders that no task is using.
 """
 
 from __future__ import annotations
@@ -47,6 +48,8 @@ def reclaim(
     if take_back(slots, short, own) or slots.stop_leaks(room=0):
         return When.SOON
     enough = store.evict(short)
+    if not enough and store.give_up_stalled():
+        return When.NOW
     if not enough:
         counting = [slots.recount(slot, 0, RECOUNT_SECONDS) for slot in working]
         slots.shrink_idle()

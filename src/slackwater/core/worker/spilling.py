@@ -13,6 +13,7 @@ from slackwater.core.worker.extents import MOST_PACKED, footprint
 from slackwater.core.worker.ledger import Ledger
 from slackwater.core.worker.tier import Tier
 from slackwater.protocol import workers as link
+from slackwater.protocol.tasks import Input
 
 OFFER_SECONDS = 0.5  # for the scheduler's answer; most copies could have been written by then
 # The other holder may have to read its copy from a busy disk, which writing this one would slow.
@@ -44,11 +45,25 @@ class Spilling(Tier):
         self._most_stored = 0.0  # lately, when writing ahead
         self._growth = 0  # bytes of new results, lately, beyond what has been spilled
         self._coming: dict[Copy, float] = {}  # large inputs, and since when; entries go stale
+        self.stalled: dict[int, Copy] = {}  # gathers that wait for lost blocks: see `Assembling`
 
     @property
     def is_swamped(self) -> bool:
         """Whether a further input would only slow the others, and push a result out meanwhile."""
         return bool(self._coming) and self._coming_bytes() >= self.ledger.cap // COMING_SHARE
+
+    def stall(self, copy: Copy) -> None:
+        self.stalled[copy.key] = copy
+        self._coming.pop(copy, None)
+
+    def is_stalled(self, inputs: list[Input]) -> bool:
+        return any(each.key in self.stalled for each in inputs)
+
+    def give_up_stalled(self) -> bool:
+        """Frees the latest stalled gather's memory. False if there is none."""
+        if copy := next(filter(self.has, reversed(self.stalled.values())), None):
+            self.delete(copy)
+        return copy is not None
 
     def evict(self, size: int, wanted: Container[int] | None = None, idly: bool = False) -> bool:
         """Starts freeing this much, counting what is already leaving. False if it can't.

@@ -85,7 +85,9 @@ def _remake_for_exchanges(cluster: Cluster, lifecycle: Lifecycle) -> None:
         left = fmean(bool(each.refs) for each in user.results) if user else 1.0
         if (reading := left * seconds[host, user]) > LEAST_STRANDED_SECONDS:
             budget = min(reading, speeds.waited_for(host)) * cluster.slots
-            _remake(cluster, lifecycle, [each for each in results if each.ready], budget, None)
+            if _remake(cluster, lifecycle, [each for each in results if each.ready], budget, None):
+                for worker in cluster.find_workers([host]):  # whose own gathering is as slow
+                    cluster.recall(worker, list(worker.assigned))
 
 
 def calls_off(cluster: Cluster, task: Task) -> bool:

@@ -30,6 +30,7 @@ from slackwater.protocol.pauses import FULL_OF_TASKS
 from slackwater.protocol.views import LostWorker
 
 SHUN_REASON = "results can't be copied from it, or to it"
+OVERDUE_SHARE = 0.2  # of `worker_timeout`; a worker that is silent for so long is passed over
 
 
 class Membership:
@@ -250,7 +251,7 @@ class Membership:
 
     def _update_open(self, worker: Worker, may_open: bool = True) -> None:
         is_barred = worker.retiring or worker.shunned or worker.is_taken_by_strays
-        may_open &= worker not in self._replaced
+        may_open &= not (worker.silent or worker in self._replaced)
         is_open = may_open and worker.alive and not (is_barred or worker.health.paused)
         was_open, worker.open = worker.open, is_open
         if not is_open:
@@ -327,6 +328,10 @@ class Membership:
         if self._quiet > timeout:
             self._all_back_by = self.listening + timeout
         self._strays.leases.is_cut_off = self.listening < self._all_back_by
+        overdue = self.listening - max(OVERDUE_SHARE * timeout, 1.5 * HEARTBEAT_SECONDS)
+        for worker in [w for w in cluster.workers.values() if w.silent != (w.heard < overdue)]:
+            worker.silent = not worker.silent
+            self._update_open(worker)
         for worker in [w for w in cluster.workers.values() if w.heard < self.listening - timeout]:
             self.leave(worker, f"silent for {timeout:g} s", is_silent=True)
         if cluster.recovering:

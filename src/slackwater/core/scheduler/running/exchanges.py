@@ -1,54 +1,52 @@
 """Runs exchange tasks, whose results are sections of blocks that stay where they were made.
 
 The scheduler keeps no record of a piece. It asks each holder once for the summed sizes of its
-blocks' sections, and tells each reader once where the blocks are.
+blocks' sections, and tells each reader where the blocks are: see `blocks.py`.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import count, cycle
 from statistics import median
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
 from slackwater.core.scheduler.again.generations import Generations
+from slackwater.core.scheduler.running.blocks import Measurement, Sources, is_sound
 from slackwater.core.scheduler.running.failures import Failures
-from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.running.transitions import Transitions, is_unheld
 from slackwater.core.state.cluster import Cluster
-from slackwater.core.state.records import WAITING, Result, Task, Worker
-from slackwater.exchange.blocks import GATHERED_HEAD, Sizes
+from slackwater.core.state.records import DONE, WAITING, Result, Task, Worker
+from slackwater.exchange.blocks import GATHERED_HEAD
 from slackwater.protocol.base import Cause, Failure
-from slackwater.protocol.exchanges import (
-    Assemble,
-    Blocks,
-    Directory,
-    MeasureSections,
-    SectionSizes,
-)
+from slackwater.protocol.exchanges import Assemble, SectionSizes, Stalled
 from slackwater.protocol.workers import Locate
 
 LARGEST_OUTPUT = 0.8  # of a cap. It is gathered whole, though a merge can then read it in slices
 SKEWED = 3  # times the median output
 # An exchange fails early once its blocks take FILLED of all capacity, and point to MARGIN times it.
 FILLED, MARGIN = 0.4, 1.5
+REST_SECONDS_A_BLOCK = 2e-5  # between two reviews of an exchange, each of which looks at them all
 
 
 @dataclass(slots=True, eq=False)
 class _Open:
-    """An exchange whose blocks all exist."""
+    """An exchange whose blocks have all been made, though some may have been lost since."""
 
     task: Task
-    round: int = 0
-    awaited: set[Worker] = field(default_factory=set)  # yet to give their sizes in this round
-    sizes: Sizes = field(default_factory=Sizes)
-    directory: Directory | None = None
-    told: dict[Worker, Directory] = field(default_factory=dict)
+    measurement: Measurement
+    lost: set[Result]  # blocks that are being made again
+    has_news: bool = False  # of those, since the last review
+    sources: Sources | None = None  # once it has a reader
+    rests_until: float = 0.0
 
 
 class Exchanges:
-    """An exchange starts with a holder for every block, and starts over if one is left without."""
+    """An exchange stays open when it loses a block. Only the results that may have a part in that
+    block wait for it. It starts over if the block fails, or comes back as other bytes.
+    """
 
     used_up: Callable[[Task], None]  # see Checkpoints
 
@@ -66,7 +64,6 @@ class Exchanges:
         self._generations = generations
         self._failures = failures
         self._open: dict[int, _Open] = {}
-        self._to_measure_again: dict[int, _Open] = {}
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
 
@@ -74,72 +71,85 @@ class Exchanges:
         """Asks workers for those that are only in the state folder or the store."""
         environment, arbiter = task.group.session.environment, self._arbiter
         able = [w for w in self._cluster.workers.values() if w.environment == environment]
-        unheld = (each for each in task.deps if not (each.holders or each.key in arbiter.coming))
+        unheld = (each for each in task.deps if is_unheld(each) and each.key not in arbiter.coming)
         able = sorted((w for w in able if w.open), key=lambda w: (w.declined_at, w.load))
         for block, worker in zip(unheld, cycle(able)):
             arbiter.add(block, worker, "an exchange reads only from workers", to_disk=True)
 
     def start(self, task: Task) -> None:
-        self._open[task.key] = exchange = _Open(task)
-        self._measure(exchange)
+        measurement = Measurement(self._cluster, task, self._rounds)
+        self._open[task.key] = _Open(task, measurement, {e for e in task.deps if not e.ready})
+        measurement.ask()
+
+    def lose(self, task: Task, block: Result) -> None:
+        exchange = self._open[task.key]
+        exchange.lost.add(block)
+        exchange.has_news = True
 
     def end(self, task: Task) -> None:
-        self._to_measure_again.pop(task.key, None)
-        if exchange := self._open.pop(task.key, None):
-            for worker in exchange.told:
-                self._cluster.tell(worker, Directory(task.key, []))
-            if exchange.told and not task.needed:
+        exchange = self._open.pop(task.key, None)
+        if exchange and exchange.sources:
+            exchange.sources.close()
+            if not task.needed:
                 self.used_up(task)
 
     def measured(self, worker: Worker, answer: SectionSizes) -> None:
-        exchange = self._open.get(answer.exchange)
-        if exchange is None or exchange.round != answer.round or worker not in exchange.awaited:
-            return
-        if not answer.ends:  # a block has moved, or is about to be reported as damaged
-            self._to_measure_again[answer.exchange] = exchange
-            return
-        exchange.awaited.remove(worker)
-        exchange.sizes.add(answer.ends)
-        if not exchange.awaited:
-            self._finish(exchange)
+        if (exchange := self._open.get(answer.exchange)) and exchange.task.state != DONE:
+            exchange.measurement.take(worker, answer)
+            if exchange.measurement.is_complete:
+                self._finish(exchange)
 
     def locate(self, worker: Worker, locate: Locate) -> bool:
-        """Tells a worker how to put a result together. False if no open exchange has it."""
-        result = self._cluster.result(locate.key) if self._open else None
-        if result is None or not result.ready or result.checksum != locate.checksum:
+        """Tells a worker how to put a result together. False if no open exchange has it.
+
+        One that has begun to may go on, even while the result lacks a block.
+        """
+        cluster = self._cluster
+        result = cluster.result(locate.key) if self._open else None
+        if result is None or result.checksum != locate.checksum:
             return False
-        if (exchange := self._open.get((task := result.task).key)) is None:
+        task, exchange = result.task, self._open.get(result.task.key)
+        if (
+            exchange is None
+            or task.state != DONE
+            or not (result.ready or locate.failed is not None)
+        ):
             return False
-        if exchange.directory is None or locate.failed is not None:
-            if self._starts_over(task):
-                return False
-            holders = [(each.address, blocks) for each, blocks in _by_holder(task).items()]
-            if exchange.directory is None or holders != exchange.directory.holders:
-                exchange.directory = Directory(task.key, holders)
-        if exchange.told.get(worker) is not exchange.directory:
-            exchange.told[worker] = exchange.directory
-            self._cluster.tell(worker, exchange.directory)
-        section = task.sections[result.key - task.key]
-        self._cluster.tell(worker, Assemble(result.key, task.key, section))
+        if exchange.sources is None:
+            checksums = exchange.measurement.checksums
+            exchange.sources = Sources(cluster, task.key, checksums)
+            exchange.has_news |= any(map(is_unheld, task.deps))
+        elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
+            exchange.sources.revise()
+            exchange.has_news = True
+        exchange.sources.tell(worker)
+        cluster.tell(worker, Assemble(result.key, task.key, task.sections[result.key - task.key]))
         if locate.failed is None:
-            self._cluster.totals.bytes_exchanged += result.size
+            cluster.totals.bytes_exchanged += result.size
             task.group.report.bytes_exchanged += result.size
             reason = f"a task there takes it, so it is gathered from {len(task.deps):,} blocks"
-            self._cluster.note("gather", result, worker, reason)
+            cluster.note("gather", result, worker, reason)
         return True
+
+    def stalled(self, worker: Worker, stalled: Stalled) -> None:
+        """They give up their places in its window, and go back if they have reserved more."""
+        for task in filter(None, map(worker.assigned.get, stalled.keys)):
+            if task.reserves:
+                self._states.recall(task, stop=False)
+            else:
+                self._states.secede(task, worker)
 
     def left(self, worker: Worker) -> None:
         self._away[worker.name] = self._cluster.now, _most_room(worker)
-        for key, exchange in self._open.items():
-            exchange.told.pop(worker, None)
-            exchange.directory = None
-            if worker in exchange.awaited:
-                self._to_measure_again[key] = exchange
+        for exchange in self._open.values():
+            if exchange.sources:
+                exchange.has_news |= exchange.sources.left(worker)
 
     def tick(self) -> None:
-        again, self._to_measure_again = self._to_measure_again, {}
-        for exchange in again.values():
-            self._measure(exchange)
+        has_unsound = bool(self._open) and not all(map(is_sound, self._cluster.workers.values()))
+        for exchange in list(self._open.values()):
+            if self._cluster.now >= exchange.rests_until:
+                self._review(exchange, has_unsound)
         if self._away and not self._failures.absences.may_bring_room:
             lately = self._cluster.now - self._cluster.settings.full_timeout
             self._away = {name: each for name, each in self._away.items() if each[0] > lately}
@@ -169,24 +179,36 @@ class Exchanges:
             text += f"the workers' memory and disks hold {capacity // MIB:,} MiB"
             self._failures.fail(task, Failure(Cause.NO_ROOM, text))
 
-    def _starts_over(self, task: Task) -> bool:
-        """A block that the scheduler has too stays ready when its last holder goes."""
-        if lacks_block := not all(block.holders for block in task.deps):
-            self._states.wait_again(task)
-        return lacks_block
-
-    def _measure(self, exchange: _Open) -> None:
-        if self._starts_over(exchange.task):
+    def _review(self, exchange: _Open, has_unsound: bool) -> None:
+        task, sources = exchange.task, exchange.sources
+        lost = {block for block in exchange.lost if not block.ready}
+        has_failed = any(block.task.failure for block in lost)
+        has_news = exchange.has_news or len(lost) < len(exchange.lost)
+        is_outdated = has_unsound and sources is not None and sources.is_outdated()
+        if not (has_failed or has_news or is_outdated or task.state != DONE):
             return
-        holders = _by_holder(exchange.task)
-        exchange.round, exchange.awaited = next(self._rounds), set(holders)
-        exchange.sizes = Sizes()
-        for worker, blocks in holders.items():
-            self._cluster.tell(worker, MeasureSections(exchange.task.key, exchange.round, blocks))
+        exchange.lost, exchange.has_news = lost, False
+        exchange.rests_until = self._cluster.now + REST_SECONDS_A_BLOCK * len(task.deps)
+        if has_failed or not exchange.measurement.is_current or any(map(is_unheld, task.deps)):
+            self._states.wait_again(task)
+        elif task.state != DONE:
+            exchange.measurement.ask()
+        else:
+            self._update_results(exchange)
+            if sources:
+                sources.revise()
+
+    def _update_results(self, exchange: _Open) -> None:
+        """Those that the lost blocks' holders had no bytes for are ready all the same."""
+        task, lacking = exchange.task, exchange.measurement.sizes(only_beside=exchange.lost)
+        for result, section in zip(task.results, task.sections, strict=True):
+            self._states.set_ready(result, not (lacking and lacking[section]))
 
     def _finish(self, exchange: _Open) -> None:
-        task, by_section = exchange.task, exchange.sizes.by_section()
-        exchange.sizes = Sizes()
+        task, by_section = exchange.task, exchange.measurement.sizes()
+        if not exchange.measurement.is_current:
+            self._states.wait_again(task)
+            return
         if max(task.sections) >= len(by_section):
             self._failures.fail(task, Failure(Cause.REFUSED, "names a section that no block has"))
             return
@@ -198,6 +220,8 @@ class Exchanges:
             self._failures.fail(task, Failure(Cause.MEMORY, text))
         else:
             self._generations.finish_exchange(task, sizes)
+            if exchange.lost:
+                self._update_results(exchange)
 
 
 def _most_room(worker: Worker) -> int:
@@ -222,17 +246,3 @@ def _describe(size: int, sizes: list[int]) -> str:
     if size > SKEWED * usual:
         return f"{output} where the median is {usual / MIB:,.1f} (skew: a few keys have most rows)"
     return f"{output} (there is no skew, so ask for more partitions)"
-
-
-def _by_holder(task: Task) -> dict[Worker, Blocks]:
-    holders: dict[Worker, Blocks] = {}
-    for block in task.deps:
-        holders.setdefault(_best_holder(block), []).append((block.key, block.checksum))
-    return holders
-
-
-def _best_holder(block: Result) -> Worker:
-    assert block.holders
-    if len(block.holders) == 1:
-        return next(iter(block.holders))
-    return min(block.holders, key=lambda each: (each.unreachable, bool(each.slow), each.retiring))

@@ -49,7 +49,7 @@ class Forgetting:
         result = task.result
         if result.holder_count:
             self._cluster.strike_all(result)
-        if task.active or (task.exchange is not None and result.ready):
+        if task.keeps_inputs:
             self._states.idle(task)
         if task.degree:
             if self._was_seen(task) and not task.is_incidental:

@@ -15,7 +15,7 @@ from slackwater.core.scheduler.chores import Chore, consume, some_of
 from slackwater.core.scheduler.placement.constraints import keepers, tied_to
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.forgetting import Forgetting
-from slackwater.core.scheduler.running.transitions import Transitions
+from slackwater.core.scheduler.running.transitions import Transitions, is_unheld
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -373,7 +373,7 @@ class Lifecycle:
             elif task.batch.stored_in > cluster.history.written:
                 self._await_journal(task)
             elif task.exchange is not None:
-                self._start_exchange(task, unchecked)
+                self._start_exchange(task)
             elif (task.options is not None or cluster.any_stays) and task.reserves:
                 self._reserve(task)
             else:
@@ -393,13 +393,10 @@ class Lifecycle:
     def _recorded(self, write: int) -> None:
         self._states.unchecked.extend(self._unrecorded.pop(write))
 
-    def _start_exchange(self, task: Task, unchecked: deque[Task]) -> None:
+    def _start_exchange(self, task: Task) -> None:
         if task.key in self._cluster.waits:
             return  # it rests, and is checked again afterwards
-        if not all(dep.ready for dep in task.deps):  # one was lost after it had been checked
-            task.unchecked = len(task.deps)
-            unchecked.append(task)
-        elif all(dep.holders for dep in task.deps):
+        if not any(map(is_unheld, task.deps)):  # some may have been lost since they were checked
             self._states.run_exchange(task)
         else:
             self._fetching[task] = None

@@ -7,7 +7,7 @@
     RESERVING  could run, but waits for a resource, the worker that keeps an input, or its gang
     QUEUED     with placement
     RUNNING    sent to a worker or, for an exchange, being measured
-    DONE       its results are ready
+    DONE       its results are ready, but for an exchange's that lack a lost block
     FAILED     it or an input failed
     FORGOTTEN  gone from the graph
 
@@ -66,12 +66,19 @@ CROWD = 4_000  # tasks to check, past which new ones queue behind what follows f
 SMALL_JOB = 100  # active tasks. Its own never queue so, or it would wait for all of a large graph
 
 
+def is_unheld(block: Result) -> bool:
+    """Only the state folder or the store has it, and sections are read only from workers."""
+    return block.ready and not block.holders
+
+
 class Exchanges(Protocol):
     """Finds the sizes of an exchange's results, and then has it finished or failed."""
 
     def fetch_blocks(self, task: Task) -> None: ...
 
     def start(self, task: Task) -> None: ...
+
+    def lose(self, task: Task, block: Result) -> None: ...
 
     def end(self, task: Task) -> None:
         """It is no longer running or finished."""
@@ -196,6 +203,14 @@ class Transitions:
             self._exchanges_of.setdefault(dep, {})[task] = None
         self.exchanges.start(task)
 
+    def set_ready(self, result: Result, ready: bool) -> None:
+        """A result of a finished exchange has lost one of its blocks, or has them all again."""
+        was_ready, result.ready = result.ready, ready
+        if ready and not was_ready:
+            if waiters := result.take_waiters():
+                self._wake(waiters)
+            self.notify(result)
+
     def adopt(self, task: Task, worker: Worker, number: int) -> None:
         """A task turns out to be running on this worker already."""
         (self._reservations.book if task.reserves else self._placement.adopt)(task, worker)
@@ -314,8 +329,8 @@ class Transitions:
             self._cluster.history.to_shelve.append((result, data))
         self.transfers.gone(result)
         if result in self._exchanges_of:
-            for exchange in list(self._exchanges_of[result]):
-                self.wait_again(exchange)
+            for exchange in self._exchanges_of[result]:
+                self.exchanges.lose(exchange, result)
 
     def _let_inputs_go(self, task: Task) -> None:
         for dep in task.deps:

@@ -1,0 +1,93 @@
+"""A gather over real links, whose holders fail."""
+
+import asyncio
+from types import SimpleNamespace
+
+from msgspec.msgpack import Decoder
+from runtime.test_sections import Holder
+
+from slackwater.config.limits import MIB
+from slackwater.core.worker.effects import Copy, Gather, Redirect
+from slackwater.exchange import blocks, steps
+from slackwater.net.bulk import Threads
+from slackwater.net.listener import listen
+from slackwater.protocol.exchanges import NOWHERE, GetSections
+from slackwater.runtime.arena import Arena
+from slackwater.runtime.gathering import Gathering
+
+SECTION = 1
+
+
+def gathered(tmp_path, script):
+    """`script` has a holder that answers and one that never does. Returns the blocks served."""
+    holder, arena, served = Holder(tmp_path, 0), Arena(64 * MIB), []
+    expected = steps.section(holder.blocks, SECTION)
+    copy = Copy(99, blocks.GATHERED_HEAD + len(expected), 0, offset=0)
+
+    async def main():
+        ends, asked = asyncio.Queue(), asyncio.Event()
+
+        async def answer(channel, _):
+            while True:
+                request = await channel.receive(Decoder(GetSections))
+                served.extend(key for key, _ in request.blocks)
+                await holder.sections.serve(channel, request)
+
+        async def ignore(channel, _):
+            await channel.receive(Decoder(GetSections))
+            asked.set()
+            await asyncio.Future()
+
+        ports = [await listen("127.0.0.1", 0, "t", h, max_connections=9) for h in (answer, ignore)]
+        sound, silent = (f"tcp://127.0.0.1:{each.port}" for each in ports)
+        schedulers = SimpleNamespace(leader=silent)
+        gathering = Gathering(
+            64 * MIB, 1, arena, None, Threads(1), schedulers, "t", ends.put_nowait
+        )
+
+        async def gather(holders, then=None):
+            gathering.start(Gather(copy, SECTION, holders))
+            if then:
+                await asked.wait()
+                gathering.redirect(Redirect(holders, then))
+            return await ends.get()
+
+        try:
+            assert (await script(gather, holder, sound, silent)).intact
+        finally:
+            for each in ports:
+                each.close()
+
+    asyncio.run(main())
+    found = blocks.contents(arena.view(blocks.GATHERED_HEAD, len(expected)))
+    assert sorted(bytes(each) for each, _ in found) == sorted(
+        bytes(each) for each, _ in blocks.contents(memoryview(expected))
+    )
+    return sorted(served)
+
+
+def test_it_keeps_what_it_has_while_blocks_are_lost(tmp_path):
+    async def script(gather, holder, sound, _):
+        first, last = holder.wanted[:15], holder.wanted[15:]
+        end = await gather([(sound, first), (NOWHERE, last)])
+        assert (end.address, end.intact) == (NOWHERE, False)
+        return await gather([(sound, last), (NOWHERE, first)])
+
+    assert gathered(tmp_path, script) == list(range(30))
+
+
+def test_it_needs_no_lost_block_that_had_nothing_for_it(tmp_path):
+    async def script(gather, holder, sound, _):
+        is_empty = [not steps.section([block], SECTION) for block in holder.blocks]
+        lost = [each for each in holder.wanted if is_empty[each[0]]]
+        return await gather([(sound, [e for e in holder.wanted if e not in lost]), (NOWHERE, lost)])
+
+    assert len(gathered(tmp_path, script)) < 30
+
+
+def test_it_turns_from_a_silent_holder_to_another_and_asks_for_nothing_twice(tmp_path):
+    async def script(gather, holder, sound, silent):
+        halves = [(sound, holder.wanted[:15]), (silent, holder.wanted[15:])]
+        return await gather(halves, then=[(sound, holder.wanted)])
+
+    assert gathered(tmp_path, script) == list(range(30))
