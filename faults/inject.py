@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import ctypes
 import os
 import resource
 import shutil
@@ -38,6 +39,7 @@ from slackwater.config.settings import WorkerSettings
 from slackwater.net.links import parse_address
 from slackwater.protocol import workers
 from slackwater.protocol.base import Ping, Rejected
+from slackwater.system.gate_page import Page
 
 EXIT_SECONDS = 30.0
 RETIRE_SECONDS = 120.0  # which outlasts dropped packets
@@ -169,12 +171,13 @@ class Injector:
             await asyncio.sleep(fault.seconds)
 
     async def fail_disk(self, fault: Fault) -> None:
-        """The worker's writes past the first MiB of its spill file fail."""
+        """The worker's writes past the first MiB or so of its spill file fail."""
         process = self._cluster.processes[fault.victim]
         if fault.victim not in self._network.addresses:
             return  # it could not even size its shared memory
         deadline = time.monotonic() + fault.seconds
-        _limit_files(process.tree()[:1], MIB)
+        # The limit covers shared memory too, which no failing disk does.
+        _limit_files(process.tree()[:1], max(MIB, ctypes.sizeof(Page)))
         while time.monotonic() < deadline:
             # A new task process inherits the limit, which would stop its writes to shared memory.
             _limit_files(process.tree()[1:], resource.RLIM_INFINITY)
