@@ -114,3 +114,14 @@ def test_one_that_could_not_be_saved_is_made_again(room):
     desk.worker("b", process=2)
     lose(desk, "a")
     assert runs(desk, "b") == [key]
+
+
+def test_so_is_one_whose_report_comes_late_and_without_its_copy():
+    desk, client = started()
+    key = client.submit()
+    desk.wait(1)
+    (desk := desk.restarted()).client(1)
+    done = report(key, had_effect=True)
+    desk.worker("a", recent=[(key, key, 0, 0)], reports=[done])
+    desk.wait(6)
+    assert desk.cluster.tasks[key].has_effect and runs(desk, "a") == [key]

@@ -182,10 +182,10 @@ class Saving:
             for result in self._cluster.results(list(keys)):
                 self._is_unique(result)
 
-    def give_up(self, result: Result) -> None:
+    def give_up(self, result: Result, size: int) -> None:
         """If a small one is lost, it fails rather than send again. A large one may be a reader's,
         and Dask's writers send nothing twice."""
-        task, is_small = result.task, result.size <= SMALL_SAVE_BYTES
+        task, is_small = result.task, size <= SMALL_SAVE_BYTES
         if task.has_effect and is_small and not (task.is_writer or task.is_repeatable):
             self._facts.record(result, Fact.BEGUN, Begun.UNSAVED)
 
@@ -274,7 +274,7 @@ class Saving:
             self._queue(result)
         elif result in self._failed:
             if result.ready:  # so its user is about to hear of it
-                self.give_up(result)
+                self.give_up(result, result.size)
                 wait = FAILED_SAVE_SECONDS
                 self._given_up[result] = self._cluster.now + wait, wait
             self._let_go(result)
