@@ -145,6 +145,8 @@ def test_a_stream_of_libcs_cannot_write_unseen(path, fence):
         return libc.fputs(b"new", stream), libc.fclose(stream)
 
     assert second_run(write, fence, looking_at(path))[1] == -1
+    line = ["bash", "-c", 'exec 3<> "$0"; echo new >&3', path]
+    assert second_run(partial(subprocess.call, line), fence, looking_at(path)) == 1
 
 
 @pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY])
@@ -225,6 +227,14 @@ def test_it_may_read_a_map_of_others_and_leave_it_to_a_later_task(worker, path):
     assert path.read_text() == "xxxx"
 
 
+@pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY])
+def test_it_is_stopped_before_it_writes_to_a_map_that_was_there(path, fence):
+    with new_process() as worker:
+        first_run(worker, lambda: setattr(sys, "kept_map", mapped(path)))
+        assert outcome(worker, lambda: sys.kept_map.fill(0), fence) == STOPPED
+    assert path.read_text() == "rows"
+
+
 def test_a_crash_beside_such_a_map_is_still_a_crash(path):
     with new_process() as worker:
         with pytest.raises(Died, match=f"-{signal.SIGSEGV:d}"):
@@ -247,13 +257,20 @@ def test_only_an_index_of_fsspecs_is_free_for_being_named_cache(worker, path):
     assert second_run(partial(cache.write_text, "first"), Fence.ON, looking_at(cache)) == STOPPED
 
 
-STATIC = r"""
-#include <stdio.h>
+PROGRAM = r"""
+#include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+#ifdef AS_GO
+__attribute__((section(".note.go.buildid"), aligned(4), used))
+static const struct { int owner_size, size, type; char owner[4]; } note = {4, 0, 4, "Go"};
+#endif
 int main(int count, char **words) {
-    FILE *file = fopen(words[1], "r");
-    int first = fgetc(file);
-    fopen(words[1], "w"), fopen(words[2], "w"), truncate(words[1], 1), unlink(words[1]);
+    char first;
+    read(open(words[1], O_RDONLY), &first, 1);
+    for (int at = 1; at < count; at++)
+        syscall(SYS_openat, AT_FDCWD, words[at], O_WRONLY | O_CREAT | O_TRUNC, 0600);
+    syscall(SYS_truncate, words[1], 1), syscall(SYS_unlinkat, AT_FDCWD, words[1], 0);
     return first;
 }
 """
@@ -267,16 +284,17 @@ STARTS = {
 }
 
 
-@pytest.fixture(scope="module")
-def static(tmp_path_factory):
+@pytest.fixture(scope="module", params=["-static", "-DAS_GO"])
+def static(tmp_path_factory, request):
     program = tmp_path_factory.mktemp("programs") / "static"
-    subprocess.run(["cc", "-static", "-xc", "-", "-o", program], input=STATIC.encode(), check=True)
+    words = ["cc", request.param, "-xc", "-", "-o", program]
+    subprocess.run(words, input=PROGRAM.encode(), check=True)
     return str(program)
 
 
 @pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY, Fence.IN_DOUBT])
 @pytest.mark.parametrize("start", STARTS)
-def test_a_static_program_can_read_but_not_write(path, static, start, fence):
+def test_a_program_that_bypasses_libc_can_read_but_not_write(path, static, start, fence):
     def run():
         first = STARTS[start]([static, str(path), f"{path}.new"])
         with tempfile.NamedTemporaryFile():  # its task is not sealed
@@ -287,6 +305,6 @@ def test_a_static_program_can_read_but_not_write(path, static, start, fence):
     assert second_run(run, fence, partial(files_in, path.parent)) == expected
 
 
-def test_a_static_program_marks_its_first_run(worker, path, static):
+def test_such_a_program_marks_its_first_run(worker, path, static):
     first_run(worker, partial(subprocess.call, [static, path, f"{path}.new"]))
     assert worker.end.had_effect and worker.end.sent and not path.exists()

@@ -1,5 +1,6 @@
 """A second run whose first run left files changes none, and makes none."""
 
+import ctypes
 import fileinput
 import logging
 import os
@@ -112,6 +113,18 @@ def log_on(path):
     sys.kept_log.emit(logging.makeLogRecord({"msg": "line"}))
 
 
+def log_in_c(path):
+    libc = ctypes.CDLL(None)
+    libc.fopen.restype = ctypes.c_void_p
+    libc.fputs(b"line", stream := ctypes.c_void_p(libc.fopen(bytes(path), b"a")))
+    libc.fflush(stream)
+
+
+def leave_in_buffer(path):
+    sys.kept_file = path.open("a")
+    sys.kept_file.write("row")
+
+
 WRITES = {
     "rewrite": lambda path: path.write_text("new"),
     "exclusive": partial(add, mode="x"),
@@ -132,7 +145,7 @@ WRITES = {
     "many": lambda path: [path.with_name(str(each)).write_text("row") for each in range(500)],
     "open log": log_on,
 }
-_NAMED = refill_folder, publish_folder, unpack, by_size, by_native_code
+_NAMED = log_in_c, leave_in_buffer, refill_folder, publish_folder, unpack, by_size, by_native_code
 _FORMATS = as_map, as_parquet, as_netcdf, as_hdf5, as_dasks_draft
 WRITES |= {each.__name__: each for each in _NAMED + _FORMATS}
 
@@ -202,6 +215,21 @@ def test_it_applies_no_update_twice(worker, tmp_path, name):
     _, fence = first_run(worker, deed := partial(UPDATES[name], path))
     found = second_run(deed, fence, partial(files_in, tmp_path))
     assert (found == STOPPED) == (name in ("take a line", "drain"))
+
+
+def test_it_does_not_bring_back_a_file_that_it_only_touched(worker, tmp_path):
+    (path := tmp_path / "flag").touch()
+    first_run(worker, partial(time.sleep, 0.02))  # past a tick of the files' clock
+    _, fence = first_run(worker, path.touch)
+    path.unlink()
+    assert second_run(path.touch, fence, partial(files_in, tmp_path)) is None
+
+
+def test_its_own_link_leads_to_no_new_file(tmp_path):
+    def write():
+        (tmp_path / "link").symlink_to(tmp_path / "absent"), add(tmp_path / "link")
+
+    assert second_run(write, Fence.REPLAY, partial(files_in, tmp_path)) == STOPPED
 
 
 def test_one_that_raises_or_dies_leaves_its_file_whole(tmp_path):

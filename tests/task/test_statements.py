@@ -40,6 +40,12 @@ def test_a_table_that_may_have_been_there_is_not_named_as_new():
     assert [each[:2] for each in changes_of(text)] == [("", True), ("u", True), ("v", True)]
 
 
+def test_a_view_or_a_table_that_hides_another_gives_no_right_to_rows():
+    text = "create temp table t (n int); create view v as table t; insert into v; drop view v"
+    found = [each.table for each in changes_of(text, tables=["t"].copy)]
+    assert found == ["", "view v", "v", "view v"]
+
+
 @pytest.mark.parametrize("name", ['"My rows"', "s.T", "'t'", "[My rows]", "draft, t", "t" * 64])
 def test_only_a_table_that_is_surely_absent_can_be_dropped_without_a_change(name):
     tables = ["My rows", "t", "t" * 63].copy

@@ -4,7 +4,10 @@
 #include "fence.h"
 
 #include <signal.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #define MOST_MAPS 65536 /* more than Linux allows by default */
 
@@ -20,7 +23,7 @@ static void on_fault(int number, siginfo_t *fault, void *context) {
     else sigaction(number, &usual, NULL), raise(number);
 }
 
-void guard_map(char *start, size_t size, int protection) {
+static void guard_map(char *start, size_t size, int protection) {
     struct sigaction found, action = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_ONSTACK};
     if (!sigaction(SIGSEGV, &action, &found) && found.sa_sigaction != on_fault) usual = found;
     mprotect(start, size, PROT_READ);
@@ -30,6 +33,25 @@ void guard_map(char *start, size_t size, int protection) {
         while (count <= at) count++;
         return;
     }
+}
+
+static int has_mapped; /* this process, or its parent, has had one of a file with a name */
+
+void fence_map(int file, off_t at, char *start, size_t size, int protection) {
+    struct stat status;
+    has_mapped |= !syscall(SYS_fstat, file, &status) && status.st_nlink;
+    if (!is_allowed(file, RESIZING, at)) guard_map(start, size, protection);
+}
+
+/* Those that set-up or an earlier task has made. */
+EXPORT void slackwater_guard_maps(void) {
+    char line[PATH_MAX + 128], path[sizeof line], *start, *end;
+    FILE *list = has_mapped ? fopen("/proc/self/maps", "re") : NULL;
+    while (list && fgets(line, sizeof line, list))
+        if (sscanf(line, "%p-%p rw-s %*s %*s %*s %[^\n]", &start, &end, path) == 3 && *path == '/' &&
+            !is_scratch(path) && !strstr(path, " (deleted)"))
+            guard_map(start, end - start, PROT_READ | PROT_WRITE);
+    if (list) fclose(list);
 }
 
 EXPORT int munmap(void *start, size_t size) {

@@ -134,7 +134,7 @@ EXPORT void *mmap(void *at, size_t size, int protection, int flags, int file, of
     int is_reserve = block != MAP_FAILED && anonymous && (int64_t)size > LEAST_RESERVE;
     if (is_reserve && !has_slack_for_huge_pages()) madvise(block, size, MADV_NOHUGEPAGE);
     if (block == MAP_FAILED || !writable) return block;
-    if (flags & MAP_SHARED && !anonymous && !is_allowed(file, WRITE, offset)) guard_map(block, size, protection);
+    if (flags & MAP_SHARED && !anonymous) fence_map(file, offset, block, size, protection);
     if (shared) page->shared += size;
     if (shared) settle(0, 0);
     /* Most large maps are reserves. Room for a first part lets the timer take over. */
