@@ -12,11 +12,12 @@ of special cases left nine open bugs, and four of them were silent. Even a corre
 
 ## The rule
 
-A second run inherits nothing. The first run reports one bit, whether it left files or objects.
+A second run inherits nothing. The first run reports whether it had an effect, and whether it left files or objects.
 
 | The first run | The second |
 |---|---|
 | Left none | Is killed before it changes anything older than itself. Its new files are real |
+| Only added to a file that stays open, such as a log | The same, but its appends are left out |
 | Left some | Is a *replay*. It changes no file or object, and makes none |
 
 In a replay the gate (`replay.c`) turns each path aside:
@@ -50,8 +51,8 @@ led to the old file. Here it leads to the stand-in, and nothing is ever renamed 
 
 **The kernel.** An overlay in a user namespace discards writes properly, in 1.1 ms. But it failed on `/` and in a process
 with a second thread, and a `SELECT` copied a whole database. Landlock takes 0.15 ms, but only refuses, so a reader with
-a log line fails. It is used for static programs, which the gate can't enter. That takes Linux 6.2, the first to cover
-truncation. Without it the run is stopped at the `exec`.
+a log line fails. It is used for programs that bypass libc: static ones, and any with Go's build id. That takes Linux 6.2, the first to cover
+truncation. Without it, or in any second run but a replay, the run is stopped at the `exec`.
 
 ## What safety needed
 
@@ -70,11 +71,17 @@ truncation. Without it the run is stopped at the `exec`.
 
 - I first let HDF5's "this file is open" flag through, as the old fence did. The seeded property found five files whose
   header or time had changed in 190 programs. That write is now left out, which also covers version 3 headers.
-- A log that stays open was never seen, so its lines were repeated. A write to such a file now sets the bit, but does not
-  mark the task: that would save the result of every task that logs. It costs one `statx` for each descriptor that a task
-  writes to. Setting the bit whenever a process holds such a file would cover buffers too, but would make every
-  recomputation on a cluster with a log file a replay.
-- A static program does not set the bit. It could not see stand-ins, and Landlock denies its writes either way.
+- A log that stays open was never seen, so its lines were repeated. Opening or writing such a file is now noted, but does
+  not mark the task: that would save the result of every task that logs. It costs one `statx` for each descriptor that a
+  task writes to. Noting it whenever a process holds such a file would cover buffers too, but would move every
+  recomputation on a cluster with a log file to another process.
+- I first made those tasks full replays. But an unmarked task may come out differently, so nothing checked its value. One
+  that unpacked three files and listed them found none, and that was accepted. So the fence may alter what a run sees only
+  if the first checksum binds it, and a task that only logs gets no stand-ins.
+- I took any program with a dynamic loader to be visible. Go's make their own system calls, and Debian links them
+  dynamically. Sealing every program would be exact, but would also deny lock files, SQLite's logs and a second run's new files.
+- For the same reason, a static program always makes its task a replay. I had left it out, as it can't see stand-ins, and
+  a write that Landlock denied then passed unnoticed.
 
 ## What is left
 
@@ -82,7 +89,7 @@ All of these need a result that was not saved.
 
 - What a program or an unwatched client sends to a server is sent again.
 - If the first run showed no file, a second run's appends and new files are real. That takes rows left in the buffer of a
-  file that stays open, or a path that only the second run takes, such as filling a cache on another machine.
-- The gate can't see a dynamically linked program that makes its own system calls, as Go's do, nor a write to a map that
-  was made before the run.
+  file that an earlier task opened, or a path that only the second run takes, such as filling a cache on another machine.
+- The gate can't see other dynamically linked programs that make their own system calls.
+- An SQLite writer that is stopped may leave an empty `-journal`, which SQLite ignores.
 - A listing of a real folder, `dlopen` and static programs don't see stand-ins. The task then fails, or its value differs.

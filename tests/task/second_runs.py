@@ -49,7 +49,9 @@ def first_run(worker, deed):
     """Its value, and the fence of its second run."""
     value = outcome(worker, deed, Fence.NONE)
     assert not isinstance(value, Exception), value
-    return value, Fence.REPLAY if worker.end.left_files else Fence.ON
+    if not worker.end.left_files:
+        return value, Fence.ON
+    return value, Fence.REPLAY if worker.end.had_effect else Fence.QUIET
 
 
 def files_in(folder):

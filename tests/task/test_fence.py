@@ -292,8 +292,10 @@ def static(tmp_path_factory, request):
     return str(program)
 
 
-@pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY, Fence.IN_DOUBT])
-@pytest.mark.parametrize("start", STARTS)
+@pytest.mark.parametrize(
+    ("start", "fence"),
+    [*((each, Fence.REPLAY) for each in STARTS), ("execve", Fence.ON), ("shell", Fence.IN_DOUBT)],
+)
 def test_a_program_that_bypasses_libc_can_read_but_not_write(path, static, start, fence):
     def run():
         first = STARTS[start]([static, str(path), f"{path}.new"])
@@ -301,10 +303,10 @@ def test_a_program_that_bypasses_libc_can_read_but_not_write(path, static, start
             return chr(first)
 
     has_landlock = ctypes.CDLL(None).syscall(444, None, 0, 1) >= 3
-    expected = "r" if has_landlock and fence is not Fence.IN_DOUBT else STOPPED
+    expected = "r" if has_landlock and fence is Fence.REPLAY else STOPPED
     assert second_run(run, fence, partial(files_in, path.parent)) == expected
 
 
 def test_such_a_program_marks_its_first_run(worker, path, static):
-    first_run(worker, partial(subprocess.call, [static, path, f"{path}.new"]))
-    assert worker.end.had_effect and worker.end.sent and not path.exists()
+    _, fence = first_run(worker, partial(subprocess.call, [static, path, f"{path}.new"]))
+    assert fence is Fence.REPLAY and worker.end.sent and not path.exists()

@@ -143,9 +143,8 @@ WRITES = {
     "script": shell('echo echo ran > "$0"; chmod +x "$0"; "$0"'),
     "freopen": shell('echo rows | uniq - "$0.draft"; mv "$0.draft" "$0"'),
     "many": lambda path: [path.with_name(str(each)).write_text("row") for each in range(500)],
-    "open log": log_on,
 }
-_NAMED = log_in_c, leave_in_buffer, refill_folder, publish_folder, unpack, by_size, by_native_code
+_NAMED = refill_folder, publish_folder, unpack, by_size, by_native_code
 _FORMATS = as_map, as_parquet, as_netcdf, as_hdf5, as_dasks_draft
 WRITES |= {each.__name__: each for each in _NAMED + _FORMATS}
 
@@ -166,6 +165,20 @@ def test_it_gives_the_same_value_and_leaves_later_work_alone(worker, tmp_path, n
     value, fence = first_run(worker, deed := partial(WRITES[name], tmp_path / "out"))
     later(tmp_path)
     assert second_run(deed, fence, partial(files_in, tmp_path)) == value
+
+
+@pytest.mark.parametrize("log", [log_on, log_in_c, leave_in_buffer])
+def test_one_that_only_logged_adds_no_line_and_has_real_scratch_files(worker, tmp_path, log):
+    """Its result is never saved, and may differ, so nothing that it could see is altered."""
+
+    def load():
+        log(tmp_path / "log"), add(tmp_path / "part.csv")
+        return [each.unlink() for each in tmp_path.glob("*.csv")]
+
+    assert first_run(worker, load) == ([None], Fence.QUIET)
+    overwrite_all(tmp_path)
+    assert second_run(load, Fence.QUIET, partial(files_in, tmp_path)) == [None]
+    assert second_run(partial(add, tmp_path / "log", "w"), Fence.QUIET, int) == STOPPED
 
 
 def take_line(path):
@@ -279,8 +292,8 @@ def test_it_adds_nothing_through_a_file_that_was_open_before(tmp_path, mode):
     with new_process() as worker:
         first_run(worker, open_log)
         first_run(worker, partial(time.sleep, 0.02))  # past a tick of the files' clock
-        assert first_run(worker, log) == (None, Fence.REPLAY)
-        assert outcome(worker, log, Fence.REPLAY) is None
+        assert first_run(worker, log) == (None, Fence.QUIET)
+        assert outcome(worker, log, Fence.QUIET) is outcome(worker, log, Fence.REPLAY) is None
     assert (tmp_path / "log").read_text() == "line\n"
 
 

@@ -77,6 +77,10 @@ class Fence(IntEnum):
     ON = 1  # a second run, which is stopped before it changes anything older than itself
     REPLAY = 2  # the same, but its first run left files, so its blind writes are left out
     IN_DOUBT = 3  # as ON, but it is from a restored backup, and there may have been no first run
+    QUIET = 4  # as ON, but its first run added to an open file, so its appends are left out
+
+
+REPLAYS = Fence.REPLAY, Fence.QUIET  # these have processes of their own
 
 
 class Failure(Record):

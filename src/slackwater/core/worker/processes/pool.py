@@ -11,7 +11,7 @@ from slackwater.core.worker.processes.sharing import Sharing
 from slackwater.core.worker.processes.tree import Tree, size_at_start
 from slackwater.core.worker.records import Task
 from slackwater.core.worker.store import Store
-from slackwater.protocol.base import Fence
+from slackwater.protocol.base import REPLAYS
 from slackwater.protocol.live import Hold, Loaded
 from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Granted
@@ -147,7 +147,7 @@ class Pool:
             self.tree.order(process, Hold())
             return False
         values = self.sharing.loaded(process, task, said)
-        may_hold = process.is_sound and not process.kept and task.run.fence is not Fence.REPLAY
+        may_hold = process.is_sound and not process.kept and task.run.fence not in REPLAYS
         if may_hold and self.sharing.are_worth_sharing(process, values):
             if said.forkable and not process.is_used:  # or each fork would repeat what tasks left
                 holder = self.holders.promote(process, values, task.run.user)

@@ -20,6 +20,9 @@
 
 int is_replay(void) { return page && page->fence == REPLAY && !inside; }
 
+/* Such a process stays fenced between its tasks. */
+int drops_appends(void) { return is_replay() || (page && page->fence == QUIET && !inside); }
+
 static int exists(const char *name) {
     struct stat status;
     return !syscall(SYS_newfstatat, AT_FDCWD, name, &status, AT_SYMLINK_NOFOLLOW);
@@ -95,7 +98,7 @@ int hides(int folder, const char *path, enum change how) {
 
 /* Puts a file with no name in the place of an older one that is open only to be added to or written. */
 EXPORT int slackwater_discard_writes(int file) {
-    int flags = is_replay() ? syscall(SYS_fcntl, file, F_GETFL) : -1;
+    int flags = drops_appends() ? syscall(SYS_fcntl, file, F_GETFL) : -1;
     if (flags < 0 || !(flags & O_WRONLY || (flags & O_RDWR && flags & O_APPEND)) || is_allowed(file, WRITE, 0)) return 0;
     char name[PATH_MAX];
     path_of(file, name);
