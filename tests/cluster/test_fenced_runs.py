@@ -73,7 +73,8 @@ def test_replays_and_first_runs_share_no_open_file_and_no_hot_value(fleet):
     assert sorted(map(int, path.read_text().split())) == list(range(40))
 
 
-def test_a_replay_leaves_no_rows_to_a_teardown_an_exit_handler_or_set_ups_file(fleet):
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_a_replay_leaves_no_rows_to_a_teardown_an_exit_handler_or_set_ups_file(fleet, mode):
     client, path = fleet.start(1, UNSAVED), fleet.folder / "rows"
     os.mkfifo(pipe := fleet.folder / "pipe")  # as a server would, it takes what it is sent
     sent = os.open(pipe, os.O_RDWR | os.O_NONBLOCK)
@@ -82,7 +83,7 @@ def test_a_replay_leaves_no_rows_to_a_teardown_an_exit_handler_or_set_ups_file(f
         scope = "process"
 
         def setup(self, worker):
-            self.file, self.rows = path.open("a"), []
+            self.file, self.rows = path.with_name(f"rows-{os.getpid()}").open(mode), []
 
         def teardown(self, worker):
             pipe.write_text("".join(self.rows))
@@ -99,7 +100,8 @@ def test_a_replay_leaves_no_rows_to_a_teardown_an_exit_handler_or_set_ups_file(f
     assert added.result(60) == bytes(LARGE)
     fleet.stop("w0")
     os.write(sent, b"end")
-    assert (path.read_text(), os.read(sent, 100)) == ("row", b"end")
+    rows = "".join(each.read_text() for each in fleet.folder.glob("rows-*"))
+    assert (rows, os.read(sent, 100)) == ("row", b"end")
     os.close(sent)
     with pytest.raises(TeardownError, match="the worker was lost"):  # that of the first run
         client.close()

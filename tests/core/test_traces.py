@@ -39,7 +39,7 @@ def descendant(desk, key, generations, **options):
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize(
     ("seen", "fence"),
-    [({}, Fence.ON), (SENT, Fence.ON), (FILES, Fence.REPLAY), ({"left_files": True}, Fence.REPLAY)],
+    [({}, Fence.ON), (SENT, Fence.ON), (FILES, Fence.REPLAY), ({"left_files": True}, Fence.QUIET)],
 )
 def test_only_a_task_that_left_files_is_replayed(seen, fence, restarts):
     desk, client = started()
@@ -90,7 +90,7 @@ def test_a_task_that_names_itself_or_a_stranger_as_its_parent_marks_nobody():
     assert second_runs(desk) == {other: Fence.ON}
 
 
-@pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY, Fence.IN_DOUBT, True])
+@pytest.mark.parametrize("fence", [Fence.ON, Fence.REPLAY, Fence.IN_DOUBT, Fence.QUIET, True])
 def test_a_child_is_fenced_as_the_run_that_submitted_it(fence):
     desk, client = started()
     client.submit(options=Options(fence=fence))

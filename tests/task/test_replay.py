@@ -291,7 +291,6 @@ def test_it_adds_nothing_through_a_file_that_was_open_before(tmp_path, mode):
 
     with new_process() as worker:
         first_run(worker, open_log)
-        first_run(worker, partial(time.sleep, 0.02))  # past a tick of the files' clock
         assert first_run(worker, log) == (None, Fence.QUIET)
         assert outcome(worker, log, Fence.QUIET) is outcome(worker, log, Fence.REPLAY) is None
     assert (tmp_path / "log").read_text() == "line\n"

@@ -117,7 +117,7 @@ class Done(Message):
     progress: bytes = b""  # small results of inner steps, if `data` is None: see task/progress.py
     read_later_output: bool = False  # in a second run: see system/sources.py
     is_unique: bool = False  # a second run is known to give another value
-    left_files: bool = False  # or objects, so a second run is a Fence.REPLAY
+    left_files: bool = False  # or objects, so a second run is one of the REPLAYS
     sent: bool = False  # it ran a program or sent a request, which no replay can leave out
 
 

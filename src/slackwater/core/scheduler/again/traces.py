@@ -34,8 +34,10 @@ def fence_of(cluster: Cluster, task: Task) -> Fence:
     if task.is_repeatable:
         return Fence.NONE
     if task.made:
-        left_files = cluster.traces.get(task.key, 0) & Trace.FILES
-        return Fence.REPLAY if left_files or inherited is Fence.REPLAY else Fence.ON
+        traces = cluster.traces.get(task.key, 0)
+        if inherited is Fence.REPLAY or (traces & Trace.FILES and traces != Trace.FILES):
+            return Fence.REPLAY
+        return Fence.QUIET if inherited is Fence.QUIET or traces & Trace.FILES else Fence.ON
     is_resumed = cluster.begun.get(task.key) == Begun.RESUMED
     return inherited or (Fence.IN_DOUBT if is_resumed else Fence.NONE)
 
