@@ -112,7 +112,7 @@ def test_a_stopped_task_spares_the_children_that_it_fired_or_published(fleet, fi
 
 
 def test_an_operator_stops_the_second_run_of_a_client_that_has_gone(fleet, tmp_path):
-    first, second = tmp_path / "first", tmp_path / "second"
+    first, second = tmp_path / "first.lock", tmp_path / "second"  # a lock file marks nothing
 
     def never_ends_again():
         if first.exists():

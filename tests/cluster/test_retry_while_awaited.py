@@ -5,7 +5,8 @@ from tests.deploy.processes import eventually
 
 
 def test_a_retry_after_a_restart_runs_a_failed_input_again(fleet):
-    client, down, runs = fleet.start(1), fleet.folder / "down", fleet.folder / "runs"
+    client, down = fleet.start(1), fleet.folder / "down"
+    runs = fleet.folder / "runs.lock"  # which marks nothing, and a second run may write to
 
     def load():
         is_down = down.exists()
