@@ -90,6 +90,8 @@ All of these need a result that was not saved.
 - What a program or an unwatched client sends to a server is sent again.
 - If the first run showed no file, a second run's appends and new files are real. That takes rows left in the buffer of a
   file that an earlier task opened, or a path that only the second run takes, such as filling a cache on another machine.
+  Such a run shares its process with first runs. Leaving out its appends would swallow their buffered rows, and stopping
+  it would turn a cold process's "loading" line into `DataLost`.
 - The gate can't see other dynamically linked programs that make their own system calls.
 - An SQLite writer that is stopped may leave an empty `-journal`, which SQLite ignores.
 - A listing of a real folder, `dlopen` and static programs don't see stand-ins. The task then fails, or its value differs.

@@ -11,4 +11,5 @@ Status: fixed
   that leaves a copy of all its variables on the frame. Since 8a0470e3 first runs are wrapped too.
 - **Fix:** The copy is emptied, unless the caller holds it as `locals()`.
 - **Cost:** None.
-- **Test:** `tests/task/test_watched_databases.py::test_a_variable_that_is_deleted_after_a_query_is_freed`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** None: DuckDB's calls are no longer wrapped

@@ -10,4 +10,5 @@ Status: fixed
   unfinished.
 - **Fix:** It fetches the whole result.
 - **Cost:** none
-- **Test:** `tests/task/test_fenced_databases.py::test_it_may_refill_its_table_in_duckdb`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

@@ -8,5 +8,5 @@ Status: fixed
 - **Cause:** Only the main file's stamp was compared, and only an empty file counted as new.
 - **Fix:** `Effects.rows_in` judges the file with its log, and knows what this run has made.
 - **Cost:** None.
-- **Test:** `tests/task/test_fence.py::test_it_refills_its_table_in_an_older_database_until_another_adds_rows`,
-  and the one after it
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

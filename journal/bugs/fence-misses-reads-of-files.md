@@ -12,4 +12,5 @@ Status: fixed
   read of its signature counts. Only the indexes that fsspec really uses are exempt.
 - **Cost:** The gate wraps `pread`. A second run's program that adds to an older `filecache` outside
   `~/.cache` is stopped.
-- **Test:** `tests/task/test_fenced_sources.py`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_replay.py`

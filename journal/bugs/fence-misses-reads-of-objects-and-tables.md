@@ -8,4 +8,5 @@ Status: fixed
 - **Fix:** Scans and copies note their objects. Any name that stands where a table could, after a statement's first `FROM`, counts as read.
 - **Mended after review:** The first fix missed sorts, joins, unions, a fragment's `open` and `Scanner.from_dataset`, and copies of keys with `=` or a space, which botocore quotes in place. It took an absent object for a source, and failed reads of local files whose names are not UTF-8. The look-up of SQLite's views was locked out by the run's own large transaction, so a plain refill got `DataLost`.
 - **Cost:** A second run is stopped if it replaces an object in a dataset that it scanned, though a filter skipped that object. Likewise if it refills a table that has the name of a column by which it sorted.
-- **Test:** `tests/task/test_fenced_objects.py`, and `tests/task/test_fenced_databases.py::test_it_does_not_rebuild_an_oddly_named_table_from_itself`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py` and `tests/task/test_fenced_objects.py`

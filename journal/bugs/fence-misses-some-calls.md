@@ -9,4 +9,5 @@ Status: fixed
 - **Cause:** The gate did not check those calls, or `freopen`.
 - **Fix:** It checks them as it does `write` and `fopen`.
 - **Cost:** A few more system calls for each, in a second run.
-- **Test:** `tests/task/test_fence.py::test_it_is_stopped_before_it_harms_a_file_of_others`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fence.py`

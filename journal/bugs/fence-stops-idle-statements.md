@@ -12,5 +12,5 @@ Status: fixed
   is open only to write. `append` is read as an insert. Statements that match no row are
   [still stopped](fence-stops-repeatable-updates.md).
 - **Cost:** none
-- **Test:** `tests/task/test_fenced_databases.py` and
-  `tests/task/test_fence.py::test_a_file_that_it_empties_after_opening_it_is_its_own`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

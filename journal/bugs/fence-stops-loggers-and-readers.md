@@ -10,5 +10,5 @@ Status: fixed
 - **Fix:** In a second run, `logging` appends instead of emptying, and may rotate. A write that
   changes only HDF5's flag is allowed. A run may empty and refill tables in its own file.
 - **Cost:** Such a log has the lines of both runs.
-- **Test:** `tests/task/test_fence.py`, from `test_it_adds_to_a_log_that_it_would_empty` to
-  `test_it_may_change_any_table_of_a_database_that_is_its_own`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fence.py`

@@ -14,4 +14,5 @@ Status: fixed
   later task's status, so that is no harmless change. It takes the same calls as writing a header
   over a finished export, and the new bytes are not known until the old ones are gone.
 - **Cost:** Making a link now counts as a side effect. The question was not tested on MySQL.
-- **Test:** `tests/task/test_fence.py::test_it_may_repeat_a_change_that_does_no_harm`, and the three after it
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_replay.py`

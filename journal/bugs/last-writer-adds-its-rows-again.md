@@ -9,4 +9,5 @@ Status: fixed
 - **Fix:** A table in such a file is the run's own only once it has dropped or emptied the table,
   or if it found the file empty.
 - **Cost:** A harmless upsert, or a refill after `DELETE ... WHERE`, needs `repeatable`.
-- **Test:** `tests/task/test_fence.py::test_it_does_not_change_older_rows_again_though_it_wrote_last`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

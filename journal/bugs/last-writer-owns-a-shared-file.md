@@ -15,5 +15,5 @@ Status: fixed
 - **Options that lost:** Forbidding every change in place would fail `to_hdf` on a task's own file.
   The rules for databases' logs and HDF5's flag stay, since they are for readers, which own nothing.
   They stay in C since programs need them too.
-- **Test:** `tests/cluster/test_unseen_effects.py::test_a_second_run_spares_later_rows_in_a_file_that_its_input_adds_to`
-  and `tests/task/test_fence.py::test_it_does_not_add_rows_again_through_sqlite3_though_it_wrote_last`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_replay.py` and `tests/task/test_fenced_databases.py`

@@ -15,7 +15,5 @@ Status: fixed
   write. A file stays claimed if its teardown leaves it open.
 - **Cost:** Harmless statements and truncations of those kinds
   [fail with `DataLost`](fence-stops-repeatable-updates.md).
-- **Test:** `test_it_does_not_export_a_table_that_its_last_run_drained` and the next in
-  `tests/task/test_fenced_databases.py`,
-  `tests/task/test_fence.py::test_it_does_not_take_a_second_line_from_a_file_that_it_updates` and
-  `tests/cluster/test_teardown_servers.py::test_a_file_whose_rows_are_still_in_a_buffer_stays_claimed`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_replay.py` and `tests/task/test_fenced_databases.py`

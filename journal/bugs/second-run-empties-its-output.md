@@ -15,4 +15,5 @@ Status: fixed
 - **Cost:** Up to 1,024 compressed paths in the journal, for a task that writes and returns a large
   result. `DataLost` even if the change to a source did not matter, as in another table of a database, or a
   source that a `repeatable` task further upstream has made again.
-- **Test:** `tests/task/test_fenced_sources.py`, and two in `test_fenced_objects.py`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_replay.py` and `tests/task/test_fenced_objects.py`

@@ -11,4 +11,5 @@ Status: fixed
   stamps to the next run, which may remove those files. No two clocks are compared.
 - **Still fails:** Once a marked task has followed it. It might then remove its own file, be killed at
   that task's, and leave the folder short.
-- **Test:** `tests/cluster/test_fenced_runs.py::test_a_second_run_may_remove_only_what_its_first_left`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/cluster/test_fenced_runs.py`

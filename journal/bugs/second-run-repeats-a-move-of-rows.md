@@ -15,5 +15,5 @@ Status: fixed
   12 µs to a `SELECT`. A task that only counts
   a table's rows before it refills it, or that reads and drops a table made with `IF NOT EXISTS`,
   fails with `DataLost` too.
-- **Test:** `tests/task/test_fenced_databases.py::test_it_does_not_add_rows_to_duckdb_again_without_sql`
-  and the two after it
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

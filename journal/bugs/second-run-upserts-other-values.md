@@ -10,4 +10,5 @@ Status: fixed
   of rows stays the same. It does not compare the values.
 - **Fix:** That is undone, so an upsert stops a second run.
 - **Cost:** [Harmless ones fail too](fence-stops-repeatable-updates.md).
-- **Test:** `tests/task/test_watched_databases.py::test_a_second_run_does_not_replace_a_row_with_other_values`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

@@ -7,4 +7,5 @@ Status: fixed
 - **Cause:** The last reader checkpoints and removes the log, which the fence took for harm.
 - **Fix:** Only a write to the log counts as a change. Lock files are exempt too.
 - **Cost:** None.
-- **Test:** `tests/task/test_fence.py::test_it_may_read_sqlite_but_not_empty_it`
+- **Since:** [Replays](../replays.md) have replaced the rights that a second run had.
+- **Test:** `tests/task/test_fenced_databases.py`

@@ -130,6 +130,8 @@ def test_a_saved_model_is_the_one_that_is_returned(fleet, size, returns):
     given_up(client, holder)
     if size == LARGE:
         eventually(lambda: runs.read_text() == "xx")
+    if returns == "after":
+        client.submit(abs, -1).result(60)  # it gets the only slot once that run has ended
     fleet.thaw(holder)
     client.wait_for_workers(2, timeout=60)
     gate.touch()

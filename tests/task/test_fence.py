@@ -80,6 +80,7 @@ IN_PLACE = {  # which no replay can leave out either, as it may go on to read th
     "map": lambda path: mapped(path).fill(0),
 }
 HARMS = IN_PLACE | {
+    "pwrite at the end": lambda path: os.pwrite(os.open(path, os.O_WRONLY), b"new", 4),
     "freopen": shell('echo new | uniq - "$0"'),
     "rewrite": lambda path: path.write_text("new"),
     "replace": replace,
