@@ -60,12 +60,27 @@ truncation. Without it, or in any second run but a replay, the run is stopped at
   first run's rows, and rows in its buffer would reach the real file. They may be forks of a holder, but never become one.
 - **Such a process ends with no exit handler or teardown,** since those would send what replays have gathered.
 - **Files that set-up opened** for writing are swapped for nameless ones as a replay begins.
-- **A process that has left stand-ins is replaced.** They would hide real files from the next replay. Deleting them
-  instead would break a library that remembers its temporary folder.
+- **Stand-ins that hide real files are deleted after each replay.** If others are left, the process is replaced: a library
+  may remember its temporary folder.
 - **A replay can't take or make a result that stays** in its process. It fails with `DataLost`.
 - **Nothing lifts the fence** for a task that is known to have finished. Dask's writers lift it only after a restored backup.
 - **Writers' hidden drafts are not free in a replay.** A commit removes older drafts, which by then are a later job's.
 - **A database's logs stay beside it.** With a stand-in for `-wal` and the real `-shm`, a reader would checkpoint from the wrong log.
+
+## Cost
+
+One worker of two slots, on a machine whose load was about twice its cores. Release and replays ran alternately, three
+times. Two hundred tasks each wrote a small CSV file and returned 400 KB, unsaved. Then the worker was killed and restarted.
+
+| | Seconds to have all again |
+|---|---|
+| Rewriting, as in the release | 2.5 to 3.5 |
+| Replacing the process after any stand-in | 20 to 37 |
+| Deleting those that hide real files, and keeping the process (two later runs) | 1.7 and 2.2 |
+
+So a task that writes under a new random name each time still costs a process for each replay, here 0.1 to 0.2 s. In first
+runs, `stat` (2.5 µs), `write` (0.5 µs) and starting a program (0.4 ms) took the same CPU time within the noise. Opening a
+file, appending and closing it fell from 13 to 10 µs, as no stamp is taken.
 
 ## Wrong guesses
 

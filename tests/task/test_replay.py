@@ -311,12 +311,20 @@ def test_its_thread_writes_nothing_once_it_has_ended(tmp_path_factory):
     assert not os.listdir(folder)
 
 
-def test_its_process_is_replaced_only_if_it_has_left_stand_ins(tmp_path):
-    (path := tmp_path / "log").write_text("line")
+def test_the_next_finds_real_files_or_has_a_new_process(tmp_path):
+    for name in ("log", "out", "old"):
+        (tmp_path / name).write_text("later")
+
+    def write():
+        add(tmp_path / "log"), replace(tmp_path / "out"), os.remove(tmp_path / "old")
+
+    def read():
+        return [each.read_text() for each in tmp_path.iterdir()]
+
     with new_process() as worker:
-        outcome(worker, lambda: (add(path), tempfile.NamedTemporaryFile().close()), Fence.REPLAY)
-        assert not worker.end.tainted
-        outcome(worker, partial(add, path, "w"), Fence.REPLAY)
+        assert outcome(worker, write, Fence.REPLAY) is None and not worker.end.tainted
+        assert outcome(worker, read, Fence.REPLAY) == ["later"] * 3
+        outcome(worker, tempfile.mkdtemp, Fence.REPLAY)
         assert worker.end.tainted
 
 

@@ -16,7 +16,9 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
-#define GONE "~" /* ends the name of a note that the real file counts as removed */
+/* These begin the names of empty notes: a real file of that name counts as removed, or is hidden. */
+#define GONE ".gone."
+#define HIDDEN ".hidden."
 
 int is_replay(void) { return page && page->fence == REPLAY && !inside; }
 
@@ -43,10 +45,10 @@ int name_of(int folder, const char *path, char *name) {
     return snprintf(name + length, PATH_MAX - length, "/%.*s", (int)(end - start), path + start) < PATH_MAX - (int)length;
 }
 
-static char *stand_in_for(const char *name, const char *suffix, char *own) {
+static char *stand_in_for(const char *prefix, const char *name, const char *suffix, char *own) {
     uint64_t hash = 0;
     for (const char *each = name; *each; each++) hash = (hash ^ *each) * 1099511628211; /* FNV */
-    snprintf(own, PATH_MAX, "%.3800s/%016" PRIx64 "-%.200s%.16s", page->stand_ins, hash, basename(name), suffix);
+    snprintf(own, PATH_MAX, "%.3800s/%.8s%016" PRIx64 "-%.200s%.16s", page->stand_ins, prefix, hash, basename(name), suffix);
     return own;
 }
 
@@ -55,18 +57,25 @@ static void begin_stand_ins(void) {
     page->has_stand_ins = 1;
 }
 
+static void leave_note(const char *kind, const char *name) {
+    char note[PATH_MAX];
+    syscall(SYS_mknodat, AT_FDCWD, stand_in_for(kind, name, "", note), S_IFREG, 0);
+}
+
 static const char *place_of(const char *path, const char *name, enum use use, char *own) {
     if (!strncmp(name, page->stand_ins, strlen(page->stand_ins))) return strcpy(own, name);
     const char *suffix = log_suffix_of(name);
     if (suffix) { /* a database's logs stay beside it, as even its readers share them */
         const char *database = strndupa(name, strlen(name) - strlen(suffix));
-        if (exists(stand_in_for(database, "", own))) return stand_in_for(database, suffix, own);
+        if (exists(stand_in_for("", database, "", own))) return stand_in_for("", database, suffix, own);
         if (exists(database)) return path;
     }
-    int is_gone = exists(stand_in_for(name, GONE, own));
-    if (exists(stand_in_for(name, "", own)) || is_gone) return own;
+    int is_gone = exists(stand_in_for(GONE, name, "", own));
+    if (exists(stand_in_for("", name, "", own)) || is_gone) return own;
     if (use == FINDING || is_scratch(name)) return path;
-    return begin_stand_ins(), own;
+    begin_stand_ins();
+    if (exists(name)) leave_note(HIDDEN, name);
+    return own;
 }
 
 /* Returns `path` itself, or the absolute name of its stand-in, for which `own` has room. */
@@ -89,10 +98,10 @@ enum use use_of(int folder, const char *path, int flags) {
 /* Comes before a removal or a move, which is left out if this is true. */
 int hides(int folder, const char *path, enum change how) {
     if (!is_replay() || is_path_allowed(folder, path, O_NOFOLLOW, how)) return 0;
-    char name[PATH_MAX], note[PATH_MAX];
+    char name[PATH_MAX];
     struct stat status;
     if (syscall(SYS_newfstatat, folder, path, &status, AT_SYMLINK_NOFOLLOW) || S_ISDIR(status.st_mode)) return 1;
-    if (name_of(folder, path, name)) begin_stand_ins(), syscall(SYS_mknodat, AT_FDCWD, stand_in_for(name, GONE, note), S_IFREG, 0);
+    if (name_of(folder, path, name)) begin_stand_ins(), leave_note(GONE, name);
     return 1;
 }
 
