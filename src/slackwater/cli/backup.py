@@ -29,12 +29,16 @@ def backup(options: argparse.Namespace) -> None:
     address = scheduler_address(options.address)
     if not 0 < options.timeout < math.inf:
         raise SettingError(f"timeout must be a number of seconds above 0, not {options.timeout}")
-    if not options.folder.strip():
-        raise SettingError("give the name of a new folder for the backup")
-    target = Path(options.folder).expanduser().resolve()
-    if target.exists() and (not target.is_dir() or target.is_mount() or os.listdir(target)):
+    if not options.folder.strip() or "://" in options.folder:
+        raise SettingError("give a new folder on this machine, and copy it elsewhere afterwards")
+    target = Path(os.path.realpath(os.path.expanduser(options.folder)))
+    if state := next((each for each in target.parents if (each / "journal.sqlite").exists()), None):
+        raise CommandError(f"{target} is inside the state folder or backup {state}")
+    if os.path.lexists(target) and (not target.is_dir() or target.is_mount() or os.listdir(target)):
         raise CommandError(f"{target} is in use: give the name of a new folder")
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) != signal.SIG_IGN:  # as under nohup
+            signal.signal(number, lambda *_: signal.raise_signal(signal.SIGINT))
     logging.getLogger("slackwater.runtime.journal").disabled = True  # its errors end the command
 
     async def copy() -> None:
