@@ -4,15 +4,11 @@ from __future__ import annotations
 
 import fcntl
 import os
-import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
 from slackwater.system import sources, writes
-
-ANSWER_SECONDS = 3  # a named cache must work with its store away
-AWAY_SECONDS = 30  # for which that store is then not asked
 
 
 def copies_of(fs: Any, path: str) -> list[str]:
@@ -24,7 +20,12 @@ def copies_of(fs: Any, path: str) -> list[str]:
         return copies_of(fs.fs, fs._join(path))
     if not isinstance(fs, WholeFileCacheFileSystem):
         return []
-    return [os.path.abspath(os.path.join(fs.storage[-1], fs._mapper(fs._strip_protocol(path))))]
+    return [_copy_of(fs, path)]
+
+
+def _copy_of(cache: Any, path: str) -> str:
+    name: str = cache._mapper(cache._strip_protocol(path))
+    return os.path.abspath(os.path.join(str(cache.storage[-1]), name))
 
 
 @writes.tidying_cache()
@@ -34,46 +35,68 @@ def drop(copies: Iterable[str]) -> None:
             os.remove(each)
 
 
-def _drop_if_rewritten(cache: Any, own: dict[str, Any], name: str) -> None:
-    """By one of Dask's writers. A note beside the copy has the latest signature that was seen."""
-    if type(cache.fs).__module__ != "s3fs.core" or time.monotonic() < own.get("_away_until", 0):
+def _is_named(cache: Any) -> bool:
+    return bool(cache.storage_options.get("cache_storage", "TMP") != "TMP")
+
+
+def _renew(cache: Any, name: str, version: object) -> None:
+    """A note beside the copy has the store's version from before that copy was made.
+
+    With none, the store lacks the file. A named cache then serves its copy, which may be the last.
+    """
+    if version is None and _is_named(cache):
         return
-    try:
-        metadata = cache.fs.metadata(name, refresh=True, timeout=ANSWER_SECONDS)
-    except (FileNotFoundError, PermissionError, RuntimeError):
-        return
-    except Exception:
-        own["_away_until"] = time.monotonic() + AWAY_SECONDS
-        return
-    signature = metadata.get(sources.IN_METADATA)
-    for copy in copies_of(cache, name) if signature else ():
-        path = "{}/.slackwater-{}".format(*os.path.split(copy))
-        with suppress(OSError), open(path, "a+") as note:
-            fcntl.flock(note, fcntl.LOCK_EX)
-            note.seek(0)
-            if note.read() != signature:
-                drop([copy])
-                note.truncate(0)
-                note.write(signature)
+    copy = _copy_of(cache, name)
+    path = "{}/.slackwater-{}".format(*os.path.split(copy))
+    with writes.tidying_cache(), suppress(OSError), open(path, "a+") as note:
+        fcntl.flock(note, fcntl.LOCK_EX)
+        note.seek(0)
+        if note.read() != str(version):
+            with suppress(FileNotFoundError):
+                os.remove(copy)
+            note.truncate(0)
+            note.write(str(version))
+
+
+def _checked(cache: Any) -> dict[str, int]:
+    """The turn in which each file last was. `vars` would give those of the cache's store."""
+    checked: dict[str, int] = object.__getattribute__(cache, "__dict__").setdefault("_checked", {})
+    return checked
 
 
 def checking(look_up: Callable[..., Any], turn: Callable[[], int]) -> Callable[..., Any]:
     """A cache sees only its own process's or machine's writes, so it asks the store once a turn."""
 
     def check_and_look_up(cache: Any, path: str) -> Any:
-        own = object.__getattribute__(cache, "__dict__")  # `vars` would give its store's
-        seen, name = own.setdefault("_versions", {}), cache._strip_protocol(path)
-        checked_in, version = seen.get(name, (None, None))
-        if checked_in != (now := turn()):
-            latest = None
-            if cache.storage_options.get("cache_storage", "TMP") != "TMP":
-                _drop_if_rewritten(cache, own, name)
-            else:
-                with suppress(OSError, RuntimeError):  # it is absent, or this is fsspec's own loop
-                    latest = cache.fs.ukey(name)
-            if checked_in is not None and latest != version:
-                drop(copies_of(cache, name))
-            seen[name] = now, latest
+        if sources.key and _is_named(cache) and not copies_of(cache, path):
+            raise ValueError(
+                "several processes can't share a blockcache's cache_storage, and would mix old "
+                "and new bytes. Leave that option out, or use filecache::"
+            )
+        if _checked(cache).get(name := cache._strip_protocol(path)) != (now := turn()):
+            cache.fs.invalidate_cache(name)  # a listing has other details than the file itself
+            with suppress(NotImplementedError):  # in fsspec's own loop
+                version = None
+                with suppress(FileNotFoundError):
+                    version = cache.fs.ukey(name)
+                _renew(cache, name, version)
+                _checked(cache)[name] = now
         return look_up(cache, path)
+
+    return check_and_look_up
+
+
+def checking_async(look_up: Callable[..., Any], turn: Callable[[], int]) -> Callable[..., Any]:
+    """The same, for Zarr's reads. Their file systems take no blocking call, such as `ukey`."""
+
+    async def check_and_look_up(cache: Any, path: str) -> Any:
+        if _checked(cache).get(name := cache._strip_protocol(path)) != (now := turn()):
+            cache.fs.invalidate_cache(name)
+            version = None
+            with suppress(FileNotFoundError):
+                version = await cache.fs._info(name)
+            _renew(cache, name, version)
+            _checked(cache)[name] = now
+        return await look_up(cache, path)
 
     return check_and_look_up

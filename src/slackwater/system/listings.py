@@ -5,7 +5,7 @@ from __future__ import annotations
 from functools import wraps
 from typing import Any
 
-from slackwater.system.cached_files import checking
+from slackwater.system.cached_files import checking, checking_async
 from slackwater.system.imports import after_import
 
 _turn = 0
@@ -23,8 +23,11 @@ def install() -> None:
 
 
 def _check_copies(cached: Any) -> None:
-    for kind in (cached.SimpleCacheFileSystem, cached.WholeFileCacheFileSystem):
+    for kind in (cached.SimpleCacheFileSystem, cached.CachingFileSystem):
         kind._check_file = checking(kind._check_file, lambda: _turn)
+    for kind in (cached.SimpleCacheFileSystem, cached.WholeFileCacheFileSystem):
+        if hasattr(kind, "_check_file_async"):
+            kind._check_file_async = checking_async(kind._check_file_async, lambda: _turn)
 
 
 def _check_before_calls(asyn: Any) -> None:
