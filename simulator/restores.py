@@ -26,7 +26,7 @@ class RestoredWorld(World):
     def __init__(self, seed: int) -> None:
         super().__init__(seed)
         self.ran_before: set[Task] = set()  # the restore
-        self.may_go_on: set[int] = set()  # sessions, whose work is published or resumed
+        self.may_go_on: set[int] = set()  # sessions, whose work is resumed
 
     def began(self, task: Task) -> None:
         if task not in self.ran_before:
@@ -64,7 +64,6 @@ def _user(world: RestoredWorld, kind: str, random: Random, client: Client) -> Wa
         client.change(Detach(0, keys))
     elif kind == "published":
         client.change(Publish(0, client.name, keys, b""))
-        world.may_go_on.add(client.session)
     yield from client.wait(tasks)
 
 

@@ -1,6 +1,6 @@
 # An update in place can apply twice if its graph does not show the read
 
-Status: open
+Status: fixed
 
 - **Found by:** an independent test of the fixes to the clients and connectors
 - **Showed as:** Parquet files are read, get one added, and are written back under their names.
@@ -8,18 +8,15 @@ Status: open
   `persist` before the write, or a function that builds the paths which it reads.
 - **Cause:** `graph/updates` sees only the arguments of the graph that writes, so the writer is not
   `once`. Its lost input is made again from the file that it has replaced.
-- **Fixed in part:** Dask's writers sign each file and S3 object with their task's key, and the gate
+- **Fix:** Dask's writers sign each file and S3 object with their task's key, and the gate
   lists what a run reads. A writer that has read its own output fails before it commits. A second run
   that has read a later task's output may not come out differently. Without extended attributes, as on
   NFS before 4.2, the signature is in the nanoseconds of the file's time. That was tested by refusing
   the calls, not on NFS.
-- **Left:** Arrow's S3 client, other stores, and file systems with neither attributes nor nanoseconds
-  carry no signature. Nor is a reader checked if its first result is no longer on record.
-- **Considered:** Treating every such target as unsafe. A task can't tell its first attempt from a
-  later one, so that would fail updates with no fault, or make every export there `once`.
+  Where there is no signature to be sure of, a writer records [a write intent](../write-intents.md) before it
+  replaces a file, and fails if a later run has other data.
 - **Cost:** Two system calls for each file that a task opens to read. Files get the attribute
   `user.slackwater.writer`, and objects the metadata `slackwater`. Without attributes a file's time is
   up to a second late, and one file in a thousand keeps its reader's second run from differing. A lost task that reads one part of
   a Zarr chunk in the script's own function, and writes another part of it, fails too, though it was safe to repeat.
-- **Test:** those with `applies_once` in their names in `tests/libraries/test_updates_in_place.py`,
-  of which the last is an expected failure
+- **Test:** those with `applies_once` in their names in `tests/libraries/test_updates_in_place.py`

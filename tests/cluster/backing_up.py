@@ -24,3 +24,10 @@ def restore(fleet, backup, state=None):
     fleet.kill("scheduler")
     _run(fleet, 1, backup, state)
     fleet.restart("scheduler")
+
+
+def resumed(client):
+    for job in client.ask("status")["jobs"]:
+        if job["state"] == "running":
+            client.ask("resume_job", job=job["id"])
+    return client

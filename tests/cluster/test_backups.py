@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from slackwater import DataLost, Queue, Variable
-from tests.cluster.backing_up import back_up, restore
+from tests.cluster.backing_up import back_up, restore, resumed
 from tests.deploy.operating import SLACKWATER, run
 from tests.deploy.processes import eventually
 
@@ -64,6 +64,7 @@ def test_the_documented_commands_back_up_a_busy_scheduler_and_restore_it(fleet):
     assert os.listdir(fleet.folder / "new") == ["the backup"]
     assert (fleet.folder / "new/the backup").stat().st_mode & 0o077 == 0
     restore(fleet, "new/the backup")
+    resumed(fleet.client())
     check(fleet, count)
 
 
@@ -120,7 +121,10 @@ def test_a_backup_is_refused_with_its_cause(fleet):
     kept = client.scatter(os.urandom(8 << 20))
     fleet.kill("w0")
     assert "not a user's" in refusal(token=fleet.command("user", "add", "ann").stdout.strip())
-    assert "is in use" in refusal("state")
+    assert "is in use" in refusal("state") and "is inside" in refusal("state/blobs/backup")
+    (fleet.folder / "loop").symlink_to("loop")
+    assert "is in use" in refusal("loop")
+    assert "on this machine" in fleet.command("backup", "s3://bucket/nightly").stderr
     assert "too large" in refusal(before=["prlimit", f"--fsize={6 << 20}"])
     with open(*(fleet.state / "blobs").iterdir(), "r+b") as file:
         file.write(b"damage")

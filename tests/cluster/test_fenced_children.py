@@ -8,7 +8,7 @@ import pytest
 import zarr
 
 from slackwater import DataLost, Event, Lock, Variable, wait, worker_client
-from tests.cluster.backing_up import back_up, restore
+from tests.cluster.backing_up import back_up, restore, resumed
 
 
 @pytest.mark.parametrize("is_saved", [True, False])
@@ -90,7 +90,7 @@ def test_a_restored_writer_adds_files_but_replaces_none_until_it_is_retried(flee
     paths[0].write_bytes(b"later")
     restore(fleet, "backup")
     fleet.worker("w0", "1GiB")
-    stopped, harmless = fleet.client().get_dataset("export")
+    stopped, harmless = resumed(fleet.client()).get_dataset("export")
     harmless.result(60)
     with pytest.raises(DataLost, match="was stopped before"):
         stopped.result(60)

@@ -10,7 +10,7 @@ import dask
 import pytest
 
 from slackwater import ClusterError, ClusterFull, Lock, Variable, WorkerPlugin, wait
-from tests.cluster.backing_up import back_up, restore
+from tests.cluster.backing_up import back_up, restore, resumed
 from tests.cluster.fleet import Fleet
 from tests.deploy.processes import eventually
 
@@ -278,7 +278,7 @@ def test_the_newer_folder_still_finds_its_results(fleet, restores, then):
     if restores:
         restore(fleet, "backup")
     fleet.restart("w0")
-    with fleet.client() as client:
+    with resumed(fleet.client()) as client:
         wait(client.get_dataset("total"), timeout=60)
         if then == "restart":
             assert fleet.stop("w0") == 0
@@ -369,7 +369,7 @@ def test_the_worker_can_be_retired(fleet):
     assert fleet.stop("w0") == 0
     restore(fleet, "backup")
     fleet.restart("w0")
-    wait((client := fleet.client()).get_dataset("total"), timeout=60)
+    wait((client := resumed(fleet.client())).get_dataset("total"), timeout=60)
     fleet.worker("w1")
     client.wait_for_workers(2, timeout=60)
     assert fleet.command("retire", "w0").stderr == ""

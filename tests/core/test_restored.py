@@ -8,7 +8,7 @@ import pytest
 from slackwater.core.scheduler.events import StoreAnswered, WorkerSpoke
 from slackwater.observe.findings import Status, problems
 from slackwater.protocol import clients, workers
-from slackwater.protocol.base import Cause, Failure, Rejected
+from slackwater.protocol.base import Cause, Failure, Output, Rejected
 from slackwater.protocol.stamps import Stamps
 from slackwater.protocol.store import Errand, Stamp
 from tests.core.desk import Desk
@@ -25,6 +25,15 @@ def served(desk, seconds=30, **fields):
     return desk
 
 
+def resumed(desk):
+    """An operator resumes every job that `status` shows to be waiting."""
+    operator = desk.client(9, "operator")
+    for job in operator.ask("status").value["jobs"]:
+        assert not operator.ask("resume_job", job=job["obstacle"]["to_resume"]).error
+    desk.wait(1)
+    return desk
+
+
 def test_a_job_whose_client_is_gone_is_not_begun_and_then_dropped():
     desk = Desk()
     ann = desk.client(1)
@@ -33,21 +42,24 @@ def test_a_job_whose_client_is_gone_is_not_begun_and_then_dropped():
     assert not (sent(desk) or desk.cluster.tasks or desk.cluster.waits)
 
 
-def test_a_job_goes_on_fenced_once_its_client_is_back():
+def test_a_client_that_is_back_is_told_that_its_job_waits_and_can_resume_it():
     desk = Desk()
     key = desk.client(1).submit()
     desk = served(desk.restored())
-    assert not sent(desk)
-    desk.client(1)
+    ann, (job,) = desk.client(1), desk.cluster.jobs
     desk.wait(3)
+    (warning,) = ann.heard(Output)
+    assert f"slackwater resume {job}" in warning.text and not sent(desk)
+    ann.ask("resume_job", job=job)
+    desk.wait(1)
     assert sent(desk) == [(key, True)]
 
 
-def test_published_work_goes_on_and_stays_fenced_if_it_is_given_back():
+def test_resumed_work_stays_fenced_if_it_is_given_back():
     desk = Desk()
     ann = desk.client(1)
     ann.change(clients.Publish, "table", [ann.submit([first := ann.submit()])], b"")
-    desk = served(desk.restored())
+    desk = resumed(served(desk.restored()))
     desk.handle(WorkerSpoke("a", [workers.Returned([first])]))
     desk.wait(3)
     assert sent(desk) == [(first, True)] * 2
@@ -67,12 +79,10 @@ def test_an_outdated_datasets_work_waits_until_it_is_asked_for(is_shared):
         remembered.merge(each)
     (desk := desk.restarted(backup)).worker("b", stamps=remembered)
     served(desk)
-    assert len(runs := desk.heard("b", workers.Run)) == is_shared
+    assert not desk.heard("b", workers.Run)
     assert not desk.client(2).ask("dataset", name="latest", allow_older=True).error
     desk.wait(1)
-    assert [(run.key, bool(run.fence)) for run in runs or desk.heard("b", workers.Run)] == [
-        (key, True)
-    ]
+    assert [(run.key, bool(run.fence)) for run in desk.heard("b", workers.Run)] == [(key, True)]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -133,7 +143,7 @@ def test_one_retry_lifts_the_fence_from_the_whole_graph_but_only_if_the_fence_st
     other = ann.submit(options=clients.Options(workers=["b"]))
     desk = served(desk.restored())
     again = desk.client(1)
-    desk.wait(3)
+    resumed(desk)
     (run,) = desk.heard("a", workers.Run)
     desk.handle(WorkerSpoke("a", [workers.Erred(first, Failure(cause, "stopped"), run.number)]))
     desk.wait(1)
@@ -240,7 +250,8 @@ def test_a_fired_job_waits_though_its_client_is_back():
     desk = served(desk.restored(), slots=2)
     desk.client(1)
     desk.wait(3)
-    assert sent(desk) == [(held, True)]
+    assert not sent(desk)
+    assert sorted(sent(resumed(desk))) == [(first, True), (held, True)]
 
 
 @pytest.mark.parametrize("is_restored", [True, False])
@@ -256,10 +267,7 @@ def test_a_spill_folders_cancellation_counts_only_against_a_backup(is_restored):
     assert sent(desk) == ([] if is_restored else [(key, False)])
 
 
-UNWITNESSED = pytest.mark.xfail(strict=True, reason="restore-forgets-unwitnessed-cancellation")
-
-
-@pytest.mark.parametrize("remembers", [True, pytest.param(False, marks=UNWITNESSED)])
+@pytest.mark.parametrize("remembers", [True, False])
 def test_a_cancellation_since_the_backup_holds_for_published_work(remembers):
     desk = Desk()
     (ann := desk.client(1)).change(clients.Publish, "table", [ann.submit([ann.submit()])], b"")
@@ -272,7 +280,11 @@ def test_a_cancellation_since_the_backup_holds_for_published_work(remembers):
     for each in desk.heard("a", Stamps) if remembers else ():
         remembered.merge(each)
     desk = served(Desk(backup, desk.now + 1, is_restored=True), slots=2, stamps=remembered)
+    assert not sent(desk)
+    assert not desk.client(2).ask("resume_job", job=desk.cluster.tasks[other].group.job.id).error
+    desk.wait(1)
     assert sent(desk) == [(other, True)]
+    assert bool(desk.cluster.jobs[job].active) != remembers  # it is cancelled again, or waits
 
 
 @pytest.mark.parametrize("was_trusted", [False, True])

@@ -10,7 +10,7 @@ import pytest
 from slackwater import Event
 from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
-from tests.libraries.test_updates_in_place import lost_once_written, open_bug
+from tests.libraries.test_updates_in_place import lost_once_written
 
 ROWS = pd.DataFrame({"n": range(4), "batch": "older"})
 
@@ -83,12 +83,20 @@ def test_a_finished_writer_whose_result_is_lost_writes_again(fleet):
     "how",
     [
         {"name_function": lambda number: f"{number}-{uuid.uuid4().hex}.parquet"},
-        pytest.param({"partition_on": "batch"}, marks=open_bug("partitioned-parquet-repeats-rows")),
+        {"partition_on": "n"},
     ],
-    ids=["names", "folders"],
+    ids=["names", "same folders"],
 )
 def test_a_lost_run_leaves_no_other_objects(default, tmp_path, how):
     with S3() as s3:
         rows = in_new_batches(tmp_path / "died")
         rows.to_parquet("s3://bucket/rows", storage_options=s3.options, **how)
-        assert len(s3.objects) == rows.npartitions
+        assert len(s3.objects) == (len(ROWS) if "partition_on" in how else rows.npartitions)
+
+
+def test_a_lost_run_whose_rows_change_folders_fails_before_it_repeats_them(default, tmp_path):
+    with S3() as s3:
+        rows = in_new_batches(tmp_path / "died").partitions[0]
+        with pytest.raises(RuntimeError, match="would be in the dataset twice"):
+            rows.to_parquet("s3://bucket/rows", storage_options=s3.options, partition_on="batch")
+        assert len(s3.objects) == 1

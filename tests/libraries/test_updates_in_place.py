@@ -1,14 +1,19 @@
 """The edges of the search for writers that replace what their graph reads."""
 
 import errno
+import io
 import os
 import shutil
 import signal
-from contextlib import nullcontext, suppress
+import time
+import uuid
+from contextlib import nullcontext
+from urllib.request import urlopen
 
 import dask
 import dask.array as da
 import dask.dataframe as dd
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -17,15 +22,12 @@ import zarr
 
 from slackwater import ResultDiverged
 from slackwater.dask_compat.writing.arguments import Finder
+from tests.deploy.processes import eventually
 from tests.libraries.s3 import S3
 from tests.libraries.test_appending import runs_once
 from tests.libraries.test_unsafe_targets import runs_any_once
 
 HERE = {"scheduler": "sync"}
-
-
-def open_bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def test_a_table_that_tasks_share_is_searched_once():
@@ -142,18 +144,83 @@ def test_an_update_applies_once_on_a_file_system_that_keeps_no_attributes(defaul
     assert pd.read_parquet(folder).a.tolist() == [3]
 
 
-@open_bug("unseen-update-applies-twice")
-def test_an_update_applies_once_in_a_store_that_keeps_no_signature(default, tmp_path):
-    dd.from_pandas(old := pd.DataFrame({"a": [1]}), 1).to_parquet(folder := tmp_path / "rows")
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_an_update_applies_once_though_its_read_shows_no_signature(default, tmp_path, kind):
+    def write(rows):
+        if kind == "csv":
+            return rows.to_csv("s3://bucket/rows/*", index=False, storage_options=s3.options)
+        rows.to_parquet("s3://bucket/rows", name_function=str, storage_options=s3.options)
 
-    def read(number):
-        for name in os.listxattr(path := f"{folder}/part.{number}.parquet"):
-            os.removexattr(path, name)
-        return pd.read_parquet(path) + 1
+    with S3() as s3:
+        url, old = f"{s3.options['endpoint_url']}/bucket/rows/0", pd.DataFrame({"a": [1]})
 
-    with suppress(RuntimeError):
-        lost_once_written(dd.from_map(read, [0], meta=old), tmp_path / "died").to_parquet(folder)
-    assert pd.read_parquet(folder).a.tolist() == [2]
+        def read(_=0):
+            return getattr(pd, f"read_{kind}")(io.BytesIO(urlopen(url).read())) + 1
+
+        write(dd.from_pandas(old, 1))
+        write(rows := dd.from_map(read, [0], meta=old))
+        with pytest.raises(RuntimeError, match="would update it twice"):
+            write(lost_once_written(rows, tmp_path / "died"))
+        assert read().a.tolist() == [4]
+
+
+@pytest.mark.parametrize("kind", ["npy", "store"])
+def test_an_arrays_update_applies_once_where_nothing_can_be_signed(default, tmp_path, kind):
+    class Target:
+        def __setitem__(self, index, block):
+            np.save(path, block)
+
+    def read():
+        from unittest.mock import patch
+
+        from slackwater.task.worker import task
+
+        for name in ("getxattr", "setxattr", "utime"):
+            (refusal := patch.object(os, name, side_effect=OSError(errno.ENOTSUP, ""))).start()
+            task.at_end.append(refusal.stop)
+        return np.load(path) + 1
+
+    np.save(path := tmp_path / "0.npy", np.ones(4))
+    values = lost_once_written(da.from_delayed(dask.delayed(read)(), (4,), "f8"), tmp_path / "died")
+    with pytest.raises(RuntimeError, match="would update it twice"):
+        da.to_npy_stack(tmp_path, values) if kind == "npy" else da.store(values, Target(), False)
+    assert np.load(path).tolist() == [2] * 4
+
+
+@pytest.mark.parametrize("case", ["the same rows", "other rows in a new file", "repeatable"])
+def test_a_lost_writer_that_is_no_update_starts_again(default, tmp_path, case):
+    def values(part):
+        if case == "the same rows":  # under another second's header
+            began = int(time.time())
+            eventually(lambda: int(time.time()) > began)
+            return part
+        return part.assign(a=uuid.uuid4().hex)
+
+    with S3() as s3, dask.annotate(repeatable=case == "repeatable"):
+        if "new file" not in case:
+            s3.objects["0.csv.gz"] = b"older"
+        rows = dd.from_dict({"a": ["x"]}, 1)
+        rows = lost_once_written(rows.map_partitions(values, meta=rows), tmp_path / "died")
+        rows.to_csv("s3://bucket/*.csv.gz", compression="gzip", storage_options=s3.options)
+        assert len({data for _, data in s3.commits}) == 2
+
+
+def test_an_update_applies_once_though_the_scheduler_is_lost_with_its_worker(fleet):
+    fleet.scheduler("--recovery-wait=0", "--worker-timeout=1")
+    fleet.worker("w0", cap="1GiB")
+    client = fleet.client(set_as_default=True)
+    with S3() as s3:
+        s3.objects["0"], url = b"a\n1\n", f"{s3.options['endpoint_url']}/bucket/0"
+        rows = dd.from_map(lambda _: pd.read_csv(url) + 1, [0], meta={"a": int})
+        pids = [fleet.processes[name].pid for name in ("scheduler", "w0")]
+        rows = lost_once_written(rows, fleet.folder / "died", *pids)
+        how = {"index": False, "storage_options": s3.options, "compute": False}
+        (written,) = client.compute(rows.to_csv("s3://bucket/*", **how))
+        fleet.processes["w0"].wait(120)
+        fleet.restart("scheduler"), fleet.restart("w0")
+        with pytest.raises(RuntimeError, match="would update it twice"):
+            written.result(120)
+        assert s3.objects["0"] == b"a\n2\n"
 
 
 def test_a_copy_to_the_same_names_in_another_store_is_no_update(default):
@@ -186,7 +253,6 @@ def test_a_named_cache_on_another_disk_finds_what_was_just_written(
         assert dd.read_csv(url, storage_options=options).v.compute().tolist() == rows
 
 
-@open_bug("named-cache-misses-own-write")
 def test_a_named_cache_of_another_store_finds_what_was_just_written(default, tmp_path):
     url, cache, aside = (
         f"simplecache::file://{tmp_path}/*.csv",
@@ -200,3 +266,28 @@ def test_a_named_cache_of_another_store_finds_what_was_just_written(default, tmp
     dd.from_dict({"v": [2]}, 1).to_csv(url, index=False, storage_options=options)
     shutil.copytree(aside, cache, dirs_exist_ok=True)
     assert dd.read_csv(url, storage_options=options).v.compute().tolist() == [2]
+
+
+def test_a_named_cache_of_zarr_chunks_finds_what_was_just_written(default, tmp_path):
+    url = "s3://bucket/values"
+    with S3() as s3:
+        options = {"s3": s3.options, "simplecache": {"cache_storage": str(tmp_path)}}
+        target = zarr.create_array(url, shape=2, dtype="i8", storage_options=s3.options)
+        for value in (1, 2):
+            da.full(2, value).to_zarr(target)
+            found = da.from_zarr(f"simplecache::{url}", storage_options=options)
+            assert found.compute().tolist() == [value] * 2
+
+
+def test_a_block_cache_finds_what_was_written_or_is_refused_if_it_is_shared(default, tmp_path):
+    def read(**options):
+        with fsspec.open("blockcache::s3://bucket/0", s3=store, blockcache=options) as file:
+            return file.read()
+
+    with S3() as s3:
+        store, worker = s3.options, next(iter(default.nthreads()))
+        for text in (b"old", b"newer", b"newest"):
+            s3.objects["0"] = text
+            assert default.submit(read, workers=worker, pure=False).result() == text
+        with pytest.raises(ValueError, match="can't share a blockcache"):
+            default.submit(read, cache_storage=str(tmp_path)).result()

@@ -20,6 +20,7 @@ from dask.utils import SerializableLock
 
 from slackwater.dask_compat.marks import Marked
 from slackwater.dask_compat.relative_paths import anchored
+from slackwater.dask_compat.writing import intents
 from slackwater.dask_compat.writing.arrays import is_zarr, location
 from slackwater.dask_compat.writing.known import with_drafts
 from slackwater.graph.batch import GraphError
@@ -86,6 +87,7 @@ def _store_chunk(
     from dask.array.core import load_store_chunk
 
     _check_target(out)
+    intents.before_store(x, out, index)
     with ExitStack() as held:
         for chunk in _partly_written(out, index, region) or ():  # in the same order for every task
             held.enter_context(SerializableLock(chunk))

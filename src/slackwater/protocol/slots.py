@@ -7,6 +7,7 @@ Execute, Result and Raised go on the cards of a board instead: see core/worker/b
 from __future__ import annotations
 
 from slackwater.protocol.base import Failure, Fence, Message, Output, Record, ScriptEnded
+from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.libraries import Import, Importing
 from slackwater.protocol.live import Costly, Hold, Loaded, Stale
 from slackwater.protocol.observing import Sampled, Timed
@@ -259,13 +260,13 @@ class WentOn(Record):
     outcome: tuple[Result, int, int, int, float]  # the figures of a Holding, and the time of day
 
 
-_Answers = Granted | Access | MayGoOn
+_Answers = Granted | Access | MayGoOn | IntentRecorded
 ToSlot = Take | _Answers | Hold | Shrink | Prepare | Fork | Import | Forget | Close
 _Needs = Loaded | InputsCopied | NeedInputs | NeedOutput | NeedAccess | MayGoOn | Away | Back
 _Ends = Rested | Ring | Raising
 _Watched = Sampled | Timed | Costly
 _SetUp = Prepared | Applied | Closed | SettingsChanged
-_Said = Output | ScriptEnded
+_Said = Output | ScriptEnded | Intent
 FromSlot = Idle | Stale | _Needs | _Ends | _Said | _Watched | _SetUp | Importing | Secede
 Outcome = Result | Raised
 UNORDERED = Ring, Sampled  # a process goes on to no task while any other message is unheard

@@ -15,6 +15,7 @@ from slackwater.protocol.exchanges import (
     SectionSizes,
     Stalled,
 )
+from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.stamps import Stamps
@@ -255,8 +256,8 @@ FromStore = Locate | Fetched | Declined | Offer | Vouched | Spilled | Damaged | 
 ToStore = Source | Acquire | Vouch | Free | Keep | Assemble | Directory | MeasureSections
 OfFolder = Stamps | HeldLocks | DeleteUnclaimed | ListUnclaimed | Inherited
 FromWatchers = Spent | Seen | Timed | Probed | Awaited | PluginState
-OfHoldings = Inventory | Bequest | Inherited | Deposited
+OfHoldings = Inventory | Bequest | Inherited | Deposited | Intent
 OfItself = Register | Health | Heeded | Fenced | Farewell
-ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit
+ToItself = WorkerWelcome | Rejected | Stop | Jury | Fence | UseStore | Deposit | IntentRecorded
 FromWorker = OfHoldings | OfItself | FromWatchers | FromStore | FromTasks
 ToWorker = ToItself | OfFolder | Ping | Probe | ToStore | ToTasks

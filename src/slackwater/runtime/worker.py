@@ -35,6 +35,7 @@ from slackwater.net.schedulers import NoScheduler, Schedulers, giving_up_after
 from slackwater.protocol import workers as link
 from slackwater.protocol.base import Ping, Rejected
 from slackwater.protocol.environments import NAME
+from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.observing import Probe, Probed
 from slackwater.protocol.plugins import LastWords, PluginState
 from slackwater.protocol.store import Deposit, Deposited, UseStore
@@ -45,6 +46,7 @@ from slackwater.runtime.arena import Arena
 from slackwater.runtime.board import SharedBoard
 from slackwater.runtime.depositing import Depositing
 from slackwater.runtime.gathering import Gathering, count_links
+from slackwater.runtime.intents import Intents
 from slackwater.runtime.owners import take_successors_note
 from slackwater.runtime.peers import Peers
 from slackwater.runtime.pleas import Pleas
@@ -157,6 +159,8 @@ class Worker:
             machine.ledger, arena, spill, self._peers.lend, self._act_on, self._answer
         )
         self._slots.porter_memory = self._depositing.memory
+        self._intents = Intents(self._answer)
+        self._slots.declare = self._intents.ask
         self._performer = Performer(
             *(arena, spill, self._slots, sections, self._gathering, self._peers, self._pleas),
             *(self._depositing, self._step, self._exit),
@@ -318,6 +322,7 @@ class Worker:
             elif isinstance(message, link.WorkerWelcome):
                 self._listener.use_certificate(message.certificate)
                 self._has_served = True
+                self._intents.ask_again()
                 if not message.has_store:
                     self._depositing.use(UseStore("", 0))
             elif isinstance(message, Ping):
@@ -332,10 +337,12 @@ class Worker:
                 self._depositing.use(message)
             elif isinstance(message, Deposit):
                 self._depositing.deposit(message)
+            elif isinstance(message, IntentRecorded):
+                self._intents.answered(message)
             self._machine.handle(message, now)
         self._step()
 
-    def _answer(self, answer: Probed | Deposited) -> None:
+    def _answer(self, answer: Probed | Deposited | Intent) -> None:
         self._unsent.append(answer)
         self._send()
 

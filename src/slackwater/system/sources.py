@@ -91,6 +91,17 @@ def is_own(path: str) -> bool:
     return False
 
 
+def can_sign(path: str | os.PathLike[str]) -> bool:
+    """Whether the disk of this path, or else of its nearest folder, keeps extended attributes."""
+    try:
+        os.getxattr(path, _ATTRIBUTE)
+    except FileNotFoundError:
+        return can_sign(os.path.dirname(os.path.abspath(path)))
+    except OSError as error:
+        return error.errno != errno.ENOTSUP
+    return True
+
+
 def sign(file: int | str | os.PathLike[str]) -> None:
     """Comes after its last write."""
     if not key:

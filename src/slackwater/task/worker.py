@@ -9,8 +9,11 @@ from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
 
+import xxhash
+
 from slackwater import program
-from slackwater.protocol.base import ScriptEnded
+from slackwater.protocol.base import ScriptEnded, as_checksum
+from slackwater.protocol.intents import Intent, IntentRecorded
 from slackwater.protocol.slots import Access, Identity, MayGoOn, NeedAccess, Secede
 from slackwater.unsupported import WORKER_ATTRIBUTES, refusal
 
@@ -114,6 +117,7 @@ class Task:
         self.has_seceded = False  # by `secede`, and not only for one wait
         self.is_ending = False  # so `at_end` may have been called already
         self._link = link
+        self._intents: dict[str, int] = {}  # how many, by target: a chain may write one twice
         self._seceded = self._blocked = 0  # threads
 
     def ask_for_access(self) -> Access:
@@ -125,6 +129,15 @@ class Task:
                 assert isinstance(answer, Access)
                 self.access = answer
             return self.access
+
+    def declare_intent(self, target: str, digest: int) -> bool:
+        """False if an earlier run declared another. See `protocol.intents`."""
+        with self._link.lock:
+            self._intents[target] = turn = self._intents.get(target, 0) + 1
+            name = as_checksum(xxhash.xxh3_64_intdigest(os.fsencode(target), turn))
+            answer = self._link.exchange(Intent(self.key, name, digest))
+        assert isinstance(answer, IntentRecorded)
+        return answer.is_first
 
     def leave_with_worker(self, ended: ScriptEnded) -> None:
         self._link.send(ended)

@@ -18,6 +18,7 @@ from slackwater.core.replicas.transfers import Transfers
 from slackwater.core.scheduler import invariants
 from slackwater.core.scheduler.accounts import Accounts
 from slackwater.core.scheduler.again.generations import Generations
+from slackwater.core.scheduler.again.intents import record_intent
 from slackwater.core.scheduler.again.rescue import remake_awaited
 from slackwater.core.scheduler.again.retries import Retries
 from slackwater.core.scheduler.again.second_runs import SecondRuns
@@ -56,6 +57,7 @@ from slackwater.core.state.records import Result, Worker
 from slackwater.protocol import workers
 from slackwater.protocol.base import Output, ScriptEnded
 from slackwater.protocol.exchanges import SectionSizes, Stalled
+from slackwater.protocol.intents import Intent
 from slackwater.protocol.observing import Probed, Seen, Spent, Timed
 from slackwater.protocol.plugins import PluginState
 from slackwater.protocol.store import Deposited
@@ -189,6 +191,7 @@ class Engine:
             workers.Seceded: outcomes.seceded,
             workers.Describe: outcomes.describe,
             Restarting: self.second_runs.offspring.restarting,
+            Intent: partial(record_intent, cluster),
             Recorded: self.recording.asked,
             ScriptEnded: lambda _, ended: self.recording.script_ended(ended),
             Renew: self.leases.renew,
@@ -228,10 +231,10 @@ class Engine:
         """A task whose end could not be put on record might have to run again."""
         return not self.cluster.history.error
 
-    def folder_is_old(self, named: list[Result]) -> None:
-        """The state folder is an earlier copy. Its datasets and variables hold the `named`."""
+    def folder_is_old(self) -> None:
+        """The state folder is an earlier copy."""
         self.states.once.folder_is_old()
-        self.second_runs.restored.folder_is_old(self.with_contents(named))
+        self.second_runs.restored.folder_is_old()
         self.storing.note_restore()
 
     def with_contents(self, results: list[Result]) -> list[Result]:

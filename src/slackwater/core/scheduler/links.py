@@ -185,25 +185,15 @@ class Links:
                 return
         self._engine.lifecycle.chores.start(self._let_in(link, newcomer, hello))
 
-    def _withdraw_outdated(self) -> None:
-        if outdated := self._names.outdated():
-            engine, keys = self._engine, [key for each in outdated.values() for key in each]
-            engine.second_runs.restored.withdraw(
-                engine.with_contents(self._cluster.results(keys)),
-                engine.with_contents(self._durable.holds.named(but_for=outdated)),
-            )
-
     def _let_in(self, link: Link, newcomer: _Newcomer, hello: workers.Register) -> Chore:
         if hello.stamps is not None:
             self._names.compare(hello.stamps, hello.plugins)
         self._names.compare_newest(hello.heard)
         is_old, is_news = self._names.take_findings()
         if is_news:
-            self._engine.folder_is_old(self._durable.holds.named())
+            self._engine.folder_is_old()
         elif is_old:
             self._engine.storing.folder_is_old()
-        if is_old:
-            self._withdraw_outdated()
         self._names.cancel_again(hello.cancelled)
         identity, strangers = self.identity, self._names.strangers(hello.met)
         worker, joining = self._engine.worker_joins(hello)

@@ -73,7 +73,7 @@ class SchedulerMachine:
         self.durable = durable = Durable(engine)
         self.names = names = Names(cluster, durable)
         engine.storing.may_be_old = lambda: names.awaits_witnesses
-        engine.storing.found_old = lambda: engine.folder_is_old(durable.holds.named())
+        engine.storing.found_old = engine.folder_is_old
         self.reports = reports = Reports(engine, durable)
         self.questions = questions = Questions(engine, durable, names, reports)
         intake = Intake(engine, durable, names)
@@ -251,7 +251,7 @@ class SchedulerMachine:
         self.names.lead(event.instance)
         self.engine.storing.lead(event.instance)
         if event.is_restored:
-            self.engine.folder_is_old(self.durable.holds.named())
+            self.engine.folder_is_old()
         self.clients.refuse(event.refused)
         self.cluster.history.urgent, self._first_write = True, self.cluster.history.taken + 1
         self.links.identity, self.questions.replicated = event, event.replicated

@@ -2,7 +2,8 @@
 
 A `name_function` may be random, so it is called as the graph is built. With `partition_on` the
 folders come from the rows, so a lost run's files are taken back. For that each task leaves a note
-that it has begun, which stays until the whole write has ended.
+that it has begun, which stays until the whole write has ended. Where files carry no signature, as
+off a disk, a task fails if its folders are not those of its first run.
 """
 
 from __future__ import annotations
@@ -17,7 +18,8 @@ from dask.task_spec import Task
 from slackwater.dask_compat.diverting import divert
 from slackwater.dask_compat.exchanges.switch import is_on
 from slackwater.dask_compat.marks import Marked
-from slackwater.dask_compat.writing.drafts import beneath, home_of, is_disk
+from slackwater.dask_compat.writing import intents
+from slackwater.dask_compat.writing.drafts import beneath, home_of, is_signed_disk
 from slackwater.system import sources
 
 
@@ -27,11 +29,11 @@ def install(module: Any) -> None:
 
 
 def _folder(expr: Any) -> str:
-    """Empty unless the write needs notes, and is to a disk."""
+    """Empty unless the write needs notes, and its disk can have them."""
     if not (expr.partition_on and is_on()):
         return ""
     fs, path = beneath(expr.fs, expr.path)
-    return os.path.abspath(fs._strip_protocol(path)) if is_disk(fs) else ""
+    return os.path.abspath(fs._strip_protocol(path)) if is_signed_disk(fs, path) else ""
 
 
 def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
@@ -42,10 +44,31 @@ def _task(original: Any, expr: Any, name: Any, index: int) -> Any:
         if isinstance(expr.name_function, Marked):
             naming = Marked(expr.name_function.mark, naming)
         task.func.name_function = naming
-    if not (folder := _folder(expr)):
+    if not is_on():
+        return task
+    if "_target" not in vars(expr):  # once, and not for each partition
+        vars(expr)["_target"] = _folder(expr), _replaces_files(expr)
+    folder, task.func.replaces_files = expr._target
+    if not expr.partition_on:
         return task
     frame, *others = task.args
-    return Task(name, task.func, Task(None, begin, frame, folder, _notes(expr, folder)), *others)
+    if folder:
+        checked = Task(None, begin, frame, folder, _notes(expr, folder))
+    else:
+        checked = Task(None, check_folders, frame, tuple(expr.partition_on))
+    return Task(name, task.func, checked, *others)
+
+
+def _replaces_files(expr: Any) -> bool | None:
+    """None if each task must look. Persisted rows may be from files that have just been removed."""
+    from dask.dataframe.dask_expr.io import FromGraph
+
+    if any(isinstance(each, FromGraph) for each in expr.walk()):
+        return True
+    fs, path = beneath(expr.fs, expr.path)
+    with suppress(OSError):
+        return None if fs.exists(path) else False
+    return None
 
 
 def _layer(original: Any, expr: Any) -> Any:
@@ -73,6 +96,19 @@ def begin(frame: Any, folder: str, notes: str) -> Any:
             for path in filter(sources.is_own, (os.path.join(parent, name) for name in names)):
                 with suppress(FileNotFoundError):
                     os.unlink(path)
+    return frame
+
+
+def check_folders(frame: Any, columns: tuple[str, ...]) -> Any:
+    from pandas.util import hash_pandas_object
+
+    folders = hash_pandas_object(frame[list(columns)].drop_duplicates(), index=False)
+    if not intents.is_as_before("partition_on", int(folders.to_numpy().sum())):
+        raise RuntimeError(
+            f"this task was lost as it wrote, and its rows now have other values of {columns}, "
+            "so they would be in the dataset twice. Remove this write's files. To avoid that, "
+            "partition on columns that are the same in every run"
+        )
     return frame
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 
 from slackwater.core.scheduler.chores import Chore, Chores
 from slackwater.core.scheduler.running.failures import may_retry
@@ -11,9 +11,7 @@ from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Begun, Fact, Facts
 from slackwater.core.state.keymap import KeyMap
 from slackwater.core.state.records import RUNNING, Job, Result, Session, Task, Wait
-from slackwater.protocol.base import Cause
-
-STAY_SECONDS = 1.0  # a client that finds its later work missing leaves sooner
+from slackwater.protocol.base import Cause, Output
 
 
 def _was_fenced_off(task: Task) -> bool:
@@ -34,13 +32,12 @@ def _lineage(tasks: list[Task]) -> dict[Task, None]:
 class Restored:
     """Any task that the copy has as unfinished may have run since, so it is fenced as a second run.
 
-    It starts only if a name holds what comes of it, if a client that wants it is back, or once its
-    job is resumed. The journal has all that, as a later scheduler can't tell that the copy was old.
+    It may also have been cancelled since, with no witness left, so it starts only once a user asks.
+    The journal has that, as a later scheduler can't tell that the copy was old.
     `Once` has the tasks that may not be repeated at all.
     """
 
     note: Callable[[], None]  # see Names.note_restore
-    fired: Iterable[Result]  # a view, set by the owner of holds
 
     def __init__(self, cluster: Cluster, waits: Waits) -> None:
         self._cluster = cluster
@@ -48,29 +45,19 @@ class Restored:
         self._waits = waits
         self._is_known = False
         self._held: dict[Job, None] = {}
-        self._present: set[Session] = set()
+        self._told: set[Job] = set()  # those of them whose clients know
 
-    def folder_is_old(self, named: Iterable[Result]) -> None:
+    def folder_is_old(self) -> None:
         if self._is_known:
             return
-        self._is_known, self._present = True, set()
+        self._is_known = True
         for task in self._cluster.tasks.values():
             may_repeat = task.has_effect and not task.result.kept if task.made else True
             has_code = task.exchange is None and not task.result.literal
             is_inherited = not (task.batch.stored_in or task.state == RUNNING)
             if may_repeat and has_code and is_inherited and not self.is_barred(task):
                 self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
-        self._go_on([result.task for result in named])
         self.note()
-
-    def withdraw(self, outdated: list[Result], named: list[Result]) -> None:
-        """Names hold the `outdated`, but nobody is to read those, so they let no work go on."""
-        wanted = _lineage([result.task for result in named])
-        for task in _lineage([result.task for result in outdated]):
-            is_resumed = self._cluster.begun.get(task.key) == Begun.RESUMED
-            if is_resumed and not (task.active or task in wanted):
-                self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
-        self._present = set()  # so what they hold goes on again
 
     def asked_for(self, results: list[Result]) -> None:
         """A user wants these, though they are outdated."""
@@ -112,17 +99,16 @@ class Restored:
         return bool(tasks)
 
     def tick(self) -> None:
-        cluster = self._cluster
-        for job in [each for each in self._held if not each.active]:
-            self._let_go(job)
-        sessions = cluster.sessions.values() if cluster.begun else ()
-        present = {s for s in sessions if s.connected and s.joined < cluster.now - STAY_SECONDS}
-        back, self._present = present - self._present, present
-        if any(each.tasks or each.held for each in back) and (waiting := self._waiting()):
-            held = [result.task for each in back for result in each.held.values()]
-            fired = _lineage([result.task for result in self.fired])
-            own = [task for task in waiting if task.group.session in back and task not in fired]
-            self._go_on(held + own)
+        for job in list(self._held):
+            if not job.active:
+                self._let_go(job)
+            elif job.session.connected and job not in self._told:
+                self._told.add(job)
+                text = (
+                    "RuntimeWarning: a backup was restored, since which this job may have run or "
+                    f"been cancelled. It waits for `slackwater resume {job.id}`"
+                )
+                self._cluster.reply(job.session, Output(job.awaiting_user[0], "warning", text))
 
     def waits(self) -> Iterator[tuple[int, Wait]]:
         return ((key, Wait.USER) for job in self._held for key in job.awaiting_user)
@@ -140,6 +126,7 @@ class Restored:
 
     def _let_go(self, job: Job) -> None:
         self._held.pop(job, None)
+        self._told.discard(job)
         keys, job.awaiting_user = job.awaiting_user, []
         for key in keys:
             self._waits.remove(key, Wait.USER)

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 from slackwater.core.scheduler.chores import Chore
 from slackwater.core.scheduler.durable.wants import Wants
@@ -33,7 +33,6 @@ class Holds:
         engine.second_runs.offspring.release = self.release
         self._wants = Wants(engine.cluster.history)
         self.detached: dict[int, Result] = {}
-        engine.second_runs.restored.fired = self.detached.values()
         self._by_row: dict[tuple[int, int], list[Result]] = {}
 
     def commit(self, result: Result, fact: int, value: int) -> None:
@@ -136,9 +135,6 @@ class Holds:
         for result in former:
             self._lifecycle.linger(result)
             self._lifecycle.let_go(result)
-
-    def named(self, but_for: Collection[tuple[int, int]] = ()) -> list[Result]:
-        return [each for row, held in self._by_row.items() if row not in but_for for each in held]
 
     def stop_fired_work(self, user: User) -> None:
         """What was submitted with that user's own token."""
