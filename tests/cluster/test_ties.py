@@ -20,49 +20,63 @@ def count_ties(pid):
     return ends // 2
 
 
-@pytest.mark.parametrize("is_detached", [False, True])
-def test_a_tasks_program_dies_with_the_worker_and_its_guard(fleet, is_detached):
-    client, note = fleet.start(1, cap="512MiB"), fleet.folder / "pid"
-    words = ["sh", "-c", f"echo $$ > {note}.new; mv {note}.new {note}; exec sleep 1000"]
-    future = client.submit(subprocess.run, words, env={}, start_new_session=is_detached)
-    worker = fleet.processes["w0"].pid
-    eventually(lambda: note.exists() and count_ties(worker) == 2)
-    program = int(note.read_text())
-    ours = [pid for pid in (worker, *descendants(worker)) if pid != program]
+def outlives_its_worker(fleet, line, is_seen=False, **options):
+    """A task's shell runs this line while its worker is stopped, or else until that has looked."""
+    client, folder = fleet.start(1, cap="512MiB"), fleet.folder
+    os.mkfifo(folder / "go")
+
+    def run():
+        (folder / "go").read_text()
+        subprocess.run(["sh", "-c", line], cwd=folder, **options)
+
+    future, worker = client.submit(run), fleet.processes["w0"].pid
+    with open(folder / "go", "w"):
+        ours, ties = [worker, *descendants(worker)], count_ties(worker)
+        signal_all([] if is_seen else [worker], signal.SIGSTOP)
+    eventually((folder / "pid").exists)
+    eventually(lambda: count_ties(worker) == ties + is_seen)
+    program = int((folder / "pid").read_text())
     signal_all(ours, signal.SIGSTOP), signal_all(ours, signal.SIGKILL)
     try:
-        eventually(lambda: not is_running(program))
-    finally:
+        eventually(lambda: not is_running(program), 5)
+    except AssertionError:
         signal_all([program], signal.SIGKILL)
+        return True
+    finally:
         future.release()
+    return False
+
+
+SLEEP = "echo $$ > new; mv new pid; exec sleep 99"
+DETACH = f"setsid sh -c '{SLEEP}'; :"
+
+
+@pytest.mark.parametrize(
+    ("line", "options"),
+    [(SLEEP, {"env": {}}), (SLEEP, {"env": {}, "start_new_session": True}), (DETACH, {})],
+    ids=["plain", "detached", "detached by its shell"],
+)
+def test_a_program_that_the_worker_has_not_seen_dies_with_it_and_its_guard(fleet, line, options):
+    assert not outlives_its_worker(fleet, line, **options)
+
+
+@pytest.mark.parametrize(
+    "is_seen",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/young-program-outlives-its-worker.md"
+            ),
+        ),
+    ],
+)
+def test_so_does_one_that_is_detached_by_a_shell_with_no_gate(fleet, is_seen):
+    assert not outlives_its_worker(fleet, DETACH, is_seen, env={})
 
 
 def test_a_process_that_is_untied_lives_on():
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as cat, tied(cat.pid):
         pass
     assert cat.returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/young-program-outlives-its-worker.md")
-def test_a_program_that_the_worker_has_not_seen_dies_with_it_and_its_guard(fleet):
-    client, folder = fleet.start(1, cap="512MiB"), fleet.folder
-    os.mkfifo(folder / "go")
-    line = (
-        "echo $$ > a; mv a shell; read x < go; setsid sh -c 'echo $$ > b; mv b pid; exec sleep 99'"
-    )
-    future = client.submit(subprocess.run, ["sh", "-c", f"{line}; :"], env={}, cwd=folder)
-    eventually((folder / "shell").exists)
-    shell, worker = int((folder / "shell").read_text()), fleet.processes["w0"].pid
-    ours = [pid for pid in (worker, *descendants(worker)) if pid != shell]
-    with open(folder / "go", "w"):
-        signal_all([worker], signal.SIGSTOP)  # so that it takes no further look
-    try:
-        eventually((folder / "pid").exists)
-    finally:
-        signal_all(ours, signal.SIGSTOP), signal_all([*ours, shell], signal.SIGKILL)
-    program = int((folder / "pid").read_text())
-    try:
-        eventually(lambda: not is_running(program), 2)
-    finally:
-        signal_all([program], signal.SIGKILL)
-        future.release()

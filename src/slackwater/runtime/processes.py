@@ -36,6 +36,7 @@ from slackwater.protocol.slots import (
 )
 from slackwater.runtime.gate import Gate
 from slackwater.runtime.measures import command_line, has_changed_open_file, process_tree
+from slackwater.runtime.ties import tied
 from slackwater.system.kinship import adopt_orphans
 from slackwater.system.linux import pidfd_open
 
@@ -210,13 +211,15 @@ class TaskProcess:
         return _meet_fork(listener, self.life)
 
     async def _live(self, starting: Awaitable[_Started | None]) -> None:
-        started = await starting
+        started, code = await starting, -int(signal.SIGKILL)
         if started is not None:
             self.pid = started.pid
             handle = await _persist(partial(pidfd_open, started.pid))
             if self._killed:
                 self._end_tree()
-        code = -signal.SIGKILL if started is None else await self._attend(started, handle)
+            with contextlib.ExitStack() as tie:  # its programs share its group
+                await _persist(lambda: tie.enter_context(tied(-started.pid)))
+                code = await self._attend(started, handle)
         if not (self.messages or self._killed):  # its successor would start at once
             await asyncio.sleep(RETRY_SECONDS if started else RETRY_SECONDS / 10)
         self.gate.close()

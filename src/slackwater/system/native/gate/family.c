@@ -13,8 +13,11 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
+#define LOWEST_TIE 100 /* clear of the descriptors that scripts choose */
 #define TRACKER ".resource_tracker " /* multiprocessing's, which removes what the dead have left */
 
 void add_relative(struct relatives *list, struct relative relative) {
@@ -94,9 +97,21 @@ void mark_family(struct page *tree) {
     setrlimit(RLIMIT_LOCKS, &limit);
 }
 
-/* Any other group may be killed as a whole: see runtime/ties.py. */
+/* Any other group is killed as a whole when the worker dies: see runtime/ties.py. */
 void shelter_tracker(void) {
-    if (getpgrp() != page->root && holds_text(getpid(), "cmdline", TRACKER)) setpgid(0, page->root);
+    if (holds_text(getpid(), "cmdline", TRACKER)) setpgid(0, 0);
+}
+
+/* Comes before an exec. Returns a descriptor that the leader of a new group must keep, or -1. */
+int tie_group(void) {
+    if (!page || !*page->ties || getpgrp() != getpid() || getpid() == page->root) return -1;
+    struct sockaddr_un address = {AF_UNIX};
+    socklen_t size = stpcpy(address.sun_path + 1, page->ties) - (char *)&address;
+    int made = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0), tie = fcntl(made, F_DUPFD, LOWEST_TIE);
+    syscall(SYS_close, made);
+    if (syscall(SYS_connect, tie, &address, size)) return syscall(SYS_close, tie), -1;
+    fcntl(tie, F_SETOWN, -getpid()), fcntl(tie, F_SETSIG, SIGKILL), fcntl(tie, F_SETFL, O_ASYNC);
+    return tie;
 }
 
 /* Kills all that have the tree's mark. Returns how many of them had not yet ended. */
