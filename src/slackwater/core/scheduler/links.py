@@ -39,6 +39,13 @@ class _Newcomer:
     closed: Closed | None = None  # meanwhile
 
 
+def _orders_to_free(copies: list[tuple[int, int]]) -> list[workers.Free]:
+    if len(copies) <= FREES_AT_ONCE:
+        return [workers.Free(copies)]
+    starts = range(0, len(copies), FREES_AT_ONCE)
+    return [workers.Free(copies[at : at + FREES_AT_ONCE]) for at in starts]
+
+
 class Links:
     """Nothing that arrives on a link counts once that link has been closed from either end."""
 
@@ -152,8 +159,7 @@ class Links:
             if struck := worker.struck:
                 worker.struck = []
                 self._cluster.struck.pop(worker, None)
-                starts = range(0, len(struck), FREES_AT_ONCE)
-                messages[:0] = [workers.Free(struck[at : at + FREES_AT_ONCE]) for at in starts]
+                messages[:0] = _orders_to_free(struck)
             if (link := self._link_of.get(worker)) is None:
                 continue
             if not worker.alive:

@@ -300,7 +300,8 @@ class Group:
         """From a finished task. What it knew until the first is an earlier job's, of its name."""
         if known := self.size if self.report.tasks else 0:
             self.seconds = 0.75 * self.seconds + 0.25 * seconds
-            self.size = max(size, known - known // 8)
+            decayed = known - known // 8
+            self.size = size if size > decayed else decayed
         else:
             self.seconds, self.size = seconds, size
 

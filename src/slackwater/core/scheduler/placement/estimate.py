@@ -12,12 +12,11 @@ from slackwater.core.state.records import Result, Slowness, Task, Worker
 
 def missing_bytes(inputs: Iterable[Result], worker: Worker) -> int:
     """What a worker has yet to copy. An input with no holder costs the same anywhere."""
-    held, incoming = worker.held, worker.incoming
-    return sum(
-        each.size // 2 if each.key in incoming else each.size  # [dear-table]
-        for each in inputs
-        if each.key not in held and each.holders and each.data is None
-    )
+    size = 0
+    for each in inputs:
+        if each.key not in worker.held and each.holder_count and each.data is None:
+            size += each.size // 2 if each.key in worker.incoming else each.size  # [dear-table]
+    return size
 
 
 def memory_growth(task: Task, worker: Worker) -> int:

@@ -193,7 +193,7 @@ class Shares:
 
     def slots_due(self, user: UserShare) -> float:
         of_all = self._weight if user.clients else self._weight + user.weight
-        return self._pool.slots * user.weight / max(of_all, user.weight)
+        return self._pool.slots * user.weight / (of_all if of_all > user.weight else user.weight)
 
     def is_owed_a_turn(self, share: Share, task: Task) -> bool:
         """Whether a client has less than its share, so that its task should go first. [small-job]
@@ -205,7 +205,7 @@ class Shares:
         user, burst = share.user, 0
         if task.group.job.active <= BURSTING_JOB:
             burst = min(max(self._pool.slots, LEAST_BURST), MOST_BURST)
-        slots, clients = max(self.slots_due(user), 1.0), max(user.clients + (not share.sent), 1)
+        slots, clients = max(self.slots_due(user), 1.0), user.clients + (not share.sent) or 1
         is_below = share.sent < (slots + burst) / clients
         return is_below and len(user.urgent) < slots + burst // clients
 

@@ -53,13 +53,11 @@ def _wanted_users(failed: list[Result]) -> set[Task]:
 
 def _awaited_input(task: Task) -> Result | None:
     """Its last input that is not ready. Those after that one are not looked at again."""
-    deps = task.deps
-    for at in reversed(range(min(task.unchecked, len(deps)))):
-        if not deps[at].ready:
-            task.unchecked = at + 1
-            return deps[at]
-    task.unchecked = 0
-    return None
+    left = task.unchecked if (deps := task.deps) else 0
+    while left and deps[left - 1].ready:
+        left -= 1
+    task.unchecked = left
+    return deps[left - 1] if left else None
 
 
 class Lifecycle:
@@ -344,8 +342,9 @@ class Lifecycle:
     def _activate(self, task: Task) -> None:
         ancestors: list[Task] = []
         self._states.wait(task, ancestors)
-        self._activate_all(ancestors)
-        self._states.wanted += ancestors  # those that this turn has no time for
+        if ancestors:
+            self._activate_all(ancestors)
+            self._states.wanted += ancestors  # those that this turn has no time for
 
     def _activate_all(self, stack: list[Task]) -> None:
         wait = self._states.wait

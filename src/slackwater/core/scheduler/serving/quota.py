@@ -39,8 +39,9 @@ class Quota:
 
     def may_keep(self, user: User, size: int) -> bool:
         """Small ones take up to a quarter of a user's quota, and none of a disk that is short."""
-        most = min(user.state_quota // 4 or tuning.MOST_KEPT_BYTES, tuning.MOST_KEPT_BYTES)
-        return user.retained + size <= most and not self.is_short(user)
+        retained, of_quota = user.retained + size, user.state_quota // 4
+        fits = retained <= tuning.MOST_KEPT_BYTES and not 0 < of_quota < retained
+        return fits and not self.is_short(user)
 
     def may_save(self, user: User, size: int) -> bool:
         """For large results, which have room of their own."""
