@@ -56,11 +56,15 @@ class Backlogs(dict[Worker, Backlog]):
         return backlog
 
     def add(self, task: Task, share: Share, worker: Worker, hurried: bool = False) -> None:
+        self.queue(share, worker).push(task, hurried)
+
+    def queue(self, share: Share, worker: Worker) -> Queue:
+        """For a caller that is about to add to it."""
         queues = self[worker].queues
         if (queue := queues.get(share)) is None:
             queue = queues[share] = Queue(worker)
-        queue.push(task, hurried)
         self.changed[worker] = self.long[worker] = None
+        return queue
 
     def empty(self, worker: Worker) -> list[Task]:
         queues = self[worker].queues

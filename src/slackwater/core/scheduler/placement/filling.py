@@ -9,7 +9,7 @@ from slackwater.core.scheduler.placement.awards import Awards
 from slackwater.core.scheduler.placement.backlogs import Backlog, Backlogs
 from slackwater.core.scheduler.placement.following import partners
 from slackwater.core.scheduler.placement.lanes import Lanes
-from slackwater.core.scheduler.placement.pacing import Pacing
+from slackwater.core.scheduler.placement.pacing import Pacing, is_large
 from slackwater.core.scheduler.placement.queues import rank
 from slackwater.core.scheduler.placement.settling import Settling
 from slackwater.core.scheduler.placement.shares import Share, Shares, usage
@@ -177,12 +177,14 @@ class Filling:
         any_step = from_lanes and lanes.first_step(share) is not None
         if worker in self._stealing.stuck or (worker.slow is not None and worker.slow.tasks > 1):
             whole_window = False
-        most, group, rival = worker.slots, None, None
+        most, group, is_paced, rival = worker.slots, None, False, None
         in_a_row = most if whole_window and cluster.linger else 1
         while (task := queue.first()) is not None:
-            if whole_window and task.group is not group:
-                most = window_of(task, worker, cluster, is_alone)
-            group = task.group
+            if task.group is not group:
+                group = task.group
+                is_paced = in_key_order and (is_large(task, worker) or worker in self.pacing.waits)
+                if whole_window:
+                    most = window_of(task, worker, cluster, is_alone)
             if len(worker.assigned) >= most:
                 is_untimed = whole_window and is_alone and not group.size
                 if not is_untimed or is_full_by_shares(worker, cluster):
@@ -194,7 +196,12 @@ class Filling:
             if may_yield and self._yields(task, share, worker):
                 continue
             hurried = queue.is_first_hurried()  # urgent at the worker, but no part of a burst
-            if in_key_order and not hurried and self.pacing.delays(task, share, worker):
+            if (
+                is_paced
+                and in_key_order
+                and not hurried
+                and self.pacing.delays(task, share, worker)
+            ):
                 self._backlogs.idle.pop(worker, None)
                 return False
             queue.drop_first()

@@ -235,8 +235,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
         yet. Inputs of one task stay together whatever their size, as they must meet. [anomalies]
         """
         count = made = previous_use = 0
+        queue = None
         while count < most and (task := lane.first()) is not None:
-            if group_made(task):
+            if task.options is not None and group_made(task):
                 break
             use = last_use(task.result)
             # One that outlasts its group is kept wherever it runs, so it is no reason to stop.
@@ -246,7 +247,9 @@ class Lanes(dict[Share, dict[tuple[Result, ...], Lane]]):
                     break
             previous_use = use
             lane.drop_first()
-            self._backlogs.add(task, lane.share, worker)
+            if queue is None:
+                queue = self._backlogs.queue(lane.share, worker)
+            queue.push(task, False)
             count += 1
         return count
 
