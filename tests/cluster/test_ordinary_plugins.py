@@ -264,17 +264,6 @@ class Replacing(Saving):
             self.write("w")
 
 
-def test_a_teardown_needs_a_scope_to_remove_a_folder_that_its_process_did_not_make(fleet):
-    client, path = fleet.start(1), fleet.folder / "out" / "rows"
-    path.parent.mkdir()
-    path.write_text("old")
-    client.register_plugin(Replacing(path))
-    gather(client, "a")
-    with pytest.raises(TeardownError, match="not this process's own folder"):
-        client.unregister_worker_plugin("plugin")
-    assert path.read_text() == "old"
-
-
 @pytest.mark.parametrize("end", ["unregister", "stop"])
 def test_it_replaces_the_folder_of_an_earlier_run_if_it_is_each_processs(fleet, end):
     client, path = fleet.start(1), fleet.folder / "out" / "rows"

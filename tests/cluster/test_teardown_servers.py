@@ -130,7 +130,7 @@ def test_only_sql_that_replaces_rows_needs_a_scope(fleet, existing):
 
     with contextlib.closing(sqlite3.connect(path := fleet.folder / "rows")) as database:
         database.execute("create table rows(row)")
-        tear_down(fleet, Storing(path), "under one key" * (existing == "replace"))
+        tear_down(fleet, Storing(path), "may not delete rows" * (existing == "replace"))
         kept = sorted(row for (row,) in database.execute("select * from rows"))
     assert (kept == ["a", "b"]) == (existing == "append")
 
@@ -187,6 +187,8 @@ def test_a_database_hides_no_other_server_on_a_unix_socket(fleet):
 @pytest.mark.parametrize("way", ["move", "arrow", "remove", "remove one", "move aside"])
 def test_anothers_object_is_neither_moved_over_nor_removed(fleet, way):
     class Publishing(Saving):
+        scope = "process" if way.startswith("remove") else None
+
         def teardown(self, worker):
             import pyarrow.fs
             import s3fs

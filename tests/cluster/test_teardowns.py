@@ -214,7 +214,7 @@ def test_an_early_teardown_really_removes_what_it_removes(fleet):
         raise RuntimeError("no device is free")
 
     client = fleet.start(1)
-    client.register_plugin(Rows(fleet.folder, claim, lambda it, _: it.claim.unlink()))
+    client.register_plugin(Rows(fleet.folder, claim, lambda it, _: it.claim.unlink(), "process"))
     for row in "abcde":
         replace(client, client.submit(add, row).result(60))
     assert noted(fleet.folder, "rows") == list("abcde")

@@ -14,8 +14,6 @@ _STATX = struct.Struct(
     "16xI8xH2xQ72xq136x"
 )  # links, mode, inode, and the second of its last change
 
-_STATX_BTIME, _BIRTH = 0x800, struct.Struct("80xqI164x")
-
 _SYS_FUTEX = 202 if os.uname().machine == "x86_64" else 98
 _FUTEX_WAKE = 1
 _M_TRIM_THRESHOLD, _M_TOP_PAD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -2, -3, -8
@@ -40,14 +38,6 @@ def cached_status(path: str) -> tuple[int, int, int, int]:
     how = _AT_STATX_DONT_SYNC, _STATX_BASIC_STATS
     checked(libc.statx(_AT_FDCWD, os.fsencode(path), *how, status))
     return _STATX.unpack(status.raw)
-
-
-def birth_time(path: str | bytes) -> int:
-    """In nanoseconds, or 0 if its file system keeps none."""
-    status = ctypes.create_string_buffer(_BIRTH.size)
-    checked(libc.statx(_AT_FDCWD, os.fsencode(path), 0, _STATX_BTIME, status))
-    seconds, rest = _BIRTH.unpack(status.raw)
-    return int(seconds * 10**9 + rest)
 
 
 def wake_sleepers(address: int) -> None:

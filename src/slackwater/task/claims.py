@@ -3,6 +3,8 @@
 One with rows claims each file, object or URL that it fills, and others are refused there. What
 it tells any other server can't be read, so others that do the same are reported, with rows or
 without, unless the plugin's author has vouched for them with a scope.
+
+Task processes come and go during a job. So without a scope their hooks may delete nothing either.
 """
 
 from __future__ import annotations
@@ -25,11 +27,19 @@ from slackwater.task import servers
 
 _gate = ctypes.PyDLL(None)
 _REPLACING_CALLS = "Put", "Update", "Delete", "Batch", "Transact", "Execute"  # of botocore's
+_REPEATING = -1  # see teardowns.c
+_DELETES = (
+    "each task process runs this plugin's setup and teardown, even during a job, so they may not "
+    "delete {}. Declare scope = 'worker' to run them once for a worker, or scope = 'process' if "
+    "that is safe"
+)
 
 
 @dataclass(slots=True)
 class _Teardown:
     has_rows: bool
+    may_delete: bool
+    filled: set[str] = field(default_factory=set)  # objects, which it may delete in any case
     clients: set[str] = field(default_factory=set)  # the kinds whose requests were read
     could_replace: bool = False  # by a request that claims no key
 
@@ -56,8 +66,16 @@ class Unchecked(Exception):
 
 
 @contextlib.contextmanager
+def repeating(prefix: str) -> Iterator[None]:
+    """For a set-up that may delete nothing. Removing an older file raises FileExistsError."""
+    with claiming(prefix, False, str, set(), may_delete=False):
+        (writes.page or Page()).has_rows = _REPEATING
+        yield
+
+
+@contextlib.contextmanager
 def claiming(
-    prefix: str, has_rows: bool, doubt: Callable[[], str], own: set[int]
+    prefix: str, has_rows: bool, doubt: Callable[[], str], own: set[int], may_delete: bool
 ) -> Iterator[None]:
     """For a teardown. Emptying or removing a file with another's rows raises FileExistsError.
 
@@ -70,7 +88,7 @@ def claiming(
     servers.watch(page, own)
     page.has_rows, page.met_claim, page.program_met_claim = has_rows, 0, False
     page.claims = os.fsencode(os.path.abspath(prefix))
-    _running.append(teardown := _Teardown(has_rows))
+    _running.append(teardown := _Teardown(has_rows, may_delete))
     try:
         yield
         if page.program_met_claim:  # and its status was ignored
@@ -143,6 +161,8 @@ def note_request(sender: Any, method: str, target: object) -> None:
     for teardown in _running:
         if "botocore" in library or ("aiohttp" in library and "objects" in teardown.clients):
             continue  # it has claimed its key, or only asks for credentials
+        if method == "DELETE":
+            _check_deletion(url)
         if method == "PUT" and "?" not in url:
             teardown.clients.add("http")
             _claim(url if "://" in url else f"http://{getattr(sender, 'host', '')}{url}")
@@ -152,6 +172,8 @@ def note_request(sender: Any, method: str, target: object) -> None:
 
 def note_statement(statement: object, has_server: bool = True) -> None:
     for teardown in _running:
+        if servers.deletes(statement):
+            _check_deletion("rows or tables")
         teardown.could_replace |= servers.could_replace(statement)
         if has_server:
             teardown.clients.add("sql")
@@ -194,7 +216,16 @@ def set_method(kind: type, name: str, method: Callable[..., Any]) -> None:
     ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyType_Modified", ctypes.pythonapi))(kind)
 
 
+def _check_deletion(what: str) -> None:
+    if not all(each.may_delete or what in each.filled for each in _running):
+        raise PermissionError(_DELETES.format(what))
+
+
 def _claim(url: str, fills: bool = True) -> None:
+    for teardown in _running if fills else ():
+        teardown.filled.add(url)
+    if not fills:
+        _check_deletion(url)
     if any(each.meets(url, claims=fills and each.has_rows) for each in _running):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), url)
 

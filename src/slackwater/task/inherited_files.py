@@ -23,7 +23,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from slackwater.system.linux import birth_time
 from slackwater.task import hdf5
 from slackwater.task.descriptors import survey
 
@@ -35,10 +34,6 @@ _WAY_OUT = (
     "Set-up left it open for all of them, and they would overwrite each other. Open it with mode "
     "'a' or 'w' and only add whole rows, with no writer that keeps an index. Or open it in each "
     "task, or under a name of its own in a plugin with scope = 'process'"
-)
-_SHARED_FOLDER = (
-    "Each task process has a teardown, and others may be using it. Keep it in "
-    "worker.local_directory, or give the plugin a scope"
 )
 
 _gate, _libc = ctypes.PyDLL(None), ctypes.CDLL(None, use_errno=True)
@@ -122,11 +117,8 @@ def advice(failure: str) -> str:
 
 
 @contextlib.contextmanager
-def sparing_others() -> Iterator[int]:
-    """Within the block, emptying a file that holds older data or is open raises FileExistsError.
-
-    It gives the time before which a file counts as older.
-    """
+def sparing_others() -> Iterator[None]:
+    """Within the block, emptying a file that holds older data or is open raises FileExistsError."""
     numbers = [n for status in _written().values() for n in (status.st_dev, status.st_ino)]
     files = (ctypes.c_int64 * len(numbers))(*numbers)
     began = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
@@ -134,26 +126,9 @@ def sparing_others() -> Iterator[int]:
         time.sleep(0.001)
     _gate.slackwater_spare_files(ctypes.c_int64(since), files, len(numbers) // 2)
     try:
-        yield since
-    finally:
-        _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
-
-
-@contextlib.contextmanager
-def sparing_folders(since: int) -> Iterator[None]:
-    """Within the block, `shutil.rmtree` of a folder that is older than that raises."""
-
-    def check(event: str, arguments: tuple[Any, ...]) -> None:
-        if is_on and event == "shutil.rmtree" and os.path.isdir(path := arguments[0]):  # noqa: SIM102
-            if birth_time(path) < since:
-                raise PermissionError(f"{path} is not this process's own folder. {_SHARED_FOLDER}")
-
-    if is_on := bool(since):
-        sys.addaudithook(check)  # which can't be removed
-    try:
         yield
     finally:
-        is_on = False
+        _gate.slackwater_spare_files(ctypes.c_int64(0), None, 0)
 
 
 def _refuse(action: str, path: str, *_: object) -> int:

@@ -1,7 +1,8 @@
 """Takes a set-up's patches off while a task process repeats it, so that each is applied once.
 
 A patch replaces a function of a module or a class. Whatever else the set-up changes there, or in
-the user's own modules, goes with it, since that may be a mark to patch only once.
+the user's own modules, goes with it, since that may be a mark to patch only once. What it
+appends to a list in those modules is replaced by what the repeat appends.
 """
 
 from __future__ import annotations
@@ -13,7 +14,7 @@ import itertools
 import sys
 import threading
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from types import ModuleType
 from typing import Any
 
@@ -31,10 +32,17 @@ class Patch:
     replacement: Any
 
 
+@dataclass(slots=True)
+class Patches:
+    made: list[Patch] = field(default_factory=list)
+    appended: list[tuple[list[Any], range]] = field(default_factory=list)  # and where
+
+
 @contextlib.contextmanager
-def noting(patches: list[Patch]) -> Iterator[None]:
+def noting(patches: Patches) -> Iterator[None]:
     """Adds those that the block makes, also to modules that it imports."""
     before: dict[int, tuple[Any, dict[str, Any]]] = {}
+    lengths: dict[int, tuple[list[Any], int]] = {}
     bootstrap: Any = importlib._bootstrap
     load, importing = bootstrap._find_and_load, threading.Lock()
 
@@ -45,6 +53,8 @@ def noting(patches: list[Patch]) -> Iterator[None]:
                 for owner in (module, *classes):
                     if id(owner) not in before:
                         before[id(owner)] = owner, _space(owner).copy()
+                        own = before[id(owner)][1].values() if is_users_own(owner) else ()
+                        lengths.update({id(it): (it, len(it)) for it in own if type(it) is list})
 
     def load_and_note(*arguments: Any) -> Any:
         if not importing.acquire(blocking=False):
@@ -67,8 +77,9 @@ def noting(patches: list[Patch]) -> Iterator[None]:
         for name, value in _space(owner).copy().items()
         if value is not originals.get(name, _ABSENT) and not issubclass(type(value), ModuleType)
     ]
+    patches.appended += ((it, range(n, len(it))) for it, n in lengths.values() if len(it) > n)
     if patched := {id(each.owner) for each in changes if _replaces_function(each)}:
-        patches += (it for it in changes if id(it.owner) in patched or is_users_own(it.owner))
+        patches.made += (it for it in changes if id(it.owner) in patched or is_users_own(it.owner))
 
 
 def _replaces_function(change: Patch) -> bool:
@@ -88,8 +99,9 @@ def _holds(function: Any, other: Any) -> bool:
 
 
 @contextlib.contextmanager
-def lifting(patches: list[Patch]) -> Iterator[None]:
+def lifting(earlier: Patches) -> Iterator[None]:
     """Those that the block does not make again are put back."""
+    patches, lengths = earlier.made, [len(each) for each, _ in earlier.appended]
     lifted = [each for each in patches if _present(each) is each.replacement]
     covered = [(each, _present(each)) for each in patches if _present(each) is not each.replacement]
     for each in lifted:
@@ -101,6 +113,9 @@ def lifting(patches: list[Patch]) -> Iterator[None]:
             if _present(each) is each.original:
                 _put(each, each.replacement)
             each.replacement = _present(each)  # for the forks of a holder
+    for (items, first), length in zip(earlier.appended, lengths, strict=True):
+        if 0 < len(again := items[length:]) <= len(first) and first.stop <= length:
+            items[first.stop - len(again) :] = again + items[first.stop : length]
     for each, later in covered:  # a patch can't be taken off while a later one calls it
         is_again = _present(each) is not later and _replaces_function(each)
         if is_again and _holds(later, each.replacement):

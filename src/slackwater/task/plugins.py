@@ -28,6 +28,7 @@ from slackwater.task import (
     descriptors,
     inherited_files,
     patches,
+    removals,
     rows,
     scopes,
     worker_locks,
@@ -79,7 +80,7 @@ class _Applied:
     is_own: bool = True  # this process is to tear it down
     size: int = 0
     has_rows: bool = False  # tasks may have added to it in this process
-    began: int = 0  # if in a task process: when, by the clock of files
+    is_guarded: bool = False  # a task process runs it unasked, so it may delete nothing
     loop: Loop = field(default_factory=Loop)
     # What its set-up changed, so that a repeat undoes no later set-up's change.
     variables: dict[bytes, bytes] = field(default_factory=dict)
@@ -87,7 +88,7 @@ class _Applied:
     attributes: _Attributes = field(default_factory=dict)  # the worker's
     own_attributes: _Attributes = field(default_factory=dict)
     handlers: list[tuple[Any, Any]] = field(default_factory=list)  # of logging, that it added
-    patched: list[patches.Patch] = field(default_factory=list)
+    patched: patches.Patches = field(default_factory=patches.Patches)
     has_thread: bool = False
     is_set_up: bool = False
 
@@ -228,7 +229,7 @@ class Plugins:
         self._note_files(are_shared=True)
         _set_variables(earlier.former_variables if earlier else {})  # or it would add to its own
         lifted = dict(os.environb)
-        applied.patched = earlier.patched if earlier else []
+        applied.patched = earlier.patched if earlier else applied.patched
         with scopes.replacing(earlier.handlers if earlier else []):
             handlers = scopes.log_handlers()
             with scopes.watching() as remains:
@@ -309,7 +310,10 @@ class Plugins:
                 if applied.teardown or applied.scope == "process":
                     own = self._own_worker or ProcessWorker(self._worker, self._shared_files)
                     applied.worker = self._own_worker = own
-                applied.began = stack.enter_context(inherited_files.sparing_others())
+                stack.enter_context(inherited_files.sparing_others())
+                applied.is_guarded = not applied.scope
+            if applied.is_guarded:
+                stack.enter_context(claims.repeating(self._prefix(source)))
             if earlier:
                 stack.enter_context(patches.lifting(applied.patched))
             elif applied.scope != "worker":
@@ -344,16 +348,17 @@ class Plugins:
 
     def _remove(self, source: str, tears_down: bool = True) -> None:
         def tear_down() -> None:
-            own = self.own_connections
-            claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own)
+            own, is_guarded = self.own_connections, applied.is_guarded
+            claiming = claims.claiming(prefix, applied.has_rows, applied.doubt, own, not is_guarded)
             limit = time_limit(TEARDOWN_SECONDS, f"its teardown took over {TEARDOWN_SECONDS:g} s")
-            sparing = inherited_files.sparing_folders(0 if applied.scope else applied.began)
+            sparing = removals.putting_off(put_off) if is_guarded else contextlib.nullcontext()
             with limit, claiming, sparing, acting_as(applied.worker):
                 applied.loop.tear_down(applied.teardown(applied.worker))
             inherited_files.flush()
 
         applied = self._applied[source]
-        prefix = os.path.join(self._folder, source if source.endswith(PLUGIN_SUFFIX) else "preload")
+        prefix = self._prefix(source)
+        put_off = f"{prefix}.removals"
         if not applied.is_own:
             self._inherited.append(applied)
         elif tears_down and applied.teardown and (error := attempt(plugin_name(source), tear_down)):
@@ -365,6 +370,8 @@ class Plugins:
                 self._failed[source] = why
             elif applied.has_rows or has_removed:
                 self._failed[source] = f"{why}. {_OVERWRITES}"
+        if applied.is_own and not self.serves_tasks:
+            removals.catch_up(put_off)
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)
         self._note_files(are_shared=not applied.is_repeated)
@@ -372,6 +379,10 @@ class Plugins:
         del self._applied[source]
         errors.pop(source, None)
         self._show(plugin_name(source))
+
+    def _prefix(self, source: str) -> str:
+        """Of the files by which a plugin's processes tell each other what they have done."""
+        return os.path.join(self._folder, source if source.endswith(PLUGIN_SUFFIX) else "preload")
 
     def _show(self, name: str) -> None:
         """A user's plugin hides an operator's of the same name."""

@@ -3,15 +3,17 @@
 The user's program goes on, so on one machine its exit handlers would not have run yet. They run
 here for the rows that they save, and a removal takes place only as a part of that: by a handler
 that has started a program, or of what the ending has read or made, or makes again. Any other seems
-to succeed, so that its handler goes on.
+to succeed, so that its handler goes on. So it is for a teardown, unless its plugin has a scope.
 """
 
 from __future__ import annotations
 
 import contextlib
 import ctypes
+import json
 import os
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -27,12 +29,42 @@ def spare_files() -> None:
     sys.addaudithook(sparing.hear)
 
 
+@contextlib.contextmanager
+def putting_off(notes: str) -> Iterator[None]:
+    """For a teardown. What it would have removed is added to that file, for `catch_up`."""
+    sparing = _Sparing(sys._getframe())
+    is_on = True
+    sys.addaudithook(lambda *event: sparing.hear(*event) if is_on else None)
+    try:
+        yield
+    finally:
+        is_on = False
+        with contextlib.suppress(OSError), open(notes, "a") as file:
+            file.write("".join(f"{json.dumps(_version(each))}\n" for each in sparing.spared))
+
+
+def catch_up(notes: str) -> None:
+    """After a plugin's last teardown. What has been written again since then stays."""
+    with contextlib.suppress(OSError, ValueError), open(notes) as file:
+        os.unlink(notes)
+        for version in sorted(map(json.loads, file), key=lambda each: each[0], reverse=True):
+            if version == _version(path := Path(version[0])):
+                _gate.remove(bytes(path))
+
+
+def _version(path: Path) -> list[object]:
+    with contextlib.suppress(OSError):
+        status = path.lstat()
+        return [str(path), status.st_ino, 0 if path.is_dir() else status.st_ctime_ns]
+    return [str(path)]
+
+
 class _Sparing:
     def __init__(self, caller: FrameType) -> None:
         self._caller = caller
         self._ran_program = False  # the latest handler, so it may have saved anything
         self._used: set[Path] = set()
-        self._spared: set[Path] = set()
+        self.spared: set[Path] = set()
 
     def note_call(self, frame: FrameType, *_: object) -> None:
         if (back := frame.f_back) and (back is self._caller or _is_runner(back)):
@@ -46,7 +78,7 @@ class _Sparing:
                 has_saved = self._ran_program and sys._getframe(1) is not self._caller
                 is_used = has_saved or not self._used.isdisjoint([path, *path.parents])
                 if not is_used and os.path.lexists(path):
-                    self._spared.add(path)
+                    self.spared.add(path)
                     _gate.slackwater_skip_removal()
             case "open", name, _, flags if not (isinstance(name, int) or os.path.isdir(name)):
                 self._use(_resolved(name), makes=bool(flags & os.O_CREAT))
@@ -68,9 +100,9 @@ class _Sparing:
 
     def _make_way(self, path: Path) -> None:
         """Removes what was spared there after all, and in any spared folder around it."""
-        if in_the_way := self._spared.intersection([path, *path.parents]):
-            due = {each for each in self._spared if each.is_relative_to(min(in_the_way))}
-            self._spared -= due
+        if in_the_way := self.spared.intersection([path, *path.parents]):
+            due = {each for each in self.spared if each.is_relative_to(min(in_the_way))}
+            self.spared -= due
             for each in sorted(due.difference(path.parents), reverse=True):
                 _gate.remove(bytes(each))
 

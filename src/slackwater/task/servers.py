@@ -18,6 +18,7 @@ _REPLACING_SQL = re.compile(
     r"|duplicate\s+key)\s|\bon\s+conflict\b",
     re.I | re.S,
 )
+_DELETING_SQL = re.compile(r"\b(delete\s+from|truncate|drop\s+\w+)\s", re.I)
 _QUOTED = re.compile("'[^']*'")
 
 
@@ -47,11 +48,18 @@ def any_unread(page: Page, kinds: set[str]) -> bool:
 
 
 def could_replace(statement: object) -> bool:
+    return bool(_REPLACING_SQL.search(_words(statement)))
+
+
+def deletes(statement: object) -> bool:
+    return bool(_DELETING_SQL.search(_words(statement)))
+
+
+def _words(statement: object) -> str:
     if isinstance(statement, bytes):
         statement = statement.decode(errors="replace")
     # psycopg2's composed statements show their parts in quotes.
-    text = _QUOTED.sub("", statement) if isinstance(statement, str) else str(statement)
-    return bool(_REPLACING_SQL.search(text))
+    return _QUOTED.sub("", statement) if isinstance(statement, str) else str(statement)
 
 
 def _name(socket: Any) -> None:

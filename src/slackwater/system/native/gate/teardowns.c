@@ -12,6 +12,9 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+
+#define REPEATING -1 /* in place of `has_rows`: this is a set-up that must remove nothing older */
 
 int is_teardown(void) { return page && *page->claims && !inside; }
 
@@ -48,11 +51,19 @@ static int could_hold_rows(const char *name) {
     return !is_listed(others, name) && (!is_listed(page->cache_paths, name) || !strncmp(name, "/dev/shm/", 9));
 }
 
+static int is_older_than_task(int folder, const char *path) {
+    struct statx status;
+    if (statx(folder, path, AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &status)) return 0;
+    __auto_type born = status.stx_mask & STATX_BTIME ? status.stx_btime : status.stx_ctime;
+    return born.tv_sec * 1000000000 + born.tv_nsec < page->began;
+}
+
 /* Comes before the call, which is refused if this is true. */
 int meets_claim(int folder, const char *path, enum change how) {
     if (!is_teardown()) return 0;
     char name[PATH_MAX], link[PATH_MAX];
     if (!find_name(folder, path, name) || !could_hold_rows(name)) return 0;
+    if (page->has_rows == REPEATING) return how == REMOVAL && is_older_than_task(folder, path) && (errno = EEXIST);
     if (!is_claimed(name, page->has_rows && how != REMOVAL) || how == ADDITION) {
         if (how == REMOVAL) link_of(name, link), syscall(SYS_unlinkat, AT_FDCWD, link, 0);
         return 0;

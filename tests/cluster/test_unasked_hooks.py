@@ -1,0 +1,103 @@
+"""The hooks that task processes run during a job undo none of its work."""
+
+import contextlib
+import importlib
+import os
+import shutil
+import sqlite3
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from slackwater import TeardownError, get_worker
+from tests.cluster.test_teardowns import Rows, replace
+from tests.libraries.s3 import S3
+
+
+def run_and_replace(client, task):
+    replace(client, client.submit(lambda: (task(), os.getpid())[1], pure=False).result(60))
+
+
+@pytest.mark.parametrize("by_program", [False, True])
+def test_a_repeat_does_not_clear_the_output_folder(fleet, by_program):
+    def clear(*_):
+        subprocess.call(["rm", "-rf", out]) if by_program else shutil.rmtree(out, True)
+        out.mkdir(exist_ok=True)
+
+    (out := fleet.folder / "out").mkdir()
+    (out / "old").touch()
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, clear))
+    for name in "ab":
+        run_and_replace(client, (out / name).touch)
+    assert sorted(os.listdir(out)) == ["a", "b"]
+
+
+def test_a_scratch_folder_lasts_until_the_last_teardown(fleet):
+    def make(self, _):
+        self.scratch = Path(tempfile.mkdtemp("", "scratch", fleet_folder))
+
+    client, fleet_folder = fleet.start(1), fleet.folder
+    client.register_plugin(Rows(fleet.folder, make, lambda it, _: shutil.rmtree(it.scratch)))
+    for _ in range(2):
+        run_and_replace(client, lambda: (get_worker().plugins["rows"].scratch / "part").touch())
+    assert len(list(fleet.folder.glob("scratch*/part"))) == 2
+    client.unregister_worker_plugin("rows")
+    assert not list(fleet.folder.glob("scratch*"))
+
+
+@pytest.fixture
+def execute(tmp_path):
+    def execute(statement):
+        with contextlib.closing(sqlite3.connect(tmp_path / "db", isolation_level=None)) as database:
+            return database.execute(statement).fetchall()
+
+    execute("create table rows(row)")
+    return execute
+
+
+def test_a_repeat_does_not_empty_a_table(fleet, execute):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, lambda *_: execute("delete from rows")))
+    execute("insert into rows values(1)")
+    with pytest.raises(RuntimeError, match=r"may not delete rows or tables.*scope = 'worker'"):
+        client.submit(int).result(60)
+    assert execute("select * from rows") == [(1,)]
+
+
+def test_only_the_last_teardown_empties_a_table(fleet, execute):
+    client = fleet.start(1)
+    client.register_plugin(Rows(fleet.folder, end=lambda *_: execute("delete from rows")))
+    run_and_replace(client, lambda: execute("insert into rows values(1)"))
+    assert execute("select * from rows") == [(1,)]
+    with pytest.raises(TeardownError, match="may not delete rows or tables"):
+        client.unregister_worker_plugin("rows")
+    assert execute("select * from rows") == []
+
+
+def test_a_repeat_deletes_no_object(fleet):
+    def clear(*_):
+        importlib.import_module("s3fs").S3FileSystem(**options).rm_file("bucket/out")
+
+    with S3() as s3:
+        client, options = fleet.start(1, cap="1GiB"), s3.options
+        s3.objects["out"] = b"old"
+        client.register_plugin(Rows(fleet.folder, clear))
+        s3.objects["out"] = b"new"
+        assert "may not delete s3://bucket/out" in str(client.submit(int).exception(60))
+        assert s3.objects["out"] == b"new"
+
+
+def test_a_hook_is_in_its_list_once(fleet):
+    def add(hook):
+        importlib.import_module("app").HOOKS.append(hook)
+
+    client = fleet.start(1)
+    (path := fleet.folder / "app.py").write_text("HOOKS = ['first']")
+    client.upload_file(path)
+    client.register_plugin(Rows(fleet.folder, lambda *_: add("plugin")))
+    client.run(add, "later")
+    hooks = client.submit(lambda: importlib.import_module("app").HOOKS).result(60)
+    assert hooks == ["first", "plugin", "later"]
