@@ -143,10 +143,15 @@ class _Senders:
         self._strained: dict[str, list[float]] = {}  # what each sent, in counts that ran on
         self._verdicts: dict[str, tuple[float, float]] = {}  # times as slow, and when
 
-    def slow_machines(self, workers: Collection[Worker], now: float) -> dict[str, float]:
+    def slow_machines(
+        self, workers: Collection[Worker], slow_disks: Collection[str], now: float
+    ) -> dict[str, float]:
+        """Any wait for the `slow_disks` counts. They need not stand out, as there may be many."""
         if self.sent.count(workers, now):
             self._reading.count(workers, now)
+            awaited = [host for host in slow_disks if host in self.readers]
             self._judge(workers, now)
+            self.waited = _counted_on(self.waited, [*self._strained, *awaited])
         self._verdicts = {h: each for h, each in self._verdicts.items() if _stands(*each, now)}
         self.by_disk &= self._verdicts.keys()
         return {host: times for host, (times, _) in self._verdicts.items()}
@@ -163,7 +168,6 @@ class _Senders:
             if len(readers) >= least and (rate := lately.get(host, inf)) * SLOW_SENDER < typical
         }
         self.readers.clear()
-        self.waited = _counted_on(self.waited, self._strained)
         starving = (h for h, rates in self._strained.items() if fmean(rates) * STARVED < typical)
         self.starved = _counted_on(self.starved, starving)
         for host, rates in self._strained.items():
@@ -289,7 +293,7 @@ class Speeds:
         self.timed_disks = {
             h: n for h, n in disks.items() if n >= SLOW_DISK and h in self._poor_disks
         }
-        senders = self._senders.slow_machines(workers, now)
+        senders = self._senders.slow_machines(workers, self.timed_disks, now)
         disks = {host: senders[host] for host in self._senders.by_disk} | self.timed_disks
         links = self._links.slow_machines(fetched, now)
         worst = nlargest(len(deliveries.lately) // ONE_SICK_IN, links, key=links.__getitem__)
