@@ -13,12 +13,16 @@ from math import inf
 from typing import NamedTuple
 
 from benchmarks.placement import PACE
-from simulator import World
+from simulator import Faults, World
 from simulator.client import Client, Wait
 from simulator.exchanges import block, exchange
 from simulator.spot import SpotFleet
+from simulator.store import URL
 from simulator.work import Task
-from slackwater.config.limits import MIB
+from slackwater.config.limits import GIB, MIB
+from slackwater.config.settings import SchedulerSettings
+
+STORE_RATE_A_MACHINE = 100e6
 
 
 class Figures(NamedTuple):
@@ -64,15 +68,28 @@ def at_once(share: float, seconds: float, world: World, fleet: SpotFleet) -> Non
         world.after(seconds, fleet.replace, machine)
 
 
+def all_with_notice(seconds: float, world: World, fleet: SpotFleet) -> None:
+    world.after(seconds, fleet.give_notice, 30.0)
+
+
+def disks_crawl(count: int, seconds: float, world: World, fleet: SpotFleet) -> None:
+    """To 3 MB/s. No machine is lost."""
+    for machine in fleet.machines[:count]:
+        world.after(seconds, Faults(world).slow_disk, f"{machine}w0", 167.0)
+
+
 @dataclass(frozen=True)
 class Night:
     program: Callable[[Client], Wait[None]]
     losses: Callable[[World, SpotFleet], None]
     machines: int = 16
+    disk: int = 0  # bytes that each may spill, if that is limited
+    store: str = ""
 
     def run(self, losing: bool = True, seed: int = 0, limit: float = 400.0) -> Figures:
-        world = World(seed, None, PACE, link_rate=500e6)
-        fleet = SpotFleet(world)
+        world = World(seed, SchedulerSettings(store=self.store), PACE, link_rate=500e6)
+        world.store.pipe.rate = STORE_RATE_A_MACHINE * self.machines
+        fleet = SpotFleet(world, spill_limit=self.disk)
         for _ in range(self.machines):
             fleet.add()
         world.run_for(1.1)
@@ -99,8 +116,14 @@ SCENARIOS = {
     "small-every-5": Night(SMALL, partial(oldest_every, 5.0)),
     "small-every-2": Night(SMALL, partial(oldest_every, 2.0)),
     "large-lives": Night(LARGE, partial(lives_of, 20.0, 120.0)),
+    "small-disks": Night(LARGE, partial(lives_of, 20.0, 120.0), disk=2 * GIB),
+    "tiny-and-store": Night(LARGE, partial(lives_of, 20.0, 120.0), disk=5 * GIB // 4, store=URL),
+    "all-with-notice": Night(LARGE, partial(all_with_notice, 45.0), store=URL),
     "large-every-30": Night(LARGE, partial(oldest_every, 30.0)),
     "four-lives": Night(partial(SMALL, rounds=4), partial(lives_of, 20.0, 120.0)),
+    "one-crawls": Night(LARGE, partial(disks_crawl, 1, 16.0)),
+    "half-crawl": Night(LARGE, partial(disks_crawl, 8, 16.0)),
+    "half-crawl-late": Night(LARGE, partial(disks_crawl, 8, 45.0)),
     "one-early": Night(LARGE, partial(at_once, 1 / 16, 8.0)),
     "fifth-late": Night(LARGE, partial(at_once, 1 / 5, 48.0)),
 }

@@ -65,4 +65,5 @@ While an exchange is open, only its lost blocks are made again. Once it had ende
 | Have each source keep only the lost outputs' sections | Not built. Every source still runs, and a block with sections missing would need a generation of its own through restarts, or it gives a wrong answer |
 | Keep the blocks that are on disk anyway, until the next exchange ends | Chosen. The simulator's last row went from 48.8 s to 41.9, and from 27% redone to 11%. It costs disk space, but no write |
 
-Blocks that never left memory are still all made again, unless they are in a checkpoint.
+Blocks that never left memory are still all made again, unless they are in a checkpoint or had second copies.
+[Shuffles that outlive their machines](outliving-machines.md) has those, and a later change to the price of a checkpoint.

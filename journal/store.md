@@ -53,7 +53,7 @@ job cost that time and 1.6 s more, and nothing was made again.
 
 ## Left out
 
-An exchange's blocks are read by section from workers, so they are not stored. Checkpoints still go to
+An exchange's blocks are [stored and fetched back whole](outliving-machines.md#the-store), and never read by range. Checkpoints still go to
 a second machine. Nothing reads idle objects to find rot early.
 
 ## Keys, rights and large results

@@ -11,9 +11,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from simulator.chaos import FIRST_STORED_SEED
 from simulator.client import Client, Wait
 from simulator.faults import Faults
 from simulator.graphs import RandomUser, between
+from simulator.store import URL
 from simulator.work import Habits
 from simulator.world import Pace, World, default_policies
 from slackwater.config.limits import MIB
@@ -46,11 +48,20 @@ class SpotFleet:
     def replace(
         self, machine: str, life: Callable[[], float] | None = None, until: float = inf
     ) -> None:
+        if machine not in self.machines:
+            return
         self.machines.remove(machine)
         self.losses += 1
         for at in range(self._workers_each):
             Faults(self._world).crash(f"{machine}w{at}", silently=True)
         self.add(life, until)
+
+    def give_notice(self, seconds: float) -> None:
+        """To every machine. They vanish after so long, and are replaced only then."""
+        for machine in self.machines:
+            for at in range(self._workers_each):
+                Faults(self._world).terminate(f"{machine}w{at}")
+            self._world.after(seconds, self.replace, machine)
 
 
 class Shuffler(RandomUser):
@@ -78,10 +89,10 @@ class Shuffler(RandomUser):
 
 
 def build(seed: int) -> World:
-    random = Random(f"spot {seed}")
+    random, has_store = Random(f"spot {seed}"), seed >= FIRST_STORED_SEED
     world = World(
         seed,
-        SchedulerSettings(worker_timeout=random.choice([1.0, 4.0])),
+        SchedulerSettings(worker_timeout=random.choice([1.0, 4.0]), store=URL if has_store else ""),
         Pace(scheduler_tick=0.125, turn=between(random, 0.0001, 0.02), worker_tick=0.2),
         default_policies if random.random() < 0.7 else list,
         disk_rate=between(random, 100e6, 3e9),
@@ -89,6 +100,8 @@ def build(seed: int) -> World:
     )
     world.network.hiccups = random.choice([0.0, 0.02, 0.3])
     settings = {"memory_limit": 256 * MIB, "slots": random.randint(1, 3), "resources": "GPU=1"}
+    if has_store:
+        settings["spill_limit"] = int(between(random, 200, 2_000) * MIB)
     fleet, machines = SpotFleet(world, random.choice([1, 1, 2]), **settings), random.randint(3, 8)
     longest = machines * between(random, 1, 10)
     for _ in range(machines):
@@ -101,4 +114,8 @@ def build(seed: int) -> World:
     faults = Faults(world)
     for _ in range(random.choice([0, 0, 3])):
         world.after(random.uniform(0, 20), faults.crash, "scheduler", between(random, 0.1, 5))
+    for _ in range(random.randint(0, 2) if has_store else 0):
+        world.after(random.uniform(0, 20), fleet.give_notice, between(random, 0.5, 10))
+    if has_store and random.random() < 0.3:
+        world.after(random.uniform(0, 20), world.store.harm, 0.3, random.random() < 0.5)
     return world

@@ -9,6 +9,7 @@ from slackwater.core.replicas.interface import (
     Node,
     Policy,
     Result,
+    Store,
     Suggestion,
     View,
 )
@@ -22,6 +23,7 @@ __all__ = [
     "Node",
     "Policy",
     "Result",
+    "Store",
     "Suggestion",
     "View",
 ]

@@ -20,7 +20,7 @@ def test_a_worker_fetches_the_block_first(when):
     rig.pass_time(1)
     other = rig.cluster.workers["b"]
     assert [each.key for each in sent(other, Acquire)] == [block.key]
-    assert (state(block), state(section)) == ("finished", "waiting")
+    assert block.ready and not section.ready and not sent(other, MeasureSections)
     rig.say(other, Fetched(block.key, 9, block.checksum, block.size))
     rig.pass_time(1)
     assert [each.blocks for each in sent(other, MeasureSections)] == [[(block.key, block.checksum)]]

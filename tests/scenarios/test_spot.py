@@ -4,11 +4,13 @@ from functools import partial
 
 import pytest
 
-from benchmarks.spot import Night, oldest_every, shuffles
+from benchmarks.spot import Night, all_with_notice, disks_crawl, oldest_every, shuffles
 from simulator import chaos, spot
+from simulator.store import URL
 from slackwater.config.limits import MIB
 
 JOB = partial(shuffles, parts=64, size=8 * MIB, seconds=1.0)
+SPILLING = partial(shuffles, parts=64, size=48 * MIB, seconds=1.0)  # 1.5 times the memory
 
 
 def test_two_shuffles_end_though_a_machine_is_always_being_lost():
@@ -16,6 +18,22 @@ def test_two_shuffles_end_though_a_machine_is_always_being_lost():
     assert figures.seconds < 90.0 and figures.losses > 8 and figures.redone < 0.3
 
 
-@pytest.mark.parametrize("seed", [0, 1, 3])
+@pytest.mark.parametrize(("disk", "store"), [(1_500 * MIB, ""), (900 * MIB, URL)])
+def test_they_end_though_the_disks_cannot_hold_both_shuffles_twice(disk, store):
+    figures = Night(SPILLING, partial(oldest_every, 6.0), 8, disk, store).run(limit=90.0)
+    assert figures.seconds < 90.0 and figures.redone < 0.6
+
+
+def test_a_shuffle_outlasts_all_its_workers_in_the_store():
+    figures = Night(JOB, partial(all_with_notice, 20.0), 8, store=URL).run()
+    assert figures.losses == 8 and figures.redone == 0
+
+
+def test_blocks_on_many_slow_disks_are_made_again_as_those_on_one_are():
+    figures = Night(SPILLING, partial(disks_crawl, 4, 8.0), 8).run(limit=150.0)
+    assert figures.seconds < 150.0 and figures.redone > 0
+
+
+@pytest.mark.parametrize("seed", [0, 1, chaos.FIRST_STORED_SEED])
 def test_promises_hold_in_random_exchanges(seed):
     chaos.run(spot.build(seed))

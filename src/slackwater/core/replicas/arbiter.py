@@ -7,7 +7,7 @@ own copy's bytes, after the drop was proposed, and is still live and on record.
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import count, islice
@@ -52,6 +52,8 @@ def _is_alone_on_second_machine(result: Result, worker: Worker) -> bool:
 
 class Arbiter:
     """The only way for a needed result to gain a copy unasked by a task, or to give one up."""
+
+    store: Callable[[Result, str], None]  # see Storing
 
     def __init__(self, cluster: Cluster, transfers: Transfers) -> None:
         self.cluster = cluster
@@ -122,7 +124,7 @@ class Arbiter:
             return False
         if self._spare_copies(result, worker) < len(dropping):
             return False
-        staying = (w for w in holders if not (w.retiring or w.shunned or w.unreachable))
+        staying = (w for w in holders if not (w.retiring or w.shunned or w.unreachable or w.silent))
         others = (w for w in staying if w is not worker and w not in dropping)
         voucher = max(
             islice(others, VOUCHERS_COMPARED),

@@ -103,7 +103,7 @@ class Checkpoints:
             if (
                 now > cuts.active_at + tuning.BETWEEN_JOBS_SECONDS
                 or now > cuts.useful_at + tuning.USELESS_SECONDS
-                or not self.has_room(0)
+                or not self._may_keep()
             ):
                 self.release(session)
             elif cuts.coming is not None and cuts.coming.unsearched:
@@ -125,7 +125,7 @@ class Checkpoints:
         """Any lost output needs every block. So those that are on disk anyway stay until a later
         exchange ends, and all do if they were worth second copies. Lost copies are not repaired."""
         now, cuts = self._cluster.now, self._cuts.get(task.group.session)
-        if cuts is None or not self.has_room(0):
+        if cuts is None or not self._may_keep():
             return
         spilled = (e for e in task.deps if all(e.key in w.on_disk for w in e.holders or ()))
         were_copied = bool(self._losses) and any(map(is_safe, task.deps))
@@ -159,6 +159,11 @@ class Checkpoints:
 
     def has_room(self, size: int) -> bool:
         return self._cluster.stored + size < tuning.CHECKPOINT_ROOM * self._cluster.capacity
+
+    def _may_keep(self) -> bool:
+        """While machines keep being lost, what is kept already is worth more room."""
+        share = tuning.UNREAD_BLOCKS_ROOM if self.losses() > 1 else tuning.CHECKPOINT_ROOM
+        return self._cluster.stored < share * self._cluster.capacity
 
     def _in_turn(self) -> Iterator[tuple[Worker, Session, _Cuts]]:
         """The clients that are due, of those that made the next workers' latest results."""

@@ -151,6 +151,12 @@ class Result:
         return exchange_of(self._record) is not None
 
     @property
+    def being_read(self) -> bool:
+        """It is a block, and its exchange's outputs are being gathered."""
+        exchange = exchange_of(self._record)
+        return exchange is not None and exchange.state == records.DONE
+
+    @property
     def seconds(self) -> float:
         """What tasks like the one that made it take."""
         return self._record.group.seconds
@@ -196,6 +202,9 @@ class View:
         self.network_rate = cluster.network_rate
         self.workers = len(cluster.workers)
         self.machines = len(cluster.hosts)
+        self.has_store = bool(cluster.settings.store)
+        self.stored = cluster.stored  # bytes of all copies
+        self.capacity = cluster.capacity  # for those, in memory and on disk
         self._cluster = cluster
         self._arbiter = arbiter
         self._checkpoints = checkpoints
@@ -307,7 +316,15 @@ class Checkpoint:
     reason: str
 
 
-Suggestion = Add | Drop | Move | Checkpoint
+@dataclass(frozen=True, slots=True)
+class Store:
+    """Copies a result to the store, if there is one."""
+
+    result: Result
+    reason: str
+
+
+Suggestion = Add | Drop | Move | Checkpoint | Store
 
 
 class Policy:

@@ -18,6 +18,7 @@ from slackwater.core.replicas.interface import (
     Node,
     Policy,
     Result,
+    Store,
     View,
 )
 from slackwater.core.replicas.tuning import (
@@ -34,7 +35,7 @@ from slackwater.protocol.workers import Keep, Offer
 # Makes each call into a policy. The real scheduler's interrupts one that overruns.
 Guard = Callable[[Callable[[], None]], None]
 # A result, its source and target, the reason, and whether the target may spill for it.
-_Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint
+_Decision = tuple[records.Result, Worker | None, Worker | None, str, bool] | Checkpoint | Store
 
 
 def _latest(unseen: list[records.Result], guards_blocks: bool) -> list[records.Result]:
@@ -84,6 +85,9 @@ class Manager:
             for decision in decisions:
                 if isinstance(decision, Checkpoint):
                     self.checkpoints.begin(decision.exposure, decision.reason)
+                    continue
+                if isinstance(decision, Store):
+                    arbiter.store(decision.result._record, decision.reason)
                     continue
                 record, source, target, reason, to_disk = decision
                 if target is not None:
@@ -162,4 +166,6 @@ class Manager:
                 return record, source, target, str(reason), False
             case Checkpoint(Exposure() as found, reason):
                 return Checkpoint(found, str(reason))
+            case Store(Result() as result, reason):
+                return Store(result, str(reason))
         raise TypeError(f"{suggestion!r} is not an Add, Drop or Move of a result on a node")

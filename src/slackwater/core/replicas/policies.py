@@ -16,6 +16,7 @@ from slackwater.core.replicas.interface import (
     Node,
     Policy,
     Result,
+    Store,
     Suggestion,
     View,
 )
@@ -28,7 +29,10 @@ from slackwater.core.replicas.tuning import (
     HOT_RESULTS,
     LEAST_RISK,
     MOST_NODES,
+    READ_BLOCKS_ROOM,
+    ROOM_MARGIN,
     SMALL_HELD_BYTES,
+    UNREAD_BLOCKS_ROOM,
 )
 
 
@@ -58,12 +62,18 @@ def _stake(result: Result, view: View) -> str | None:
 
 def _block_stake(block: Result, view: View) -> str | None:
     """These copies may double a job's traffic, so the first loss is put down to chance."""
-    if not (view.losses > 1 and (blocks := view.exposure_of(block)) and view.has_room):
+    if not (view.losses > 1 and (blocks := view.exposure_of(block))):
         return None
     losses = min(view.loss_rate * blocks.age, view.losses - 1)
     if losses * blocks.redo_seconds < blocks.copy_seconds:
         return None
     return "it is a block, and the losses to be expected while it is needed would cost more"
+
+
+def _room_for(block: Result, view: View) -> float:
+    """The bytes that the cluster may yet take, before such blocks' second copies must go."""
+    share = READ_BLOCKS_ROOM if block.being_read else UNREAD_BLOCKS_ROOM
+    return share * view.capacity - view.stored
 
 
 def _copies_ahead(node: Node, view: View) -> float:
@@ -116,14 +126,22 @@ class Safeguard(Policy):
         return chain(self._spares(view), self._copies(view), islice(self._checkpoints(view), 1))
 
     def _spares(self, view: View) -> Iterator[Suggestion]:
-        """A past checkpoint's copies go well before disks are full, as each drop takes a read."""
+        """Second copies go well before disks are full, as each drop takes a read."""
+        freed = 0
         for result, node in list(islice(self._doubled.items(), GUARDED_AT_ONCE)):
             del self._doubled[result]
-            if node.holds(result):
-                self._doubled[result] = node
-                must_go = (node.disk_full or not view.has_room) and result.copies > 1
-                if must_go and not (_stake(result, view) or node.needs(result)):
-                    yield Drop(result, node, "its checkpoint is over, and space is running short")
+            if not node.holds(result):
+                continue
+            self._doubled[result] = node
+            if result.copies < 2 or not (node.disk_full or not view.has_room):
+                continue
+            if not (_stake(result, view) or node.needs(result)):
+                yield Drop(result, node, "its checkpoint is over, and space is running short")
+            elif result.block and _room_for(result, view) + freed < 0:
+                freed += result.size
+                reason = "it is a block, and space is running short"
+                can_wait = view.has_store and not (result.stored or node.disk_full)
+                yield Store(result, reason) if can_wait else Drop(result, node, reason)
 
     def _checkpoints(self, view: View) -> Iterator[Suggestion]:
         """Young's rule: one is due when the loss expected since the last has reached its cost."""
@@ -158,6 +176,9 @@ class Safeguard(Policy):
             queue.move_to_end(result)
             home = next((each.machine for each in result.holders() if not each.silent), None)
             if result.coming or home is None or view.machines < 2:
+                continue
+            if result.block and _room_for(result, view) < ROOM_MARGIN * view.capacity:
+                yield Store(result, reason)
                 continue
             roomy = self._targets(view) if roomy is None else roomy
             for _ in range(len(roomy)):

@@ -44,6 +44,9 @@ CALM_SECONDS = 30.0  # that are taken to have passed before the first of them
 COPY_SECONDS = 0.001  # that a copy takes of two workers and the scheduler, whatever its size
 SPILLING_LOAD = 0.8  # of the cluster, past which a checkpoint is taken to be written too
 CHECKPOINT_ROOM = 0.5  # of the cluster's memory and disks; short of where any task is held back
+# Likewise for blocks' second copies. The blocks that are being read give way to those made from
+# them, which cost more to lose. No copy is made within the margin, or it would soon go again.
+READ_BLOCKS_ROOM, UNREAD_BLOCKS_ROOM, ROOM_MARGIN = 0.65, 0.78, 0.04
 SAMPLED_WORKERS = 8  # in one cycle, until one has something to lose
 TIMES_ESTIMATE = 3  # that a checkpoint may turn out to copy, as one worker stood for all
 SAMPLED_RESULTS = 24  # of a worker's newest, and as many of the rest

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Container
-
 from slackwater.core.state.records import Result
 from slackwater.core.state.stored import StoredObject, StoredStore
 from slackwater.protocol.store import Object
@@ -16,14 +14,13 @@ class Objects:
         self.store = StoredStore()
         self.rows: dict[int, StoredObject] = {}
         self.by_key: dict[int, int] = {}  # the names of the rows that are not doomed
-        self.blocks: Container[Result] = ()  # that open exchanges read, which is only from workers
         self.count = self.size = 0  # of the whole ones
         self.also_held = 0  # bytes of workers' copies of those, as last counted
         self.relieved_at = float("-inf")  # when it was last making room on a full worker
 
     def of(self, result: Result) -> Object | None:
         """The store's copy of a result, if that counts."""
-        if (row := self.by_key.get(result.key)) is None or result in self.blocks:
+        if (row := self.by_key.get(result.key)) is None:
             return None
         stored = self.rows[row]
         counts = stored.is_whole and stored.object.checksum == result.checksum

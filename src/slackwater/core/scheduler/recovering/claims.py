@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections import defaultdict
 from collections.abc import Callable, Generator
-from itertools import islice, repeat
+from itertools import repeat
 from operator import attrgetter
 
 from slackwater.config.limits import LEAST_TIMED_BYTES
@@ -195,13 +195,12 @@ class Claims:
             self._lifecycle.activate(result)
 
     def found_in_store(self, result: Result) -> None:
-        """As `_judge`, for a result that no worker has. A block is of no use there."""
+        """As `_judge`, for a result that no worker has."""
         task, stored = result.task, self._cluster.objects.of(result)
         if stored is None or result.ready or result.holders:
             return
         held = link.Held(result.key, 0, stored.size, stored.checksum, -1, False)
-        is_block = any(each.sections for each in islice(result.dependents or (), 8))
-        if is_block or not (_is_current(task, held) and self._states.reruns.is_clear(task)):
+        if not (_is_current(task, held) and self._states.reruns.is_clear(task)):
             return
         if task.state in (MISSING, FAILED):
             self._cluster.note("keep", result, None, "the store has the original")

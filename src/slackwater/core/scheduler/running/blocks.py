@@ -27,13 +27,13 @@ def _best_holder(block: Result, current: Worker | None = None) -> Worker:
     return min(block.holders, key=lambda w: (_flaws(w), w is not current, block.key in w.on_disk))
 
 
-def _is_readable(block: Result) -> bool:
+def is_readable(block: Result) -> bool:
     return block.ready and bool(block.holders)
 
 
 def _would_move(blocks: Iterable[Result], holder: Worker) -> bool:
     """Whether any of these is no longer to be read there."""
-    return not all(_is_readable(e) and _best_holder(e, holder) is holder for e in blocks)
+    return not all(is_readable(e) and _best_holder(e, holder) is holder for e in blocks)
 
 
 class Measurement:
@@ -66,7 +66,7 @@ class Measurement:
         unasked, self._unasked = self._unasked, []
         by_holder: dict[Worker, dict[Result, int]] = {}
         for block in unasked:
-            if _is_readable(block) and (holder := _best_holder(block)).alive:
+            if is_readable(block) and (holder := _best_holder(block)).alive:
                 by_holder.setdefault(holder, {})[block] = block.checksum
             else:
                 self._unasked.append(block)
@@ -120,7 +120,7 @@ class Sources:
     def is_outdated(self, failed: str | None = None) -> bool:
         """Looks at the holders that are not sound, and at one that has `failed` a reader."""
         return any(
-            _would_move(blocks, holder)
+            holder.unreachable or _would_move(blocks, holder)
             for holder, blocks in self._blocks.items()
             if holder is not None and (holder.address == failed or not is_sound(holder))
         )
@@ -129,7 +129,7 @@ class Sources:
         current = {block: holder for holder, blocks in self._blocks.items() for block in blocks}
         self._blocks, lost = {}, []
         for block, checksum in self._checksums.items():
-            if _is_readable(block) and block.checksum == checksum:
+            if is_readable(block) and block.checksum == checksum:
                 holder = _best_holder(block, current.get(block))
                 self._blocks.setdefault(holder, []).append(block)
             else:

@@ -8,15 +8,17 @@ from __future__ import annotations
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from itertools import count, cycle
+from heapq import heapify, heappop, heapreplace
+from itertools import count
 from statistics import median
 
 from slackwater.config.limits import MIB
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.tuning import ORDER_SECONDS
 from slackwater.core.scheduler.again.generations import Generations
-from slackwater.core.scheduler.running.blocks import Measurement, Sources, is_sound
+from slackwater.core.scheduler.running.blocks import Measurement, Sources, is_readable, is_sound
 from slackwater.core.scheduler.running.failures import Failures
-from slackwater.core.scheduler.running.transitions import Transitions, is_unheld
+from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import DONE, WAITING, Result, Task, Worker
 from slackwater.exchange.blocks import GATHERED_HEAD
@@ -37,7 +39,7 @@ class _Open:
 
     task: Task
     measurement: Measurement
-    lost: set[Result]  # blocks that are being made again
+    lost: set[Result]  # blocks that are being made again, or fetched
     has_news: bool = False  # of those, since the last review
     sources: Sources | None = None  # once it has a reader
     rests_until: float = 0.0
@@ -67,18 +69,41 @@ class Exchanges:
         self._rounds = count(1)
         self._away: dict[str, tuple[float, int]] = {}  # when each worker left, and its most room
 
-    def fetch_blocks(self, task: Task) -> None:
-        """Asks workers for those that are only in the state folder or the store."""
-        environment, arbiter = task.group.session.environment, self._arbiter
-        able = [w for w in self._cluster.workers.values() if w.environment == environment]
-        unheld = (each for each in task.deps if is_unheld(each) and each.key not in arbiter.coming)
-        able = sorted((w for w in able if w.open), key=lambda w: (w.declined_at, w.load))
-        for block, worker in zip(unheld, cycle(able)):
-            arbiter.add(block, worker, "an exchange reads only from workers", to_disk=True)
+    def fetch_blocks(self, task: Task) -> bool:
+        """Asks workers for those that can be had only from the state folder or the store.
+
+        False if some have no holder, and none of its own workers is fetching any of them.
+        """
+        cluster, coming = self._cluster, self._arbiter.coming
+        environment = task.group.session.environment
+        kept = (e for e in task.deps if e.ready and (e.is_at_scheduler or cluster.objects.of(e)))
+        stranded = [each for each in kept if all(w.unreachable for w in each.holders or ())]
+        if wanted := [e for e in stranded if all(w.silent for w in coming.get(e.key, ()))]:
+            self._spread(wanted, environment)
+        unheld = [each for each in stranded if not each.holders]
+        fetchers = (worker for each in unheld for worker in coming.get(each.key, ()))
+        return not unheld or any(each.environment == environment for each in fetchers)
+
+    def _spread(self, blocks: list[Result], environment: str) -> None:
+        """Each to the worker that then has most room left, unless it has lately declined."""
+        cluster, reason = self._cluster, "an exchange reads only from workers"
+        able = (w for w in cluster.workers.values() if w.open and w.environment == environment)
+        heap = [(self._fullness(worker), at, worker) for at, worker in enumerate(able)]
+        heapify(heap)
+        for block in blocks if heap else ():
+            _, at, worker = heap[0]
+            if self._arbiter.add(block, worker, reason, to_disk=True):
+                heapreplace(heap, (self._fullness(worker), at, worker))
+            elif heappop(heap) and not heap:
+                return
+
+    def _fullness(self, worker: Worker) -> tuple[bool, int]:
+        has_declined = self._cluster.now - worker.declined_at < ORDER_SECONDS
+        return has_declined, worker.stored + worker.asked_bytes - worker.capacity
 
     def start(self, task: Task) -> None:
         measurement = Measurement(self._cluster, task, self._rounds)
-        self._open[task.key] = _Open(task, measurement, {e for e in task.deps if not e.ready})
+        self._open[task.key] = _Open(task, measurement, _lost_blocks(task))
         measurement.ask()
 
     def lose(self, task: Task, block: Result) -> None:
@@ -118,7 +143,7 @@ class Exchanges:
         if exchange.sources is None:
             checksums = exchange.measurement.checksums
             exchange.sources = Sources(cluster, task.key, checksums)
-            exchange.has_news |= any(map(is_unheld, task.deps))
+            exchange.has_news |= bool(_lost_blocks(task))
         elif locate.failed is not None and exchange.sources.is_outdated(locate.failed):
             exchange.sources.revise()
             exchange.has_news = True
@@ -181,16 +206,16 @@ class Exchanges:
 
     def _review(self, exchange: _Open, has_unsound: bool) -> None:
         task, sources = exchange.task, exchange.sources
-        lost = {block for block in exchange.lost if not block.ready}
-        has_failed = any(block.task.failure for block in lost)
-        has_news = exchange.has_news or len(lost) < len(exchange.lost)
+        # Of a lost block, that it is back, has failed, or is to be fetched.
+        has_news = exchange.has_news or any(e.ready or e.task.failure for e in exchange.lost)
         is_outdated = has_unsound and sources is not None and sources.is_outdated()
-        if not (has_failed or has_news or is_outdated or task.state != DONE):
+        if not (has_news or is_outdated or task.state != DONE):
             return
-        exchange.lost, exchange.has_news = lost, False
+        exchange.lost, exchange.has_news = _lost_blocks(task), False
         exchange.rests_until = self._cluster.now + REST_SECONDS_A_BLOCK * len(task.deps)
-        if has_failed or not exchange.measurement.is_current or any(map(is_unheld, task.deps)):
-            self._states.wait_again(task)
+        has_failed = any(block.task.failure for block in exchange.lost)
+        if has_failed or not (exchange.measurement.is_current and self.fetch_blocks(task)):
+            self._states.wait_again(task)  # it then fails with its block, or for lack of room
         elif task.state != DONE:
             exchange.measurement.ask()
         else:
@@ -222,6 +247,10 @@ class Exchanges:
             self._generations.finish_exchange(task, sizes)
             if exchange.lost:
                 self._update_results(exchange)
+
+
+def _lost_blocks(task: Task) -> set[Result]:
+    return {block for block in task.deps if not is_readable(block)}
 
 
 def _most_room(worker: Worker) -> int:

@@ -15,7 +15,7 @@ from slackwater.core.scheduler.chores import Chore, consume, some_of
 from slackwater.core.scheduler.placement.constraints import keepers, tied_to
 from slackwater.core.scheduler.running.failures import Failures
 from slackwater.core.scheduler.running.forgetting import Forgetting
-from slackwater.core.scheduler.running.transitions import Transitions, is_unheld
+from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import (
     DONE,
@@ -395,11 +395,10 @@ class Lifecycle:
     def _start_exchange(self, task: Task) -> None:
         if task.key in self._cluster.waits:
             return  # it rests, and is checked again afterwards
-        if not any(map(is_unheld, task.deps)):  # some may have been lost since they were checked
+        if self._states.exchanges.fetch_blocks(task):  # it need not have them all at one moment
             self._states.run_exchange(task)
         else:
             self._fetching[task] = None
-            self._states.exchanges.fetch_blocks(task)
             self._states.waits.rest(task)
 
     def fetching(self) -> list[Task]:

@@ -66,15 +66,10 @@ CROWD = 4_000  # tasks to check, past which new ones queue behind what follows f
 SMALL_JOB = 100  # active tasks. Its own never queue so, or it would wait for all of a large graph
 
 
-def is_unheld(block: Result) -> bool:
-    """Only the state folder or the store has it, and sections are read only from workers."""
-    return block.ready and not block.holders
-
-
 class Exchanges(Protocol):
     """Finds the sizes of an exchange's results, and then has it finished or failed."""
 
-    def fetch_blocks(self, task: Task) -> None: ...
+    def fetch_blocks(self, task: Task) -> bool: ...
 
     def start(self, task: Task) -> None: ...
 
@@ -105,7 +100,6 @@ class Transitions:
         self._reservations = reservations
         self.transfers = transfers  # is told when a result that is being broadcast has `gone`
         self._exchanges_of: dict[Result, dict[Task, None]] = {}  # those running or finished
-        cluster.objects.blocks = self._exchanges_of
         self.chores = Chores()
         self.waits = Waits(cluster, self._check_again)
         self.once = Once(cluster)

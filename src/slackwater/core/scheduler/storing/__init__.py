@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 
 from slackwater.core.replicas.arbiter import Arbiter
+from slackwater.core.replicas.exposure import exchange_of
 from slackwater.core.scheduler.recovering.absences import Absences
 from slackwater.core.scheduler.recovering.claims import Claims
 from slackwater.core.scheduler.storing.deposits import Deposits, can_be_stored
@@ -53,7 +54,7 @@ class Storing:
         self.found_old: Callable[[], None] = self.folder_is_old
         self._cluster = cluster
         self._objects = cluster.objects
-        self._arbiter = arbiter
+        self._arbiter, arbiter.store = arbiter, self._copy
         self._contents = contents
         self._published: dict[int, Sequence[int]] = {}  # keys, by their dataset's row
         self._round: Iterator[None] | None = None
@@ -98,6 +99,12 @@ class Storing:
             self.deposits.begin(result, worker, reason, drops=True)
         elif not self._cluster.staying:
             self.last_copies.propose(result, worker, reason)
+
+    def _copy(self, result: Result, reason: str) -> None:
+        """A policy wants it here as well as on its worker."""
+        holders = (each for each in result.holders or () if not each.silent)
+        if self.is_on and not self._objects.of(result) and (holder := next(holders, None)):
+            self.deposits.begin(result, holder, reason, drops=False)
 
     def ask_witness(self) -> bool:
         """While recovering. True while it may be about to show that the state folder is old."""
@@ -233,6 +240,7 @@ class Storing:
                 if excess <= 0 or not deposits.has_turn(worker):
                     break
                 is_tied = result in taken or result.key in cluster.requested_copies
+                is_tied |= exchange_of(result) is not None  # it would be fetched back at once
                 if is_tied or result.group.session.principal.kept_quota:
                     continue
                 if deposits.begin(result, worker, "that worker is nearly full", drops=True):

@@ -41,10 +41,9 @@ class _Depositor:
 
 
 def can_be_stored(result: Result) -> bool:
-    """Not what the state folder has, nor a block, whose sections are read from workers."""
-    if result.literal or result.kept or result.stays or not (result.ready and result.refs):
-        return False
-    return not (result.dependents and result.dependents[0].sections)
+    """Not what the state folder has."""
+    is_elsewhere = result.literal or result.kept or result.stays
+    return result.ready and result.refs > 0 and not is_elsewhere
 
 
 class Deposits:
