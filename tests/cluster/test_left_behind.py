@@ -51,7 +51,8 @@ def test_a_tasks_setting_does_not_reach_another_client(module, read, change):
         before = rig.client.submit(meddle).result()
         assert other.submit(look).result() == before
         rig.client.publish_dataset(kept=(kept := rig.client.submit(threading.Lock)))
-        assert other.submit(look, other.get_dataset("kept"), pure=False).result() == before
+        with pytest.raises(RuntimeError, match="another client's task has changed a setting"):
+            other.submit(look, other.get_dataset("kept"), pure=False).result()
         assert rig.client.submit(look, kept, pure=False).result() != before
 
 
@@ -68,7 +69,7 @@ def test_neither_dasks_imports_nor_a_tasks_client_change_a_setting():
         with import_module("dask").config.set(scheduler="sync"):
             get_client()
         Client(get_client().scheduler.address)
-        return settings.have_changed()
+        return settings.have_changed(1)
 
     with Rig(1, cap=512 * MIB) as rig:
         assert not rig.client.submit(task).result()
@@ -85,7 +86,7 @@ def test_a_working_folder_does_not_come_with_an_unpicklable_result(tmp_path):
         kept = rig.client.submit(lambda: os.chdir(tmp_path) or threading.Lock())
         rig.client.publish_dataset(kept=kept)
         folder = other.submit(lambda _: os.getcwd(), other.get_dataset("kept"))
-        assert folder.result() != str(tmp_path)
+        assert "has changed a setting" in str(folder.exception())
 
 
 def end_with(handler):

@@ -245,8 +245,6 @@ class Rested(Message):
 class SettingsChanged(Message):
     """The running task has left a setting that would change another client's answers."""
 
-    has_imported: bool = False  # so a module may have made it, and count on it
-
 
 class Ring(Message):
     """Has the worker look at the board."""

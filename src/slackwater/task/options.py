@@ -37,28 +37,12 @@ class _Options:
         if self._tree and _Value(self._tree) != _Value(self._seen):
             self._seen, usual = _copy(self._tree), self._usual()
             self._unusual = {
-                (self._write, key): _Value(value)
+                key: _Value(value)
                 for key, value in _leaves(self._seen)
                 if _Value(value) != _Value(usual.get(key, _ABSENT))
                 and not self._is_ours(".".join(map(str, key)), value)
             }
         return self._unusual
-
-    def _write(self, key: _Key, value: _Value | None) -> None:
-        self._put(key, value.it if value else self._usual().get(key, _ABSENT))
-
-    def _put(self, key: _Key, value: Any) -> None:
-        branch = self._tree
-        for name in key[:-1]:
-            if not isinstance(branch.get(name), dict):
-                branch[name] = {}
-            branch = branch[name]
-        if value is _ABSENT:
-            branch.pop(key[-1], None)
-            if key[:-1] and not branch:
-                self._put(key[:-1], self._usual().get(key[:-1], _ABSENT))
-        else:
-            branch[key[-1]] = value
 
     def _usual(self) -> dict[_Key, Any]:
         raise NotImplementedError
@@ -84,12 +68,6 @@ class PandasOptions(_Options):
     def _is_ours(self, name: str, value: Any) -> bool:
         """That one is set for each task by system/arithmetic.py."""
         return name == "compute.use_numexpr"
-
-    def _put(self, key: _Key, value: Any) -> None:
-        super()._put(key, value)
-        if (option := self._registered.get(name := ".".join(key))) and option.cb:
-            with contextlib.suppress(Exception):  # such as a warning that is made an error
-                option.cb(name)
 
 
 class DaskOptions(_Options):

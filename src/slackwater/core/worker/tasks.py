@@ -122,7 +122,7 @@ class Tasks:
             case process.NeedAccess() if slot.task:
                 slot.task.has_client = True
             case process.SettingsChanged():
-                self._slots.reserve_for_client(slot, message.has_imported)
+                self._slots.reserve_for_client(slot)
                 self.board.clear()  # or it would go on to other clients' tasks
             case process.Away():
                 self.lending.away(slot)

@@ -84,7 +84,7 @@ class Pool:
                 return None
             able = [p for p in self.all if p.is_idle and p.is_sound and not p.lacks(values)]
             able = [p for p in able if self.files.is_open(p.outfit, task.run)]
-            if owners := [p for p in able if setup.has_own(p, user) and p.is_open_to(user)]:
+            if owners := [p for p in able if setup.has_own(p, user) and p.is_open_to(task.run)]:
                 # A new fork would copy again the pages that a used one has copied already.
                 return max(owners, key=lambda each: (each.is_used, each.started))
             if self.sharing.must_take_turns(task, values):
@@ -98,7 +98,7 @@ class Pool:
             is_ready = each.state is State.IDLE and not (must_be_new and each.is_used)
             is_ready = is_ready and not (is_full and not each.repeated_size)
             is_ready = is_ready and each.outfit in outfit
-            if is_ready and self._is_of(each, holder, line) and each.is_open_to(user):
+            if is_ready and self._is_of(each, holder, line) and each.is_open_to(task.run):
                 return each
         if not is_full:
             self._provide(task, holder, line)
@@ -122,18 +122,14 @@ class Pool:
         process.is_spent |= process.outfit not in (None, outfit) or process.runs_script
         process.outfit = outfit
 
-    def reserve_for_client(self, process: Process, has_imported: bool) -> None:
-        """Its task has changed a setting, so that client has processes of its own from now on.
-
-        A module that a visitor imported stays, but without the settings that it made."""
+    def reserve_for_client(self, process: Process) -> None:
+        """Its task has changed a setting, so that client has processes of its own from now on."""
         if process.task:
             self.files.set_apart(process.task.run)
             process.outfit = self._outfit_with(process, process.task)
-            is_visit = not self.files.is_open(process.outfit, process.task.run)
-            process.is_spent |= is_visit and has_imported
 
     def _outfit_with(self, process: Process, task: Task) -> Outfit:
-        """One that is set apart stays its client's, since a visitor's settings leave with it."""
+        """One that is set apart stays its client's, since it refuses any other's task."""
         variables, code, only_for, replays = self.files.outfit_of(task.run)
         return variables, code, (process.outfit or PLAIN)[2] or only_for, replays
 

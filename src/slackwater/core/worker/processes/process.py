@@ -10,10 +10,10 @@ from slackwater.core.worker.effects import Copy
 from slackwater.core.worker.files import Outfit
 from slackwater.core.worker.processes.accounts import Account
 from slackwater.core.worker.records import Task
-from slackwater.protocol.base import Failure
+from slackwater.protocol.base import Failure, session_of
 from slackwater.protocol.scripts import DRIVER_DEPTH
 from slackwater.protocol.slots import Context, NeedInputs, NeedOutput
-from slackwater.protocol.tasks import Input
+from slackwater.protocol.tasks import Input, Run
 
 GROWING_SECONDS = 0.5  # the least for which a task that has grown is expected to go on
 
@@ -127,9 +127,9 @@ class Process(Account):
             line.append(origin)
         return line
 
-    def is_open_to(self, user: int) -> bool:
+    def is_open_to(self, run: Run) -> bool:
         """A task can end its process, so it stays away from the results that others keep there."""
-        return not self.kept or self.keeps_for == user
+        return not self.kept or session_of(self.kept[0].key) == session_of(run.key)
 
     def lacks(self, values: list[Value]) -> set[Value]:
         return set(values).difference(self.values, self.holder.values if self.holder else ())
