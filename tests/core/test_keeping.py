@@ -349,6 +349,9 @@ def test_a_backup_does_not_repeat_it_unasked(options, witness):
     stamps = None if witness == "restarted" else remembered
     old.worker("a", stamps=stamps, heard={desk.instance: remembered.newest})
     old.wait(10)
+    if witness != "of the latest folder":
+        assert not (runs(old, "a") or client.ask("resume_job", job=min(old.cluster.jobs)).error)
+        old.wait(1)
     say(old, "a", report(first, data=SMALL))
     if witness != "of the latest folder":
         assert "since the copy" in old.cluster.result(key).error.text and runs(old, "a") == [first]
