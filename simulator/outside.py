@@ -94,7 +94,7 @@ class Source:
 
 class Deed:
     is_seen = True  # by the gate, which misses a static program or a handle opened earlier
-    leaves_files = False
+    leaves_files = sends = False
     is_reported = False  # a user has been told that its task has finished, or what that led to
 
     def do(self, run: Attempt) -> Doing:
@@ -189,3 +189,13 @@ class Download(Deed):
         yield from run.work(1.0)
         if run.longest_pause > SERVER_PATIENCE:
             run.draw = CUT_SHORT
+
+
+class Query(Deed):
+    """Reads by a POST, which looks like a change, and which every run repeats."""
+
+    sends = True
+
+    def do(self, run: Attempt) -> Doing:
+        run.has_acted = True
+        yield from run.work(1.0)

@@ -230,6 +230,7 @@ class Slot:
             world.rewrites.note(task)
         result = link.Result(task.size, checksum, seconds, data, tainted, had_effect=is_marked)
         result.left_files = is_marked and task.deed is not None and task.deed.leaves_files
+        result.sent = is_marked and task.deed is not None and task.deed.sends
         return result
 
     def _read(self) -> Steps:

@@ -4,7 +4,7 @@ import pytest
 
 from simulator import Violation
 from simulator.faults import Faults
-from simulator.outside import Place, Upload
+from simulator.outside import Place, Query, Upload
 from simulator.store import URL, Store
 from simulator.work import Habits
 from simulator.world import Pace, World
@@ -16,7 +16,7 @@ from slackwater.protocol.clients import Contain, Publish, Unpublish
 
 
 def run(program, deed=None):
-    world = World(1, SchedulerSettings(store=URL), Pace(scheduler_tick=0.125))
+    world = World(1, SchedulerSettings(store=URL, saved_per_user=0), Pace(scheduler_tick=0.125))
     world.add_worker("a")
 
     def user(client):
@@ -89,7 +89,7 @@ def test_such_a_task_runs_again_once_its_object_proves_lost():
         world.store.fail(100)
         world.store.harm(1.0, removes=True)
         yield from client.collect([task])
-        assert place.entries != written
+        assert (task.runs, place.entries) == (2, written)
 
     run(program, Upload(place := Place()))
 
@@ -108,10 +108,10 @@ def need_a_changed_source_again(world, client, source):
 
 
 def test_a_dataset_outlasts_a_second_run_of_its_source(monkeypatch):
-    run(need_a_changed_source_again, Upload(Place()))
+    run(need_a_changed_source_again, Query())
     monkeypatch.setattr(generations, "_is_held", lambda _: False)
     with pytest.raises(Violation, match="which is held"):
-        run(need_a_changed_source_again, Upload(Place()))
+        run(need_a_changed_source_again, Query())
 
 
 def test_the_futures_in_a_published_value_are_stored_too():
