@@ -161,12 +161,22 @@ def test_the_last_worker_to_be_stopped_runs_only_its_own_tasks_children(is_last)
     assert [each.key for each in desk.heard("a", workers.Run)] == [parent] + [child] * is_last
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stop-starves-waiting-tasks.md")
-def test_it_also_runs_a_child_that_reserves_a_resource():
+@pytest.mark.parametrize("options", [{"resources": {"GPU": 1}}, {"once": True}], ids=str)
+def test_it_also_runs_a_child_that_reserves_a_resource_or_runs_once(options):
     desk = Desk()
     desk.worker("a", resources={"GPU": 1})
     parent = desk.client(1).submit()
     desk.handle(WorkerSpoke("a", [workers.Seceded(parent), workers.Health(draining=True)]))
-    child = desk.client(2).submit(options=Options(depth=1, parent=parent, resources={"GPU": 1}))
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent, **options))
     desk.wait(1)
+    assert desk.heard("a", workers.Run)[-1].key == child
+    desk.client(3).submit(options=Options(**options))
+    desk.handle(WorkerSpoke("a", [workers.Done(child, child, 1, 1, 0, 0.1, b"x")]))
+    desk.wait(1)
+    assert [each.key for each in desk.heard("a", workers.Run)] == [parent, child]
+
+
+def test_its_next_child_is_sent_without_waiting_for_a_tick():
+    desk, parent = _stopped_with_a_waiting_parent()
+    child = desk.client(2).submit(options=Options(depth=1, parent=parent))
     assert desk.heard("a", workers.Run)[-1].key == child

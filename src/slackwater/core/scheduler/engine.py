@@ -160,6 +160,7 @@ class Engine:
             cluster, arbiter, bequests, members, failures.absences.larger_worker, storing
         )
         self.last_work = LastWork(cluster, placement)
+        self.reservations.is_last_work = self.last_work.takes
         self.second_runs = SecondRuns(cluster, states, lifecycle, failures, generations, saving)
         self.second_runs.say = self.printing.say
         self.retries = Retries(cluster, states, lifecycle, failures, checkpoints)
@@ -314,6 +315,8 @@ class Engine:
 
     def _send_work(self, behind: bool) -> None:
         self.outcomes.start(self.placement.assignments(behind))
+        if self.cluster.retiring:
+            self.outcomes.start(self.last_work.assignments())
         if self.reservations.busy:
             booked = self.reservations.assignments()
             self.outcomes.start_reserved(booked, set(filter(self.reservations.goes_ahead, booked)))
@@ -333,8 +336,6 @@ class Engine:
                 self.recovery.end_if_ready()
         else:
             self.outcomes.start_reserved(self.gangs.tick())
-            if cluster.retiring and self._may_send:
-                self.outcomes.start(self.last_work.assignments())
             self.accounts.tick()
             self.saving.tick()
             if self.storing.is_on:

@@ -11,7 +11,7 @@ from slackwater.core.scheduler.placement.pools import Placements
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.records import Task, Worker
 
-TASKS_A_SLOT = 4  # as windows are filled only once a tick
+TASKS_A_SLOT = 4
 
 
 class LastWork:
@@ -23,24 +23,27 @@ class LastWork:
         self.script_clients: Callable[[int], Iterable[int]] = lambda _: ()  # by its driver's key
 
     def assignments(self) -> list[Assignment]:
-        cluster, found = self._cluster, list[Assignment]()
-        hosts = [each for each in cluster.retiring if each.health.draining and each.has_tasks]
-        if not hosts:
-            return found
-        served = {each.environment for each in cluster.workers.values() if not each.retiring}
-        for worker in hosts:
-            if worker.environment in served or worker.health.paused:
-                continue
+        found: list[Assignment] = []
+        for worker in filter(self._is_last, self._cluster.retiring):
             placement, sessions = self._placement[worker.environment], self._clients_in(worker)
             while sessions and len(worker.assigned) < TASKS_A_SLOT * worker.slots:
                 own = (each for each in placement.heads() if each.group.session.number in sessions)
-                if (
-                    task := next((each for each in own if self._may_run(each, worker)), None)
-                ) is None:
+                able = (each for each in own if eligible(self._cluster, each, worker))
+                if (task := next(able, None)) is None:
                     break
                 placement.adopt(task, worker)
                 found.append((task, worker, False))
         return found
+
+    def takes(self, task: Task, worker: Worker) -> bool:
+        """For one that reserves, and so is not in `Placements`."""
+        return self._is_last(worker) and task.group.session.number in self._clients_in(worker)
+
+    def _is_last(self, worker: Worker) -> bool:
+        if not (worker.health.draining and worker.has_tasks) or worker.health.paused:
+            return False
+        others = self._cluster.workers.values()
+        return all(each.retiring for each in others if each.environment == worker.environment)
 
     def _clients_in(self, worker: Worker) -> set[int]:
         sessions = set[int]()
@@ -49,8 +52,3 @@ class LastWork:
             sessions.update(child.group.session.number for child in latest)
             sessions.update(self.script_clients(key))
         return sessions
-
-    def _may_run(self, task: Task, worker: Worker) -> bool:
-        """What must not be cut short is not begun so near a deadline."""
-        is_delicate = task.is_once or (task.made and task.has_effect)
-        return not is_delicate and eligible(self._cluster, task, worker)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from heapq import heappop, heapreplace
 from itertools import islice
@@ -60,6 +60,8 @@ class Reservations:
 
     A task is RESERVING until then. What it takes is free again once it is no longer running.
     """
+
+    is_last_work: Callable[[Task, Worker], bool]  # see LastWork.takes
 
     def __init__(self, cluster: Cluster, placement: Placements) -> None:
         self._cluster = cluster
@@ -315,6 +317,7 @@ class Reservations:
                 return False
         # One that keeps an input is the only choice, and can't retire until the input is used.
         is_open = worker.open or (worker in keepers(task) and not worker.health.paused)
+        is_open = is_open or self.is_last_work(task, worker)
         in_slots = sum(each.key in worker.assigned for each in self._by_worker.get(worker, ()))
         is_able = is_open and in_slots < RESERVED_A_SLOT * worker.slots and self.fits(task, worker)
         return is_able and self._placement[worker.environment].awards.admits(task, worker)
