@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 from msgspec.msgpack import Decoder
 
+from faults.plan import FORGETTING
 from faults.processes import Process
 from faults.record import Record, Said
 from slackwater.config.settings import SchedulerSettings
@@ -93,8 +94,17 @@ class Stopwatch:
                 DEFAULTS.recovery_wait + MARGIN_SECONDS
             ):
                 self._record.violate("slow-recovery", f"it took {waited:.1f} s")
-            while await self._ask("status"):
+            while status := await self._ask("status"):
+                await self._resume_restored(status["jobs"])
                 await asyncio.sleep(5)
+
+    async def _resume_restored(self, jobs: list[dict[str, Any]]) -> None:
+        """As an operator must, after a start from an old state folder."""
+        for job in (each for each in jobs if each["obstacle"] and each["obstacle"]["to_resume"]):
+            if not any(each.fault.kind in FORGETTING for each in self._record.injected):
+                self._record.violate("hang", f"job {job['id']} waits, with no old state folder")
+            self._record.exercised["restored jobs resumed"] += 1
+            await self._ask("resume_job", job=job["id"])
 
     async def time_view(self, hello: Said, known_process: bool) -> None:
         record, link = self._record, hello.link
