@@ -33,10 +33,22 @@ It is the existing `Saving`, with these changes.
   fit. Otherwise every task that the group has so far is passed over. The count alone would have let the last few
   through. `once` tasks and Dask's writers are declared, so as many of those are saved as fit. One large result among
   many small siblings may be passed over, since their sizes are not yet known.
-- **Large saves have their own queue,** four at a time. With one queue, eight large results took all the buffers and
-  connections, and a small one waited for them. Strict priority would starve the large ones.
+- **Large saves have their own queue** and buffers. In one queue, eight large results could take all the buffers and
+  connections. Strict priority would starve the large ones. I first allowed four at a time whatever their size. Then 500
+  results of 400 KiB took 2.1 to 2.3 s, as few shared a sync. Only those that are streamed are now limited to four.
 
-FIGURES
+Tasks that log a line and return an array, on four workers and eight cores of a busy machine. Each figure is the range
+of three alternate runs, from `map` to the end of `wait`.
+
+| Results | Seconds, with `saved_per_user=0` | With the default | The scheduler's CPU seconds |
+|---|---|---|---|
+| 512 of 8 MiB, so none is saved | 1.6 to 2.7 | 1.6 to 2.9 | 0.3 to 0.6, and 0.4 to 0.5 |
+| 30 of 8 MiB | 0.05 to 0.06 | 0.33 to 0.61 | 0.03, and 0.5 to 0.6 |
+| One of 200 MiB | 0.12 to 0.54 | 0.44 to 0.75 | 0.01 to 0.03, and 0.3 |
+| 500 of 400 KiB | 0.09 to 0.11 | 0.85 to 0.92 | 0.06 to 0.08, and 0.8 to 0.9 |
+
+So a full allowance costs 0.3 to 0.8 s. A small marked task beside those 30 took 34 to 41 ms (median), and 29 to 34 ms
+when none was saved. The prototype, with no rule for groups, took 1.8 s in place of 1.5 for the 512.
 
 ## What is remembered
 
@@ -48,7 +60,9 @@ a parent's second run submits its children afresh. That holds for a child that r
 - **A killed child fails the second run that submitted it,** which might otherwise wait for its `Event` for ever.
 - **A value must match the first, even if nobody saw it,** after any effect but a send. My first design let an unseen
   value differ, as it may for a pure task. But a replay of "read n, write n + 1, return n" returns n + 1.
-- **Shared names need no scheduler.** The client marks a first run that changes one, and kills a second.
+- **Shared names need no scheduler.** The client marks a first run that changes one, and kills a second. At first that
+  mark also barred a restart for memory, as a file's does. Two tasks that signalled by an `Event` then failed, where they
+  had taken turns.
 - **A repeated send is announced,** for ten tasks of a group. A warning for each would flood the user of 100,000 readers.
 
 Formats 5 and 6 are read as they are. Their stamps set the bits, and a mark with no bits counts as a send. Rewriting their

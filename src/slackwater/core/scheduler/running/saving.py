@@ -23,8 +23,9 @@ from slackwater.core.scheduler.tuning import (
     LEAST_ROUNDS,
     LEAST_SAVE_BYTES,
     LONG_LINEAGE,
-    MOST_LARGE_SAVES,
     MOST_LOOP_BYTES,
+    MOST_STREAMS,
+    SAVE_BUFFER_BYTES,
     SAVING_BYTES,
     SECOND_TRY_SECONDS,
     SURVEY_REST_A_TASK,
@@ -127,7 +128,7 @@ class _Survey:
 class _Line:
     """Results that wait to be copied. Large ones have their own, so neither holds up the other."""
 
-    room: int  # for the bytes of small ones that are being copied, or the number of large ones
+    room: int = SAVING_BYTES  # for more to be copied now
     waiting: deque[Result] = field(default_factory=deque)
 
 
@@ -145,7 +146,7 @@ class Saving:
         self._with_futures: dict[Result, None] = {}  # that have just ended
         self._unique: set[Result] = set()  # that are held, and whose tasks must not run again
         self._awaited: dict[Result, list[Callable[[], object]]] = {}  # of those
-        self._small, self._large = _Line(SAVING_BYTES), _Line(MOST_LARGE_SAVES)
+        self._small, self._large = _Line(), _Line()
         self._held: set[Result] = set()  # chosen, or being copied
         self._copying: dict[int, tuple[int, _Line, int]] = {}  # checksums and room taken, by key
         self._failed: set[Result] = set()  # unique ones, which get one more try
@@ -249,7 +250,7 @@ class Saving:
                     continue
                 if self._can_be_saved(result):
                     due.append((result.key, result.checksum))
-                    taken = max(result.size, LEAST_SAVE_BYTES) if line is self._small else 1
+                    taken = _room_for(result.size)
                     self._copying[result.key] = result.checksum, line, taken
                     line.room -= taken
                 else:
@@ -341,6 +342,11 @@ class Saving:
         self._lifecycle.let_go(result)
         for attempt in self._awaited.pop(result, ()):
             attempt()
+
+
+def _room_for(size: int) -> int:
+    is_streamed = size > SAVE_BUFFER_BYTES
+    return SAVING_BYTES // MOST_STREAMS if is_streamed else max(size, LEAST_SAVE_BYTES)
 
 
 def _least_lineage(user: User) -> int:
