@@ -6,7 +6,71 @@ offset in some 20 wrappers of libc. Four bugs stayed open, and each fix had bred
 left any thread, as one read through s3fs does, was repeated by every process. With 400 MiB and four
 slots, a worker capped at 1,024 MiB held 2,060.
 
-## The rule
+## The rule today
+
+A plugin with a teardown runs in each task process, which has a name and a folder of its own, unless
+it declares `scope = "worker"`. Release 0.5's rule, below, read the teardown's bytecode and skipped
+attributes named as caches. It [lost 40 rows of 40](bugs/rows-depend-on-a-name.md) to a list called `write_cache`.
+
+The price is paid by a large model with a teardown and no scope. Here it is 400 MiB and takes 1 s to
+load, with four slots and 200 tasks of 0.1 s. Three runs each, in turn, on a busy machine. Memory is the
+whole local cluster's.
+
+| | Seconds | MiB |
+|---|---|---|
+| 0.5, which shared it | 5.2 to 5.4 | 566 |
+| No scope, cap of 4 GiB | 6.5 to 7.5 | 1,862 |
+| No scope, cap of 1 GiB: two slots fit | 11.8 to 13.1 | 1,000 |
+| `scope = "worker"` | 5.2 to 5.4 | 564 |
+
+The parent then dropped its copy of anything over 100 MiB. It now keeps one where that costs no slot, so
+that `client.run` sees the plugin, which adds 400 MiB to the second row.
+
+The plan was to delete every check along with the guess. These stayed, since each loss was silent without them:
+
+| Kept | Without it |
+|---|---|
+| Claims on files and objects | Teardowns that copy their spools to one path keep only the last. The case that began this work does so |
+| The error for servers whose requests can't be read | The same, under one key |
+| Shared locks | Updates under a plugin's own lock are lost |
+| Sparing exit handlers' removals | A scratch folder that results name is emptied when its process is replaced |
+| `task/rows.py`, a digest with no names or bytecode | Either `close` only warns of lost rows, or it raises after every cancelled task of any plugin with a teardown |
+
+The wrong guess was that the rule's worst outcome is an overwritten file. An independent test showed
+[hooks that undo tasks' work](bugs/repeated-hooks-undo-tasks-work.md), in eight of ten plugins that 0.5 set up only once.
+Three ways out were weighed:
+
+- **Once for a worker by default, failing a task that changes the plugin.** It never runs a hook twice, but
+  fails every plugin that collects rows, and every task that caches something on the worker.
+- **Once, if the plugin holds nothing mutable.** Rows may lie in a module, or in an attribute that a task adds,
+  so this grows back into a table of defaults.
+- **Keep the rule, and let unasked hooks delete nothing.** This was built.
+
+Patches are now found by comparing every module's and class's entries, and not those that the code names.
+
+## A process for each client
+
+Giving each process one client would delete the watch on settings, and keep apart whatever else tasks leave.
+It was tried, with a template and shared libraries from the second client on: `Files.only_for` returns
+every task's session. `benchmarks/many_clients.py` has 600 clients take turns at jobs of four tasks. These are
+medians in ms, as ranges over three alternating runs on an idle machine of 32 cores.
+
+| Each job | Shared | Apart: 4 workers of 1 slot and 256 MiB | Apart: 2 of 4 slots and 4 GiB |
+|---|---|---|---|
+| Imports nothing new | 9 to 11 | 37 to 43 | 22 to 25 |
+| Imports pandas, which the template has | 9 to 12 | 54 to 62 | 23 to 27 |
+| Imports SQLAlchemy | 7 to 11 | 278 to 361 | 284 to 354 |
+| Runs beside a large job | 11 to 17 | 72 to 79 | 26 to 28 |
+| That large job, in seconds | 8.4 to 8.9 | 9.2 to 9.6 | 9.0 to 9.3 |
+| Has a plugin whose set-up takes 0.5 s | 9 to 12 | 562 to 571 | 573 to 583 |
+
+A spare fork could hide the first row, but no import or set-up. Every small job would pay those again on
+each worker, so a plugin that takes a second would alone break the goal for small jobs. Each client in a task has
+a session too, which would multiply processes. So clients still share until a task changes a watched setting.
+What went is taking settings back for [a visitor](bugs/visited-module-loses-its-setting.md). Reloading in place stays, since one client needs
+it for modules that its own set-up has imported.
+
+## The rule of 0.5
 
 Each teardown follows one set-up, in the same process. The only question is which processes run the
 pair. The options were weighed by reasoning about what plugins do, and only the last was built.

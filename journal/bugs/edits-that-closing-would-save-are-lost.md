@@ -7,12 +7,13 @@ Status: fixed
 - **Cause:** In what a teardown only closes, over 2,000 members count only by their number. Keeping
   tasks from it would break every large table that is only read. An array of over 1 MiB deep in an
   object is not compared either.
-- **Fix:** The code of `close` is now followed, through the object's other methods and the
+- **First fix:** The code of `close` is now followed, through the object's other methods and the
   parts that it closes in turn. A container or an array that it reads counts as used, so that task
   fails and names the `scope` to give. For the rest, as with `pickle.dump(self, file)`, the base
   watches whatever the digest leaves out, as it would a hot value. Forks inherit that watch, so they copy
   no pages for it. Counting those parts as used would have kept tasks from ordinary models.
-- **Cost:** Tasks that only read a container of over 20,000 members which `close` goes through need
+- **Its cost:** Tasks that only read a container of over 20,000 members which `close` goes through need
   `scope = "worker"`. So do tasks that fill a cache past the 2,000 nearest objects, or that change a hot
   dict beside such a plugin on Python 3.12 or later, where all watches share one count of dicts' changes.
-- **Test:** `tests/cluster/test_plugin_losses.py::test_a_task_that_edits_a_large_container_that_closing_saves_fails`
+- **Fix:** That search is gone. [Each task process](../set-up-scopes.md) now sets up and tears down its own copy.
+- **Test:** `tests/cluster/test_teardowns.py::test_a_plugin_gathers_rows_whatever_else_it_has`, `tests/task/test_rows.py`

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from slackwater import TeardownError, get_worker
-from tests.cluster.test_teardowns import Rows, replace
+from tests.cluster.test_teardowns import Rows, replace, with_table
 from tests.libraries.s3 import S3
 
 
@@ -75,6 +75,19 @@ def test_only_the_last_teardown_empties_a_table(fleet, execute):
     with pytest.raises(TeardownError, match="may not delete rows or tables"):
         client.unregister_worker_plugin("rows")
     assert execute("select * from rows") == []
+
+
+@pytest.mark.parametrize("cap", ["512MiB", "1GiB"])
+def test_the_parent_keeps_a_large_plugin_if_it_has_room_and_empties_no_table(fleet, execute, cap):
+    execute("insert into rows values(1)")
+    client = fleet.start(1, cap=cap, slots=2)
+    client.register_plugin(Rows(fleet.folder, with_table, lambda *_: execute("delete from rows")))
+    assert execute("select * from rows") == [(1,)]
+    (is_kept,) = client.run(lambda: "rows" in get_worker().plugins).values()
+    assert is_kept == (cap == "1GiB")
+    if not is_kept:
+        with pytest.warns(RuntimeWarning, match="may not delete"):
+            client.close()
 
 
 def test_a_repeat_deletes_no_object(fleet):

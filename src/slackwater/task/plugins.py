@@ -145,11 +145,13 @@ class Plugins:
         report.sizes = {each.source: each.size for each in self._latest}
         report.repeated = [each.source for each in self._latest if each.is_repeated]
         report.once = [each.source for each in self._latest if each.scope == "worker"]
-        # Every task process holds a copy of its own, so one more would be wasted.
-        is_wasted = any(each.is_repeated and each.size > LARGE_SET_UP for each in self._latest)
+        # Every task process holds a copy of its own, and one more must not cost a slot.
+        most = max(LARGE_SET_UP, self._worker.memory_limit // (2 * self._worker.nthreads + 2))
+        is_wasted = any(each.is_repeated and each.size > most for each in self._latest)
         if is_wasted or not report.is_forkable:
             report.is_forkable, report.repeated, report.once = False, list(report.sizes), []
             for each in self._latest:
+                each.is_guarded = not each.scope  # a job may be under way on other workers
                 self._remove(each.source)
         self._latest = []
 
@@ -370,7 +372,7 @@ class Plugins:
                 self._failed[source] = why
             elif applied.has_rows or has_removed:
                 self._failed[source] = f"{why}. {_OVERWRITES}"
-        if applied.is_own and not self.serves_tasks:
+        if applied.is_own and not (self.serves_tasks or applied.is_guarded):
             removals.catch_up(put_off)
         if applied.is_own:
             attempt(plugin_name(source), applied.loop.close)
