@@ -29,14 +29,15 @@ def test_their_results_are_saved_or_replayed(spilled, tmp_path, monkeypatch):
     before, rows = files(), Path("out/rows").read_text()
     settings = {"state_dir": "state", "recovery_wait": 60 if spilled else 0.1}
     environment = {"SLACKWATER_TOKEN": TOKEN}
-    cluster = LocalCluster(n_workers=0, env=environment, **settings)
-    with cluster, Client(cluster) as client:
-        with worker(cluster, "spill", environment):
+    with LocalCluster(n_workers=0, env=environment, **settings) as cluster:
+        with worker(cluster, "spill", environment), Client(cluster) as client:
             assert client.get_dataset("follower").result(60) == LARGE + 1
             for name, size in SIZES.items():
                 assert client.get_dataset(name).result(60) == bytes(size)
             blobs = Path("state/blobs")
             eventually(lambda: sum(each.stat().st_size > LARGE for each in blobs.iterdir()) == 3)
-        assert client.get_dataset("parent").result(60) == bytes(LARGE)  # with no worker
-        assert (Variable("day").get(), client.get_dataset("from_a_task")) == ("monday", "tuesday")
+        with Client(cluster) as client:  # with no worker
+            assert client.get_dataset("parent").result(60) == bytes(LARGE)
+            assert Variable("day").get() == "monday"
+            assert client.get_dataset("from_a_task") == "tuesday"
     assert (files(), Path("out/rows").read_text()) == (before, f"{rows}follower\n")
