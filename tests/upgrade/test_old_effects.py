@@ -1,15 +1,13 @@
 """Tasks that wrote under format 6, themselves or through their children, never write again."""
 
-import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from slackwater import Client, LocalCluster, Variable
+from slackwater import Variable
 from tests.cluster.rig import eventually
 from tests.upgrade.old_effects import LARGE
-from tests.upgrade.test_old_folders import TOKEN, worker
 
 SIZES = {"large": LARGE, "middle": LARGE // 10, "parent": LARGE, "program": LARGE}
 
@@ -20,24 +18,22 @@ def files():
 
 
 @pytest.mark.parametrize("spilled", [False, True])
-def test_their_results_are_saved_or_replayed(spilled, tmp_path, monkeypatch):
+def test_their_results_are_saved_or_replayed(fleet, spilled, monkeypatch):
     with tarfile.open(Path(__file__).with_name("effects-6.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
-    monkeypatch.chdir(tmp_path)
-    if not spilled:
-        shutil.rmtree("spill")
+        archive.extractall(fleet.folder, filter="data")
+    monkeypatch.chdir(fleet.folder)
+    if spilled:
+        Path("spill").rename("spill-0")
     before, rows = files(), Path("out/rows").read_text()
-    settings = {"state_dir": "state", "recovery_wait": 60 if spilled else 0.1}
-    environment = {"SLACKWATER_TOKEN": TOKEN}
-    with LocalCluster(n_workers=0, env=environment, **settings) as cluster:
-        with worker(cluster, "spill", environment), Client(cluster) as client:
-            assert client.get_dataset("follower").result(60) == LARGE + 1
-            for name, size in SIZES.items():
-                assert client.get_dataset(name).result(60) == bytes(size)
-            blobs = Path("state/blobs")
-            eventually(lambda: sum(each.stat().st_size > LARGE for each in blobs.iterdir()) == 3)
-        with Client(cluster) as client:  # with no worker
-            assert client.get_dataset("parent").result(60) == bytes(LARGE)
-            assert Variable("day").get() == "monday"
-            assert client.get_dataset("from_a_task") == "tuesday"
+    fleet.scheduler("--recovery-wait=60")
+    fleet.worker("0", flags=["--resources=LATER=1"])
+    client, blobs = fleet.client(), Path("state/blobs")
+    assert client.get_dataset("follower").result(60) == LARGE + 1
+    for name, size in SIZES.items():
+        assert client.get_dataset(name).result(60) == bytes(size)
+    eventually(lambda: sum(each.stat().st_size > LARGE for each in blobs.iterdir()) == 3)
+    fleet.kill("0")
+    assert client.get_dataset("parent").result(60) == bytes(LARGE)
+    assert Variable("day", client).get() == "monday"
+    assert client.get_dataset("from_a_task") == "tuesday"
     assert (files(), Path("out/rows").read_text()) == (before, f"{rows}follower\n")
