@@ -32,8 +32,9 @@ def test_their_results_are_saved_or_replayed(fleet, spilled, monkeypatch):
     for name, size in SIZES.items():
         assert client.get_dataset(name).result(60) == bytes(size)
     eventually(lambda: sum(each.stat().st_size > LARGE for each in blobs.iterdir()) == 3)
-    fleet.kill("0")
-    assert client.get_dataset("parent").result(60) == bytes(LARGE)
     assert Variable("day", client).get() == "monday"
     assert client.get_dataset("from_a_task") == "tuesday"
+    parent = client.get_dataset("parent")
+    fleet.kill("0")
+    assert parent.result(60) == bytes(LARGE)
     assert (files(), Path("out/rows").read_text()) == (before, f"{rows}follower\n")
