@@ -67,9 +67,17 @@ none was ever written.
 |---|---|---|
 | Who spreads the parts? | The owner, with a request for each part under one fair semaphore | Threads in the porter. A large object could starve a small one there, until that passed for a hang |
 | When is a part read back? | Straight after its write, while the owner checks the whole's checksum as it sends | The whole in order afterwards, where each part that is backing off holds up those behind it |
-| A replaced key? | A new client after any failure | A new porter. That fails the requests in flight, and two at once would pass the memory set aside |
+| A replaced key? | A new client after any failure but a 503 | A new porter. That fails the requests in flight, and two at once would pass the memory set aside |
 | A part that fails? | The porter, which has its bytes, tries again. After that the worker remembers which parts are there | Failing the deposit. Ten seconds of that ended a drain, even while the next try was under way |
 | No right to list? | Refused at the start | Taking 403 for "missing", which is a guess: an expired key gives it too |
 
 The first version retried a refusal as long as a 503, and took over 6 s to refuse a bad key at the start.
 A refusal now gets one more try, with a new client.
+
+It also made a new client after a 503, and took the store to be down if nothing had succeeded during one
+quick try. With 15% of requests refused, eight lanes then failed a write of 256 MiB. And a failed request's
+bytes stayed in its exception's cycle, so one lane peaked at 88 MiB of the 69 set aside. It now peaks at 63,
+and eight lanes at 128 of 181. Forty new clients in a row left it at 66.
+
+The 1.5 GiB now drain in 24 s, against a floor of 14 for eight lanes. The server was Python on the same four
+busy cores; an earlier run beside other tests took 39 s.

@@ -97,6 +97,22 @@ def test_a_busy_bucket_is_asked_again_for_only_the_parts_that_it_refused(bucket)
     assert len(refused) >= 4 and sorted(bucket.puts) == [f"x.{part}" for part in range(8)]
 
 
+def test_a_part_is_tried_for_as_long_as_others_get_through(bucket):
+    def refuse(method, name, _):
+        if (method, name) == ("PUT", "x.0") and len(tries) < 5:
+            tries.append(None)
+            return BUSY
+
+    async def steps(porter):
+        writing = asyncio.create_task(write(porter))
+        while not (await asyncio.wait([writing], timeout=0.5))[0]:
+            await porter.do(Errand("prepare"))
+        await writing
+
+    tries, bucket.refuse = [], refuse
+    with_porter(bucket, steps)
+
+
 def test_wrong_bytes_are_noticed_on_the_way_in_and_out(bucket):
     def spoil(method, name, _):
         if (method, name) == ("GET", "x.3"):

@@ -9,6 +9,7 @@ lists a folder to delete from it.
 from __future__ import annotations
 
 import contextlib
+import errno
 import gc
 import os
 import random
@@ -39,7 +40,7 @@ LATER = "it has a later stamp"
 UNUSABLE = "it can't be used: "  # begins an error that no waiting will cure
 LOADING_SECONDS = 3.0
 LENGTH_BYTES = 4  # before each message
-RETRY_SECONDS = 2.0  # from a request's first failure, unless others succeed meanwhile
+RETRY_SECONDS = 2.0  # from a request's first failure, or any other's latest success
 MOST_TRIES = 8
 FIRST_BACKOFF_SECONDS, LONGEST_BACKOFF_SECONDS = 0.1, 5.0
 
@@ -93,7 +94,6 @@ class _Store:
                     self._url, use_listings_cache=False, skip_instance_cache=True
                 )
                 self._connected_at = time.monotonic()
-                gc.collect()  # the last client is in cycles
 
     def check_mounted(self) -> None:
         """Or else every object would seem to be gone."""
@@ -198,15 +198,16 @@ class _Request:
 
     def _trying(self, kind: tuple[str, str], action: Callable[..., T], *arguments: Any) -> T:
         """Backs off and tries again, for longer if the store is only busy."""
-        store, tries, deadline = self._store, 0, float("inf")
+        store, tries, first_failed_at = self._store, 0, float("inf")
         while True:
-            began, tries = time.monotonic(), tries + 1
+            tries += 1
             try:
                 answer = action(*arguments)
             except Exception as error:
                 failed_at, is_refusal = time.monotonic(), isinstance(error, PermissionError)
-                deadline = min(deadline, failed_at + RETRY_SECONDS)
-                is_down = failed_at > deadline and store.answered_at < began
+                is_busy = getattr(error, "errno", 0) == errno.EBUSY  # as s3fs gives a 503
+                first_failed_at = min(first_failed_at, failed_at)
+                is_down = failed_at > max(first_failed_at, store.answered_at) + RETRY_SECONDS
                 if is_down or tries >= (2 if is_refusal else MOST_TRIES):
                     is_keys = is_refusal and not store.is_local
                     advice = f"; it needs a valid key with {kind[1]}" if is_keys else ""
@@ -218,7 +219,9 @@ class _Request:
             self._link.flush()  # which raises if the owner has given up
             backoff = min(FIRST_BACKOFF_SECONDS * 2**tries, LONGEST_BACKOFF_SECONDS)
             time.sleep(random.uniform(backoff / 2, backoff))
-            store.connect(failed_at)
+            if not is_busy:
+                store.connect(failed_at)
+            gc.collect()  # the last client and the failed request's bytes are in cycles
 
 
 def _describe(error: Exception) -> str:
