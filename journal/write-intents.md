@@ -24,6 +24,21 @@ keeps a task's first for each target, and says whether a later one is the same. 
 | `partition_on` | The distinct values of those columns |
 | Any other `store` | The block |
 
+## The cost
+
+48 Parquet files of 100,000 rows, on two workers, to the tests' S3 server on loopback. Each figure is the median
+of five, from two alternating rounds. The machine was busy, so only the requests are exact.
+
+| The write | Seconds before | After | Requests before | After |
+|---|---|---|---|---|
+| To a disk | 1.47, 1.38 | 1.27, 1.23 | | |
+| To a new folder | 1.61, 1.45 | 1.29, 1.46 | 49 | 51 |
+| The same, with `partition_on` | 10.5, 10.3 | 10.5, 11.9 | 433 | 435 |
+| Over the same files | 1.79, 1.76 | 1.85, 1.96 | 49 | 99 |
+| New CSV files of 5,000 rows | 0.89, 1.04 | 1.11, 1.40 | 49 | 145 |
+
+CSV pays most, since s3fs takes two requests to find that an object is missing.
+
 ## Options
 
 Only the chosen one was built.

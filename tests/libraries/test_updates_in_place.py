@@ -279,6 +279,16 @@ def test_a_named_cache_of_zarr_chunks_finds_what_was_just_written(default, tmp_p
             assert found.compute().tolist() == [value] * 2
 
 
+def test_a_cache_of_a_web_server_finds_what_has_changed(default, tmp_path):
+    with S3() as s3:
+        url = f"simplecache::{s3.options['endpoint_url']}/bucket/0"
+        options = {"simplecache": {"cache_storage": str(tmp_path)}}
+        for value in (1, 2):
+            s3.objects["0"] = b"v\n%d\n" % value
+            read = default.submit(pd.read_csv, url, storage_options=options, pure=False)
+            assert read.result().v.tolist() == [value]
+
+
 def test_a_block_cache_finds_what_was_written_or_is_refused_if_it_is_shared(default, tmp_path):
     def read(**options):
         with fsspec.open("blockcache::s3://bucket/0", s3=store, blockcache=options) as file:

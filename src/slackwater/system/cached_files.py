@@ -39,23 +39,25 @@ def _is_named(cache: Any) -> bool:
     return bool(cache.storage_options.get("cache_storage", "TMP") != "TMP")
 
 
-def _renew(cache: Any, name: str, version: object) -> None:
+def _renew(cache: Any, name: str, details: dict[str, Any] | None) -> None:
     """A note beside the copy has the store's version from before that copy was made.
 
-    With none, the store lacks the file. A named cache then serves its copy, which may be the last.
+    With no `details`, the store lacks the file. A named cache then serves its copy.
     """
-    if version is None and _is_named(cache):
+    if details is None and _is_named(cache):
         return
+    # Not `ukey`, which for HTTP is only the URL. A redirect's URL may be signed anew each time.
+    version = str({key: value for key, value in (details or {}).items() if key != "url"})
     copy = _copy_of(cache, name)
     path = "{}/.slackwater-{}".format(*os.path.split(copy))
     with writes.tidying_cache(), suppress(OSError), open(path, "a+") as note:
         fcntl.flock(note, fcntl.LOCK_EX)
         note.seek(0)
-        if note.read() != str(version):
+        if note.read() != version:
             with suppress(FileNotFoundError):
                 os.remove(copy)
             note.truncate(0)
-            note.write(str(version))
+            note.write(version)
 
 
 def _checked(cache: Any) -> dict[str, int]:
@@ -76,10 +78,10 @@ def checking(look_up: Callable[..., Any], turn: Callable[[], int]) -> Callable[.
         if _checked(cache).get(name := cache._strip_protocol(path)) != (now := turn()):
             cache.fs.invalidate_cache(name)  # a listing has other details than the file itself
             with suppress(NotImplementedError):  # in fsspec's own loop
-                version = None
+                details = None
                 with suppress(FileNotFoundError):
-                    version = cache.fs.ukey(name)
-                _renew(cache, name, version)
+                    details = cache.fs.info(name)
+                _renew(cache, name, details)
                 _checked(cache)[name] = now
         return look_up(cache, path)
 
@@ -87,15 +89,15 @@ def checking(look_up: Callable[..., Any], turn: Callable[[], int]) -> Callable[.
 
 
 def checking_async(look_up: Callable[..., Any], turn: Callable[[], int]) -> Callable[..., Any]:
-    """The same, for Zarr's reads. Their file systems take no blocking call, such as `ukey`."""
+    """The same, for Zarr's reads. Their file systems take no blocking call."""
 
     async def check_and_look_up(cache: Any, path: str) -> Any:
         if _checked(cache).get(name := cache._strip_protocol(path)) != (now := turn()):
             cache.fs.invalidate_cache(name)
-            version = None
+            details = None
             with suppress(FileNotFoundError):
-                version = await cache.fs._info(name)
-            _renew(cache, name, version)
+                details = await cache.fs._info(name)
+            _renew(cache, name, details)
             _checked(cache)[name] = now
         return await look_up(cache, path)
 
