@@ -27,7 +27,5 @@ def restore(fleet, backup, state=None):
 
 
 def resumed(client):
-    for job in client.ask("status")["jobs"]:
-        if job["state"] == "running":
-            client.ask("resume_job", job=job["id"])
+    client.ask("resume_job", job=None)
     return client

@@ -25,6 +25,7 @@ def test_a_fired_job_waits_for_an_operator_though_no_worker_remembers_it(fleet):
     eventually(obstacles)
     assert not (path.exists() or (fleet.state / "restored").exists())
     assert fleet.command("resume", obstacles()[0]["to_resume"]).returncode == 0
+    assert fleet.command("resume", "--all").stdout == "Resumed nothing\n"
     eventually(path.exists)
 
 

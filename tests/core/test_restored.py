@@ -55,6 +55,25 @@ def test_a_client_that_is_back_is_told_that_its_job_waits_and_can_resume_it():
     assert sent(desk) == [(key, True)]
 
 
+def test_a_later_stage_is_listed_at_once_and_all_of_a_users_jobs_resume_together():
+    def listed():
+        jobs = operator.ask("status").value["jobs"]
+        return sorted(job["id"] for job in jobs if job["obstacle"])
+
+    desk = Desk()
+    desk.client(1, "operator").ask("set_user", name="ann", ticket=5)
+    ann, bob = desk.client(2, ticket=5), desk.client(3, "bob")
+    ann.change(clients.Publish, "a", [first := ann.submit()], b"")
+    bob.change(clients.Publish, "b", [bob.submit([first])], b"")
+    jobs = sorted(desk.cluster.jobs)
+    desk = served(desk.restored())
+    (operator := desk.client(4, "operator")).ask("trust_tokens")
+    assert listed() == jobs
+    assert desk.client(5, ticket=5).ask("resume_job", job=None).value == jobs[:1]
+    desk.wait(1)
+    assert listed() == jobs[1:] and sent(desk) == [(first, True)]
+
+
 def test_resumed_work_stays_fenced_if_it_is_given_back():
     desk = Desk()
     ann = desk.client(1)

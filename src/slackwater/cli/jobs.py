@@ -78,11 +78,11 @@ def wait(options: argparse.Namespace) -> int:
 
 
 def resume(options: argparse.Namespace) -> None:
-    job = typed(options.job)
+    job = None if options.all else typed(options.job)
     with connected(options) as client:
-        client.ask("resume_job", job=job)
-    if not printed_as_json(options, {"resumed": job}):
-        print(f"Resumed {printable(job)}")
+        jobs = client.ask("resume_job", job=job)
+    if not printed_as_json(options, {"resumed": job or jobs}):
+        print(f"Resumed {printable(job or ', '.join(jobs) or 'nothing')}")
 
 
 def cancel(options: argparse.Namespace) -> None:

@@ -114,10 +114,12 @@ def build_parser() -> Parser:
     resume = question("resume", "let a job go on that waits after a backup was restored")
     resume.set_defaults(module="jobs")
     report = question("report", "show what a job cost, by task group")
-    for about_a_job in (cancel, resume, report):
-        about_a_job.add_argument(
-            "job", metavar="JOB", help="from the JOB column of `status` or `history`"
-        )
+    meaning = "from the JOB column of `status` or `history`"
+    for about_a_job in (cancel, report):
+        about_a_job.add_argument("job", metavar="JOB", help=meaning)
+    which = resume.add_mutually_exclusive_group(required=True)
+    which.add_argument("job", metavar="JOB", nargs="?", help=meaning)
+    which.add_argument("--all", action="store_true", help="all yours, or as an operator everyone's")
     _add_search(question("history", "find past jobs, and total each user's slot time"))
 
     _add_submit(

@@ -137,7 +137,7 @@ class CancelJob(Question):
 
 
 class ResumeJob(Question):
-    job: str
+    job: str | None  # None for all that the asker may resume
 
 
 class Script(Question):

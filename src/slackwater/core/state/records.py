@@ -342,6 +342,7 @@ class Job:
     groups: dict[str, Group] = field(default_factory=dict)
     parked: dict[object, dict[int, None]] = field(default_factory=dict)  # see `core.state.notes`
     awaiting_user: list[int] = field(default_factory=list)  # keys: see `Restored`
+    to_resume: int = 0  # the key of a task that will wait so, once its inputs are ready
     much_read: dict[int, Result] = field(default_factory=dict)
     # The steps of tasks that count as finished, though they have no checksum on record, by key.
     finished_once: dict[int, int] = field(default_factory=dict)

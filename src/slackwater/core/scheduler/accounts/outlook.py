@@ -90,7 +90,8 @@ class Outlook:
             view.left = max(work.left / slots, work.longest / 2)
 
     def _obstacle(self, job: Job) -> Obstacle | None:
-        if waiting := next(filter(None, map(self._cluster.tasks.get, job.awaiting_user)), None):
+        held = job.awaiting_user or [job.to_resume]
+        if waiting := next(filter(None, map(self._cluster.tasks.get, held)), None):
             return Obstacle(waiting.name, {}, [], None, to_resume=job.id)
         for demand, keys in list(islice(job.parked.items(), MOST_DEMANDS)):
             if (task := self._last_parked(keys)) is None:

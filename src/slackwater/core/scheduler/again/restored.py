@@ -45,6 +45,7 @@ class Restored:
         self._waits = waits
         self._is_known = False
         self._held: dict[Job, None] = {}
+        self._listed: dict[Job, int] | None = None  # see Job.to_resume. None if it is out of date
         self._told: set[Job] = set()  # those of them whose clients know
 
     def folder_is_old(self) -> None:
@@ -57,6 +58,7 @@ class Restored:
             is_inherited = not (task.batch.stored_in or task.state == RUNNING)
             if may_repeat and has_code and is_inherited and not self.is_barred(task):
                 self._facts.record(task.result, Fact.BEGUN, Begun.AWAITS_USER)
+        self._unlist()
         self.note()
 
     def asked_for(self, results: list[Result]) -> None:
@@ -93,12 +95,16 @@ class Restored:
         task.group.job.awaiting_user.append(task.key)
         self._waits.add(task.key, Wait.USER)
 
-    def resume(self, job: Job) -> bool:
-        """False if it was not waiting."""
-        self._go_on(tasks := [task for task in self._waiting() if task.group.job is job])
-        return bool(tasks)
+    def resume(self, is_meant: Callable[[Job], bool]) -> list[Job]:
+        """Returns those that were waiting."""
+        self._go_on(tasks := [task for task in self._waiting() if is_meant(task.group.job)])
+        return list(dict.fromkeys(task.group.job for task in tasks))
 
     def tick(self) -> None:
+        if self._listed is None:
+            self._listed = {task.group.job: task.key for task in self._waiting() if task.active}
+            for job, key in self._listed.items():
+                job.to_resume = key
         for job in list(self._held):
             if not job.active:
                 self._let_go(job)
@@ -119,10 +125,16 @@ class Restored:
 
     def _go_on(self, tasks: list[Task]) -> None:
         """With all that they are made from."""
+        self._unlist()
         for task in _lineage(tasks):
             if self._cluster.begun.get(task.key) == Begun.AWAITS_USER:
                 self._facts.record(task.result, Fact.BEGUN, Begun.RESUMED)
                 self._let_go(task.group.job)  # any that must still wait is held back again
+
+    def _unlist(self) -> None:
+        for job in self._listed or ():
+            job.to_resume = 0
+        self._listed = None
 
     def _let_go(self, job: Job) -> None:
         self._held.pop(job, None)
