@@ -5,6 +5,6 @@ Status: fixed
 - **Found by:** an independent test of the scheduler's core
 - **Showed as:** After one `retry` or one killed worker, `assert block.holders` failed twice, and the job was refused.
 - **Cause:** A marked block of up to 256 KiB is saved, and so stays ready with no holder. An exchange reads only from workers.
-- **Fix:** An exchange waits while workers fetch such blocks, and starts over if one loses its last holder. Blocks in the store are fetched in the same way, where they used to be made again.
+- **Fix:** The outputs that need such a block wait while a worker fetches it. Blocks in the store are fetched in the same way, where they used to be made again.
 - **Cost:** A policy cycle for each round of fetches.
 - **Test:** `tests/core/test_saved_blocks.py`

@@ -1,0 +1,107 @@
+# Shuffles that outlive their machines
+
+## The problem
+
+Sixteen machines rechunked 2 GiB twice, and one vanished every 5 s. That takes 24 to 29 s with no loss, and made none of its
+256 outputs in 150 s. One lost block sent its whole exchange back to waiting. Every reader was handed back, and the exchange was
+measured again once all blocks existed at one moment. With 4 s to notice a loss, the next one came first.
+
+## The design
+
+| Part | Why so |
+|---|---|
+| An exchange stays open, and each holder's measured sizes stand | A block that comes back with the same checksum has the same sizes. Any other checksum starts the exchange over. A directory names only the checksums that were measured, so no gather can mix two generations |
+| Only outputs for which the lost block's holder had bytes become unready | The scheduler has those sums already. A gather's size is exact, so it knows by itself when the lost blocks had nothing for it |
+| A gather that lacks only lost blocks *stalls* | It keeps its bytes, but gives up its place in the window, and its memory to any task that can't be fitted otherwise. The block may have to be made on that very worker |
+| A worker that is silent for 0.8 s gets no work or copies, and is read around | It counts as briefly paused, so it keeps its backlog, and a false alarm costs little |
+| From the second loss, blocks are copied as they are made, and repaired | Even with all the above, each loss stops a dense exchange for over 4 s |
+| A checkpoint's risk is the losses expected, up to as many as were seen | It was at most one. With no bound, one crash an hour into a job would predict 60 |
+| A worker takes such copies only as fast as it makes room | It used to fill up past the point where it pauses |
+
+Not built:
+
+- **Readers that try a second holder by themselves.** Every directory would list both copies, and change with each repair. Each
+  reader would also have to time out for itself. The scheduler sees silence nearly as soon, and tells all at once.
+- **Handing stalled readers back, and keeping only their bytes.** They would wait for a moment when all blocks exist, as before.
+
+## Figures
+
+`python -m benchmarks.spot`, in the simulator: two shuffles on 16 machines. Seconds, for one to three seeds. The small night has
+half the cluster's memory in each shuffle, and the large one twice that memory.
+
+| | Small; a loss every 5 s | Small; every 2 s | Large; lives of 20 to 120 s |
+|---|---|---|---|
+| No loss, before and after | 19.4 | 19.4 | 58.0 |
+| Before | 172 | Not in 400 | 215 |
+| The open exchange alone | 65 | Not in 400 | 132 |
+| All of it | 35, 35, 35 | 32, 32, 35 | 79, 76, 95 |
+| All but copying blocks as they are made | 65, 59 | | 114, 146 |
+| All but heeding silence | 45, 45 | | 142, 131 |
+| All but pacing | 35, 35 | | 76, 68 |
+
+Pacing gains no time here, and may cost some. It takes the large night's pauses from 27 to 43 worker-seconds to 0.1 or less. The
+new price of a checkpoint was not measured apart.
+
+| Other nights | No fault | Before | After |
+|---|---|---|---|
+| Four small shuffles; lives of 20 to 120 s | 32 | 184 | 62, 52, 62 |
+| Large; a loss every 30 s | 58 | 73 | 65 |
+| Large; a fifth of the machines, late | 58 | 74 | 73 |
+| Large; half the disks drop to 3 MB/s early | 58 | Not in 400 | 120 |
+| The same, while the last shuffle is read | 58 | 151 | 151 |
+
+On real workers, with TLS between them. They shared about four cores of a busy machine, so copying cost more than it would on a
+fleet. Single runs unless listed, and every answer was right.
+
+| Job and fault | No fault | With it | Ratio |
+|---|---|---|---|
+| Two rechunks of 2 GiB on 16 of 256 MiB; a loss every 5 s | 26 to 28 | 50; 40 with copies from the first loss | 1.9 |
+| Two rechunks of 1.5 GiB on 5 of 160 MiB; lives of 20 to 120 s | 77 | 99 | 1.3 |
+| A join and a shuffle of 2 GiB on 12 of 256 MiB; the same lives | 40 | 87 | 2.2 |
+| Two rechunks of 2 GiB on 12; six disks drop to 3 MB/s | About 35 | 103, with 1,218 tasks run again | About 3 |
+
+With no fault, alternate runs of the first job took 29, 26 and 26 s before, and 28, 26 and 27 s after. Nothing was copied.
+
+## Wrong guesses
+
+- **The first price of a block's copy** took its remaining life from its tasks' times. The simulator was content, but on real
+  workers the job took 125 s. Stalls stretch that life, and the measured rate of a fetch fell from 450 MB/s to 20 as soon as copies
+  ran. So copying stopped half way, and every loss stalled the job. The life is now divided by the share of time that stalls leave,
+  and only the blocks that are not yet safe are charged for. That took 40 s.
+- **Copying from the first loss** sent a ninth of a join again after one crash. One loss is now put down to chance, though a worker
+  that falls silent after it counts as the second.
+- **Repairing only once a worker is given up** never ended with a loss every 2 s. Two machines were always dead, so some block had
+  always lost both copies.
+- **A silent holder was asked to vouch.** While that drop hung, the block seemed to have one copy, and gained another each cycle.
+- **Second copies up to half of the disks**, as for checkpoints. With disks of four times one shuffle, they were dropped and made
+  again in waves, and the night had not ended after 200 s. Now the blocks that are being read give way first, only the excess is
+  dropped, and it takes 96 s.
+
+## The store
+
+A block goes to the store when no worker has room for its second copy, or when the last workers stop. It is fetched back whole.
+
+| Large night | Seconds |
+|---|---|
+| Lives of 20 to 120 s, and disks of 2.5 times one shuffle, with no store | Not in 400 |
+| The same, with a store of 100 MB/s a machine | 100 |
+| Every machine has 30 s of notice, and is replaced only afterwards | 98, with no task run again |
+
+Eight real workers with notice put 1.6 GiB in a folder in 9 s, and their replacements ran nothing again.
+
+A second machine comes first, since it can be read around a loss at once. A block in the store is wanted only when its holder has
+been given up, and must then be fetched. At first an exchange also started only once workers held every block at one moment, which
+was the old fault again.
+
+Reading sections from the store by range was not built, so a shuffle must still fit the fleet's disks. An output of the small night
+is 256 pieces of 32 KiB, and a worker of that size has one request in flight. At 20 ms each that is 5 s an output, against 0.4 s of
+work. It needs many requests at once, and neighbouring outputs read together.
+
+## What is left
+
+- A task that is sent to a machine in the last moments before it vanishes waits 4 s. In traces, a stage's last task was sent to the
+  oldest idle worker time after time, and that was the next to go.
+- A first hop's blocks get no copies. Past 64 workers, second copies are spread over all of them, so a reader may need more links
+  after a loss. A simulated join on 72 workers, with a loss every 5 s and 30 s to notice each, took 206 s against 14.
+- Disks that slow down while only small sections are read from them are not timed, so several still hide each other.
+- A restarted scheduler forgets the losses.
