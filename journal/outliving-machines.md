@@ -67,7 +67,7 @@ With no fault, alternate runs of the first job took 29, 26 and 26 s before, and 
 - **The first price of a block's copy** took its remaining life from its tasks' times. The simulator was content, but on real
   workers the job took 125 s. Stalls stretch that life, and the measured rate of a fetch fell from 450 MB/s to 20 as soon as copies
   ran. So copying stopped half way, and every loss stalled the job. The life is now divided by the share of time that stalls leave,
-  and only the blocks that are not yet safe are charged for. That took 40 s.
+  and only the blocks that are not yet safe are charged for. That took 40 s, though on a less busy machine.
 - **Copying from the first loss** sent a ninth of a join again after one crash. One loss is now put down to chance, though a worker
   that falls silent after it counts as the second.
 - **Repairing only once a worker is given up** never ended with a loss every 2 s. Two machines were always dead, so some block had
