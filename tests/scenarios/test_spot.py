@@ -15,7 +15,7 @@ SPILLING = partial(shuffles, parts=64, size=48 * MIB, seconds=1.0)  # 1.5 times 
 
 def test_two_shuffles_end_though_a_machine_is_always_being_lost():
     figures = Night(JOB, partial(oldest_every, 4.0), machines=8).run(limit=90.0)
-    assert figures.seconds < 90.0 and figures.losses > 8 and figures.redone < 0.3
+    assert figures.seconds < 90.0 and figures.losses > 8 and figures.redone < 0.15
 
 
 @pytest.mark.parametrize(("disk", "store"), [(1_500 * MIB, ""), (900 * MIB, URL)])
