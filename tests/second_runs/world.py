@@ -29,7 +29,7 @@ def look(program, s3, client):
         if (at.folder / name).exists():
             found |= _tables_in_copy(at.folder / name, connect)
     for key, data in s3.objects.copy().items():
-        if key.startswith(f"{at.folder.name}/"):
+        if key.startswith(f"{at.folder.name}/") and not key.endswith("/"):  # or it is a folder
             found["object", key] = data, sum(each == key for each, _ in s3.commits)
     if "postgres" in program.families:
         found |= _tables(steps.psycopg2(at), "postgres")
