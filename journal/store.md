@@ -69,7 +69,7 @@ none was ever written.
 | When is a part read back? | Straight after its write, while the owner checks the whole's checksum as it sends | The whole in order afterwards, where each part that is backing off holds up those behind it |
 | A replaced key? | A new client after any failure but a 503 | A new porter. That fails the requests in flight, and two at once would pass the memory set aside |
 | A part that fails? | The porter, which has its bytes, tries again. After that the worker remembers which parts are there | Failing the deposit. Ten seconds of that ended a drain, even while the next try was under way |
-| No right to list? | Refused at the start | Taking 403 for "missing", which is a guess: an expired key gives it too |
+| No right to list? | A 403 means "missing" if it comes both before and after a good read of `format` | Refusing such a key at the start, which was built first. It stopped clusters that had worked. A lone 403 won't do, since an expired key gives that too |
 
 The first version retried a refusal as long as a 503, and took over 6 s to refuse a bad key at the start.
 A refusal now gets one more try, with a new client.
@@ -80,4 +80,4 @@ bytes stayed in its exception's cycle, so one lane peaked at 88 MiB of the 69 se
 and eight lanes at 128 of 181. Forty new clients in a row left it at 66.
 
 The 1.5 GiB now drain in 24 s, against a floor of 14 for eight lanes. The server was Python on the same four
-busy cores; an earlier run beside other tests took 39 s.
+busy cores; two runs beside other tests took 39 and 52 s.

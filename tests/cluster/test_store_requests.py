@@ -14,7 +14,7 @@ import xxhash
 from slackwater import LocalCluster
 from slackwater.observe.metrics import render
 from slackwater.protocol.base import as_checksum
-from slackwater.protocol.store import Errand, Object
+from slackwater.protocol.store import Errand, Object, Stamp
 from slackwater.protocol.views import Status
 from slackwater.runtime.porter import Porter, StoreError
 from slackwater.runtime.porter_process import PART_BYTES
@@ -148,7 +148,6 @@ def test_a_replaced_key_costs_no_request(bucket):
     [
         ("s3:PutObject", lambda method, _: method == "PUT"),
         ("s3:GetObject", lambda method, _: method in ("GET", "HEAD")),
-        ("s3:ListBucket", lambda method, name: method != "DELETE" and name != "format"),
         ("s3:DeleteObject", lambda method, _: method == "DELETE"),
     ],
 )
@@ -156,6 +155,24 @@ def test_a_missing_right_is_named_at_the_start(bucket, right, is_refused):
     bucket.refuse = lambda method, name, _: DENIED if is_refused(method, name) else None
     with pytest.raises(Exception, match=f"needs a valid key with {right}$"):
         LocalCluster(n_workers=0, store=bucket.url)
+
+
+def test_a_key_that_may_not_list_can_tell_what_is_missing_from_what_is_refused(bucket):
+    def hide_the_missing(method, name, _):
+        return DENIED if method in ("GET", "HEAD") and name not in bucket.objects else None
+
+    async def steps(porter):
+        await porter.do(Errand("create"))
+        await porter.do(Errand("compare", stamp=Stamp(1, 1)))
+        with pytest.raises(StoreError, match="is missing"):
+            await porter.do(Errand("check", WANTED))
+        bucket.refuse = lambda *_: DENIED
+        for errand in Errand("check", WANTED), Errand("compare", stamp=Stamp(1, 1)):
+            with pytest.raises(StoreError, match="s3:GetObject"):
+                await porter.do(errand)
+
+    bucket.refuse = hide_the_missing
+    with_porter(bucket, steps)
 
 
 def test_a_write_that_has_failed_resumes_at_its_missing_part(bucket):

@@ -47,8 +47,6 @@ FIRST_BACKOFF_SECONDS, LONGEST_BACKOFF_SECONDS = 0.1, 5.0
 # What each kind of request does, and the right that it takes.
 _WRITE, _DELETE = ("write", "s3:PutObject"), ("delete", "s3:DeleteObject")
 _READ = "read", "s3:GetObject"
-_READ_IF_THERE = "read", "s3:GetObject, and s3:ListBucket if the object is missing"
-_LOOK = "tell that an object is missing", "s3:ListBucket"
 
 
 class Reply(Struct, array_like=True):
@@ -101,14 +99,29 @@ class _Store:
             raise _Fault(f"{self.folder} is not there: mount it, or make it if it was removed")
 
     def get(self, name: str, size: int | None = None) -> bytes | None:
-        """None if it is missing."""
+        """None if it is missing. S3 refuses that instead, to a key that may not list the bucket.
+
+        So it counts as missing if it is refused both before and after its neighbour is given.
+        """
+        try:
+            return self._get(name, size)
+        except PermissionError:
+            if self.is_local or name == "format" or not self._get("format", None):
+                raise
+        with contextlib.suppress(PermissionError):
+            return self._get(name, size)
+        return None
+
+    def _get(self, name: str, size: int | None) -> bytes | None:
         path = f"{self.folder}/{name}"
         try:
             return bytes(self.files.cat_file(path, start=0 if size else None, end=size))
         except FileNotFoundError:
             return None
-        except OSError:
-            if not size or self.files.size(path):  # an empty one has no range to give
+        except OSError as error:
+            if not size or isinstance(error, PermissionError):
+                raise
+            if self.files.size(path):  # an empty one has no range to give
                 raise
             return b""
 
@@ -169,7 +182,6 @@ class _Request:
     def _check_rights(self) -> None:
         self._trying(_WRITE, self._store.put, "format", b"1\n")
         self._trying(_READ, self._store.get, "format")
-        self._trying(_LOOK, self._store.get, "absent")
         self._trying(_DELETE, self._store.remove, "absent")
 
     def _stamp(self, stamp: Stamp, only_compares: bool) -> None:
@@ -177,7 +189,7 @@ class _Request:
         if not only_compares:
             return self._trying(_WRITE, self._store.put, name, b"%020d\n" % stamp.value)
         with contextlib.suppress(ValueError):
-            if int(self._trying(_READ_IF_THERE, self._store.get, name) or b"") > stamp.value:
+            if int(self._trying(_READ, self._store.get, name) or b"") > stamp.value:
                 raise _Fault(LATER)
 
     def _write(self, name: str, size: int) -> None:
@@ -191,7 +203,7 @@ class _Request:
             raise _Fault(DAMAGED)
 
     def _read(self, name: str, size: int) -> bytes:
-        data = self._trying(_READ_IF_THERE, self._store.get, name, size)
+        data = self._trying(_READ, self._store.get, name, size)
         if data is None or len(data) != size:
             raise _Fault(MISSING if data is None else DAMAGED)
         return data
