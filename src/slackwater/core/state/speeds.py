@@ -225,8 +225,9 @@ class Speeds:
         if is_unheard_of or is_second:
             worker.pace = times
         else:  # a geometric mean, which one ordinary task brings most of the way back
-            surprise = min(times / worker.pace, MOST_SURPRISE)
-            worker.pace = min(worker.pace * sqrt(sqrt(surprise)), 2 * times)
+            surprise = times / worker.pace
+            pace = worker.pace * sqrt(sqrt(surprise if surprise < MOST_SURPRISE else MOST_SURPRISE))
+            worker.pace = pace if pace < 2 * times else 2 * times
         worker.pace_lapses = self._cluster.now + 2 * seconds
         if worker.slow is not None or worker.pace >= slow:
             self._judge_pace(worker)
