@@ -58,6 +58,14 @@ class Journal:
                 self._position += 1
                 self.shelves.setdefault((shelf, name), []).append((self._position, blob))
 
+    def kept(self, batch: int) -> dict[int, bytes]:
+        return kept_in(blob for _, blob in self.shelves.get((Shelf.FACTS, batch), ()))
+
+    def unshelve(self, copies: list[events.OwnCopy]) -> events.Unshelved:
+        kept = self.kept(copies[0].batch)
+        whole = (e.key for e in copies if e.key in kept and checksum_of(kept[e.key]) == e.checksum)
+        return events.Unshelved(copies, {key: kept[key] for key in whole})
+
     def load(self) -> list[tuple[int, int, bytes]]:
         rows = [(at, *place, blob) for place, each in self.shelves.items() for at, blob in each]
         return [row[1:] for row in sorted(rows)]
@@ -131,8 +139,7 @@ class Scheduler(Process):
         if source is not None and (source.literal or source.data):
             self._send(transfer, source.size)
         elif source is not None and source.batch is not None:
-            rows = self.journal.shelves[Shelf.FACTS, source.batch]
-            kept = kept_in(blob for _, blob in rows)
+            kept = self.journal.kept(source.batch)
             assert checksum_of(kept[transfer.key]) == transfer.checksum, "other bytes were shelved"
             self._send(transfer, source.size)
         elif source is not None and source.stored:
@@ -148,6 +155,10 @@ class Scheduler(Process):
             )
         else:
             transfer.sent(self, False)
+
+    def _unshelve(self, copies: list[events.OwnCopy]) -> None:
+        fails = copies[0].key % 3 == 0  # so that workers fetch some
+        self._handle(events.Unshelved(copies, {}) if fails else self.journal.unshelve(copies))
 
     def _handle(self, event: events.Event[T]) -> T:
         return self.machine.handle(event, self.clock.now)
@@ -170,6 +181,8 @@ class Scheduler(Process):
             self._save(key, checksum)
         for copy in ready.to_read_back:
             self.after(self.journal.sync_seconds, self._handle, events.ReadBack(copy.key, True))
+        for copies in ready.to_unshelve:
+            self.after(self.journal.sync_seconds, self._unshelve, copies)
         for errand in ready.store_errands:
             world.store.run(self, errand, partial(self._store_answered, errand))
         if not self.machine.interlude.is_on:

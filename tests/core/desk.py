@@ -25,6 +25,7 @@ class Desk:
     def __init__(self, journal=None, now=1e9, is_restored=False, **settings):
         self.journal, self.now, self.syncing = journal or Journal(), now, True
         self.mail, self.closed, self.writes, self.dead_literals = defaultdict(list), [], [], []
+        self.to_unshelve = []
         self.to_save, self.replaced, self.instance = [], False, next(_instances)
         settings = SchedulerSettings(**{"recovery_wait": 0.0, "saved_per_user": 0} | settings)
         self.machine = SchedulerMachine(settings, now, self.journal.load(), [], standby=True)
@@ -48,6 +49,7 @@ class Desk:
             self.closed += ready.close
             self.dead_literals += ready.dead_literals
             self.to_save += ready.to_save
+            self.to_unshelve += ready.to_unshelve
             self.replaced |= ready.replaced
             self.writes += [ready.write] if ready.write else []
             if self.syncing and self.writes:

@@ -132,6 +132,12 @@ class Relay:
                 is_whole = await self._mending.mend(each.key, each.checksum)
                 self._handle(events.ReadBack(each.key, is_whole))
 
+    async def unshelve(self, copies: list[events.OwnCopy]) -> None:
+        found = {}
+        with contextlib.suppress(ConnectionError):
+            found = await self._shelved.read(copies[0].batch, {e.key: e.checksum for e in copies})
+        self._handle(events.Unshelved(copies, found))
+
     def expected(self) -> dict[int, int]:
         return self._machine.literals()
 
@@ -212,8 +218,8 @@ class Relay:
     async def _from_journal(
         self, key: int, checksum: int, source: Source
     ) -> AsyncGenerator[memoryview, None]:
-        if (data := await self._shelved.read(source.batch or 0, key, checksum)) is not None:
-            yield memoryview(data)
+        if found := await self._shelved.read(source.batch or 0, {key: checksum}):
+            yield memoryview(found[key])
         elif (still := self._machine.source(key, checksum)) and still.batch is not None:
             self._handle(events.LiteralDamaged(key))
 

@@ -329,6 +329,8 @@ class Scheduler:
             self._errands.start(self._relay.saves.save(key, checksum))
         if ready.to_read_back:
             self._errands.start(self._relay.read_back(ready.to_read_back))
+        for copies in ready.to_unshelve:
+            self._errands.start(self._relay.unshelve(copies))
         for errand in ready.store_errands:
             self._errands.start(self._relay.store.run(errand))
         if ready.refused_bytes:

@@ -27,18 +27,22 @@ class Shelved:
         self._cached: dict[int, dict[int, bytes]] = {}
         self._turn = asyncio.Lock()
 
-    async def read(self, batch: int, key: int, checksum: int) -> bytes | None:
-        """None if its row has no whole copy. Raises ConnectionError if it can't be read now."""
+    async def read(self, batch: int, checksums: dict[int, int]) -> dict[int, bytes]:
+        """Those keys that have a whole copy. Raises ConnectionError if it can't be read now."""
+
+        def whole(kept: dict[int, bytes]) -> dict[int, bytes]:
+            return {key: kept[key] for key, it in checksums.items() if _matches(kept.get(key), it)}
+
         async with self._turn:
-            kept = self._cached.pop(batch, {})
-            if not _matches(kept.get(key), checksum):
-                kept = await asyncio.to_thread(self._load, batch)
-            if self._spare and not _matches(kept.get(key), checksum):
-                kept = kept_in(self._spare.blobs(Shelf.FACTS, batch))
+            found = whole(kept := self._cached.pop(batch, {}))
+            if len(found) < len(checksums):
+                found |= whole(kept := await asyncio.to_thread(self._load, batch))
+            if self._spare and len(found) < len(checksums):
+                found |= whole(kept := kept_in(self._spare.blobs(Shelf.FACTS, batch)))
             self._cached[batch] = kept
             if len(self._cached) > CACHED_BATCHES:
                 del self._cached[next(iter(self._cached))]
-        return kept[key] if _matches(kept.get(key), checksum) else None
+        return found
 
     def whole_on_disk(self, copies: list[OwnCopy]) -> set[int]:
         """Their keys. A small literal is in its batch's own row. Blocks."""

@@ -197,6 +197,14 @@ class ReadBack(Event[None]):
 
 
 @dataclass(slots=True)
+class Unshelved(Event[None]):
+    """Answers one of `Ready.to_unshelve`."""
+
+    copies: list[OwnCopy]
+    found: dict[int, bytes]  # by key: those that were whole
+
+
+@dataclass(slots=True)
 class Write:
     """To be stored whole or not at all, after earlier ones, and reported with Written."""
 
@@ -217,6 +225,7 @@ class Ready:
     dead_literals: Sequence[int] = ()  # their files can go
     to_save: Sequence[tuple[int, int]] = ()  # keys and checksums to copy into the state folder
     to_read_back: Sequence[OwnCopy] = ()  # from the disk, whatever is remembered of them
+    to_unshelve: Sequence[list[OwnCopy]] = ()  # each of one batch
     store_errands: Sequence[Errand] = ()
     refused_bytes: int = 0  # that the state folder's disk had no room for
     warnings: Sequence[str] = ()  # for the log

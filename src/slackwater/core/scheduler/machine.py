@@ -104,6 +104,7 @@ class SchedulerMachine:
             events.Copied: self._copied,
             events.LiteralDamaged: self._literal_damaged,
             events.LiteralMended: self._literal_mended,
+            events.Unshelved: engine.states.unshelving.read,
             events.ReadBack: lambda e: engine.storing.last_copies.was_read(e.key, e.whole),
         }
         self.interlude = Interlude(engine, links, lambda event: self._handlers[type(event)](event))
@@ -142,6 +143,7 @@ class SchedulerMachine:
         ready.to_save = engine.saving.take_due()
         if unread := engine.storing.last_copies.take_due():
             ready.to_read_back = list(map(_own_copy, unread))
+        ready.to_unshelve = engine.states.unshelving.take_due()
         ready.refused_bytes, engine.quota.refused = engine.quota.refused, 0
         if errands := engine.storing.upkeep.errands:
             ready.store_errands = errands.copy()

@@ -95,7 +95,8 @@ class Lifecycle:
 
     @property
     def is_settled(self) -> bool:
-        return not (self.busy or self._forgetting.candidates or self._unrecorded)
+        is_waiting = self._unrecorded or self._states.unshelving.awaited
+        return not (self.busy or self._forgetting.candidates or is_waiting)
 
     @property
     def activating(self) -> bool:
@@ -357,7 +358,7 @@ class Lifecycle:
 
     def _check(self, unchecked: deque[Task]) -> None:
         """Moves on the waiting tasks whose inputs are all ready."""
-        cluster, ready = self._cluster, []
+        cluster, unshelving, ready = self._cluster, self._states.unshelving, []
         for task in some_of(unchecked):
             if task.state != WAITING:
                 continue
@@ -371,6 +372,8 @@ class Lifecycle:
                     awaited.add_waiter(task)
             elif task.batch.stored_in > cluster.history.written:
                 self._await_journal(task)
+            elif unshelving.awaited and unshelving.holds_up(task):
+                continue
             elif task.exchange is not None:
                 self._start_exchange(task)
             elif (task.options is not None or cluster.any_stays) and task.reserves:

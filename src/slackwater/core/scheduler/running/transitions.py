@@ -28,6 +28,7 @@ from slackwater.core.scheduler.again.strays import Strays
 from slackwater.core.scheduler.chores import Chores, consume
 from slackwater.core.scheduler.placement import Placements
 from slackwater.core.scheduler.placement.reservations import Reservations
+from slackwater.core.scheduler.running.unshelving import Unshelving
 from slackwater.core.scheduler.running.waits import Waits
 from slackwater.core.state.attempts import SENT
 from slackwater.core.state.cluster import Cluster
@@ -105,6 +106,7 @@ class Transitions:
         self.once = Once(cluster)
         self.strays = Strays(cluster, self.waits, reservations.stray_ended)
         self.reruns = Reruns(cluster)
+        self.unshelving = Unshelving(self._wake)
         self.wanted: list[Task] = []  # idle tasks that may be needed: ancestors, and the revived
         self.unchecked: deque[Task] = deque()  # waiting tasks whose inputs may all be ready
         # The same for new tasks, and the crowd that a hot result wakes. What follows on from
@@ -116,7 +118,9 @@ class Transitions:
 
     def wait(self, task: Task, idle_inputs: list[Task]) -> None:
         """An idle task is needed. Those of its inputs that are idle too are added to the list."""
-        if task.result.kept:
+        if (result := task.result).kept:
+            if result.is_shelved and result.waiter_count:
+                self.unshelving.add(result)
             return self.finish(task)
         _move(task, WAITING)
         _activate(task)
