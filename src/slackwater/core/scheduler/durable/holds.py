@@ -66,11 +66,15 @@ class Holds:
 
     def apply_all(self, rows: Sequence[tuple[int, int, int | Failure | bytes]]) -> None:
         """Each is a fact, a key and a value. Those about forgotten results are passed over."""
-        cluster = self._cluster
+        cluster, kept = self._cluster, Fact.KEPT
         for fact, key, value in rows:
-            if (result := cluster.result(key)) is not None:
+            if (result := cluster.result(key)) is None:
+                continue
+            if fact in _APPLIED_HERE:
                 self.apply(result, fact, value)
-                if fact == Fact.KEPT and is_worth_shelving(cluster, result):
+            else:
+                facts.apply(cluster, result, fact, value)
+                if fact == kept and is_worth_shelving(cluster, result):
                     result.data = None
 
     def session(self, number: int) -> Session:

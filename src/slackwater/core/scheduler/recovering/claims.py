@@ -315,6 +315,12 @@ class Claims:
     def _is_current_once_named(self, task: Task, held: link.Held) -> bool:
         return self._generations.name(task, ~held.basis, held.checksum) and _is_current(task, held)
 
+    def _is_stale(self, task: Task, worker: Worker, held: link.Held) -> bool:
+        if task.sent_to not in (None, worker.process):
+            return True
+        is_void = self._precedence.is_result_void(task, held.checksum)
+        return is_void or self._follows_lost_finish(task)
+
     def _judge(self, worker: Worker, held: link.Held, needs_known: bool) -> None:
         cluster = self._cluster
         task = cluster.tasks.get(held.key)
@@ -326,15 +332,12 @@ class Claims:
             cluster.discard(worker, held.key, held.copy)
             return
         result = task.result
-        is_stale = not result.checksum and task.sent_to not in (None, worker.process)
-        is_stale = is_stale or self._precedence.is_result_void(task, held.checksum)
-        if is_stale or self._follows_lost_finish(task):
+        if not result.checksum and self._is_stale(task, worker, held):
             # A later run may have begun to write the same file again, and must finish it.
             cluster.discard(worker, held.key, held.copy)
             return
         task.group.size = task.group.size or held.size  # which a restart forgets
-        keepers = (each.process for each in result.holders or ())  # a reconnection keeps that
-        if result.ready and result.stays and worker.process not in keepers:
+        if result.stays and result.ready and not _is_in_process_of(worker, result):
             cluster.discard(worker, held.key, held.copy)  # the same stub, for another value
             return
         is_passed_on = held.basis < 0 and self._states.reruns.has_original(task)  # and waits too
@@ -367,12 +370,18 @@ def _was_run_here(result: Result) -> bool:
     return task.sent_to is not None and (result.kept or task.has_effect) and not task.is_repeatable
 
 
+def _is_in_process_of(worker: Worker, result: Result) -> bool:
+    """A reconnection keeps a worker's process."""
+    return any(each.process == worker.process for each in result.holders or ())
+
+
 def _is_current(task: Task, held: link.Held) -> bool:
-    cause = task.failure.cause if task.failure else None
-    orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.in_gang)
-    orphaned &= not (task.is_once and task.made)
-    if task.exchange is not None or cause is Cause.CANCELLED or orphaned:
+    if task.exchange is not None:
         return False
+    if (cause := task.failure and task.failure.cause) is not None:
+        orphaned = cause is Cause.LOST and not (task.deps or task.result.literal or task.in_gang)
+        if cause is Cause.CANCELLED or (orphaned and not (task.is_once and task.made)):
+            return False
     if task.result.checksum:
         return task.result.checksum == held.checksum
     is_in_doubt = task.is_once and cause is Cause.CRASHED  # and here is how it ended

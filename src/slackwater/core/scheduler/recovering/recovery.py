@@ -154,7 +154,7 @@ class Recovery:
         for tasks in self._pages():
             yield from spend(len(tasks))
             marked += (some := _marked(tasks))
-            exchanges += [task for task in _odd(some) if task.exchange is not None]
+            exchanges += [task for task in some if task.exchange is not None]
         yield from self._learn_missed_checksums(exchanges, refused)
         self._once.recovered()
         self.end_detached()

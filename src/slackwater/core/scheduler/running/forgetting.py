@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import deque
+from operator import attrgetter
 
 from slackwater.core.scheduler import chores
 from slackwater.core.scheduler.chores import Chore, consume, some_of
@@ -10,6 +11,8 @@ from slackwater.core.scheduler.running.transitions import Transitions
 from slackwater.core.state.cluster import Cluster
 from slackwater.core.state.facts import Facts
 from slackwater.core.state.records import FORGOTTEN, RUNNING, Result, Task
+
+_CHECKSUM = attrgetter("checksum")
 
 
 class Forgetting:
@@ -76,7 +79,7 @@ class Forgetting:
     def restarted(self, marked: list[Task]) -> None:
         """Notes the tasks whose end a user may have heard of just before it was written down."""
         for task in marked:
-            if task.result.watched and not task.made and all(dep.checksum for dep in task.deps):
+            if not task.made and task.result.watched and all(map(_CHECKSUM, task.deps)):
                 self._may_have_run.add(task)
 
     def drop(self, tasks: list[Task]) -> list[Task]:
