@@ -14,6 +14,24 @@ A result is shelved once it is released and the next write is on disk, so a fail
 Below 250,000 tasks none is, which bounds the rest at 250 MiB and spares a small cluster the reads.
 The target's 30 million tasks took 196 bytes each, where a smaller run had taken 324.
 
-What it costs: recovery fetches each such input by itself, where it came in the run. And a row that is
+What it cost: recovery fetched each such input by itself, where it came in the run. And a row that is
 damaged while the scheduler runs now fails what needs it, with the error of a damaged literal. Before,
 that showed only at the next start. It is not yet mended from a standby.
+
+## Reading them back by batch
+
+That fetch took the scheduler about 0.4 ms, so lost tasks could not run again faster than about 2,500 a second
+in a cluster of any size. 130,000 tasks each took a shelved record of 200 bytes, and one worker of four was
+replaced. Each row is one run on a busy machine.
+
+| | Tasks a second at first | When they ran again |
+|---|--:|--:|
+| Each input is fetched | 2,840 | 390 |
+| A batch's inputs are read together, and travel in the runs | 4,060 | 3,582 |
+
+The result is still ready at once, so no state is new. Its takers stay WAITING until the read is answered, as
+they do for their own batch's write. We first meant to let them go ahead, and fetch whatever was not back yet.
+But a large cluster has free slots for all of them in the turn that wakes them, so nearly all would have fetched.
+
+A read that fails or finds a damaged row lets them go without the bytes. The old path then judges the damage,
+so that has one rule. Only four batches are read at once, so that the others' keys gather meanwhile.

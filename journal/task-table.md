@@ -1,5 +1,7 @@
 # A native table of tasks
 
+Its steps have since [gone back to Python](steps-in-python.md). The containers remain.
+
 Without tiles, the deciding process bounded the nightly job: 45 µs and 519 bytes for each of the
 user's tasks. The goal was 7 µs and 200 bytes. **It was missed.** A task takes a little over a third of
 the time that it did, and half the memory.

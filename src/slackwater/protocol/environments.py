@@ -17,7 +17,7 @@ COMPARED = ("python", *LIBRARIES)
 
 
 def environment_of(versions: Mapping[str, str], ignored: Collection[str] = ()) -> str:
-    """It is interned, so the table of tasks can compare two by address."""
+    """It is interned, so two can be compared with `is`."""
     found = {NAME: versions[NAME]} if versions.get(NAME) else {}
     for package in COMPARED:
         if package in versions and package not in ignored:
